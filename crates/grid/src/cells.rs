@@ -1,0 +1,71 @@
+//! The values of a box of cells.
+
+use std::fmt;
+
+use bytes::Bytes;
+
+use crate::Region;
+
+/// Every field of every cell in a region: cells in C order, each a packed record.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Cells {
+    region: Region,
+    bytes: Bytes,
+}
+
+impl Cells {
+    /// The cells of `region`, which is not empty.
+    pub fn new(region: Region, bytes: impl Into<Bytes>) -> Cells {
+        let bytes = bytes.into();
+        assert!(bytes.len().is_multiple_of(region.volume()), "the bytes do not fill {region}");
+        Cells { region, bytes }
+    }
+
+    /// Puts `region` together from `parts`, which between them cover it.
+    pub fn assemble(region: Region, cell_bytes: usize, parts: &[Cells]) -> Cells {
+        let mut bytes = vec![0; region.volume() * cell_bytes];
+        for part in parts {
+            let Some(both) = part.region.intersect(&region) else { continue };
+            for (first, run) in part.runs(both) {
+                bytes[region.index_of(first) * cell_bytes..][..run.len()].copy_from_slice(run);
+            }
+        }
+        Cells::new(region, bytes)
+    }
+
+    /// Where the cells are.
+    pub fn region(&self) -> Region {
+        self.region
+    }
+
+    /// Their values.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// The size of one cell.
+    pub fn cell_bytes(&self) -> usize {
+        self.bytes.len() / self.region.volume()
+    }
+
+    /// Each run along x of `part`, which lies within these cells, with its first cell.
+    pub fn runs(&self, part: Region) -> impl Iterator<Item = (crate::Cell, &[u8])> {
+        assert!(self.region.encloses(&part), "{part} is not within {}", self.region);
+        let cell_bytes = self.cell_bytes();
+        let run_bytes = part.extent()[2] as usize * cell_bytes;
+        part.rows().map(move |first| {
+            (first, &self.bytes[self.region.index_of(first) * cell_bytes..][..run_bytes])
+        })
+    }
+
+    /// Appends the values of `part` to `out`.
+    pub fn append_to(&self, part: Region, out: &mut Vec<u8>) {
+        self.runs(part).for_each(|(_, run)| out.extend_from_slice(run));
+    }
+}
+
+impl fmt::Debug for Cells {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "cells {}", self.region)
+    }
+}

@@ -1,0 +1,93 @@
+//! Observations as rows of bytes: an [`Origin`], then z, y, x, then the model's own fields.
+
+use std::array::from_fn;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cell, Dtype, Grid, Schema};
+
+/// Where an observation came from. Folds that depend on order take observations in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Origin(u64);
+
+impl Origin {
+    /// The size of an origin at the start of a row.
+    pub const BYTES: usize = 8;
+    /// A batch has at most this many rows.
+    pub const MOST_ROWS: usize = 1 << 24;
+
+    /// Row number `row` of the batch numbered `sequence`.
+    pub fn new(sequence: u64, row: u32) -> Origin {
+        assert!((row as usize) < Origin::MOST_ROWS && sequence >> 40 == 0);
+        Origin(sequence << 24 | u64::from(row))
+    }
+
+    /// The origin at the start of `row`.
+    pub fn of(row: &[u8]) -> Origin {
+        Origin(u64::from_le_bytes(*row.first_chunk().expect("a row starts with its origin")))
+    }
+
+    /// The batch's number.
+    pub fn sequence(self) -> u64 {
+        self.0 >> 24
+    }
+
+    /// The row's position in its batch.
+    pub fn row(self) -> u32 {
+        self.0 as u32 & 0xff_ffff
+    }
+
+    /// The form in which it starts a row.
+    pub fn to_bytes(self) -> [u8; Origin::BYTES] {
+        self.0.to_le_bytes()
+    }
+}
+
+/// Finds observations' places on a grid.
+#[derive(Clone, Copy, Debug)]
+pub struct RowFormat {
+    grid: Grid,
+    position: [(Dtype, usize); 3],
+    field_bytes: usize,
+}
+
+impl RowFormat {
+    /// The format for a schema whose first three fields are z, y and x.
+    pub fn new(grid: Grid, schema: &Schema) -> RowFormat {
+        let mut fields = schema.offsets().map(|(field, offset)| (field.dtype, offset));
+        let position = from_fn(|_| fields.next().expect("observations have z, y and x"));
+        RowFormat { grid, position, field_bytes: schema.bytes() }
+    }
+
+    /// The grid that the observations lie on.
+    pub fn grid(&self) -> &Grid {
+        &self.grid
+    }
+
+    /// The size of an observation's fields, without its origin.
+    pub fn field_bytes(&self) -> usize {
+        self.field_bytes
+    }
+
+    /// The size of a whole row.
+    pub fn row_bytes(&self) -> usize {
+        Origin::BYTES + self.field_bytes
+    }
+
+    /// The cell nearest to the observation with these `fields`, or `None` if it is off the grid.
+    /// An axis of `n` cells takes positions from 0 to `n - 1`, or up to `n` if it is periodic.
+    #[inline]
+    pub fn nearest(&self, fields: &[u8]) -> Option<Cell> {
+        let mut cell = [0; 3];
+        for (axis, &(dtype, offset)) in self.position.iter().enumerate() {
+            let (place, length) = (dtype.read(&fields[offset..]), self.grid.shape()[axis]);
+            let end = if self.grid.periodic()[axis] { length } else { length - 1 };
+            if !(0.0..=f64::from(end)).contains(&place) {
+                return None;
+            }
+            let index = (place + 0.5) as u32;
+            cell[axis] = if index == length { 0 } else { index };
+        }
+        Some(cell)
+    }
+}

@@ -1,0 +1,85 @@
+//! Boxes of cells.
+
+use std::array::from_fn;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// A cell's indices along z, y and x.
+pub type Cell = [u32; 3];
+
+/// A distance in cells along z, y and x.
+pub type Margin = [u32; 3];
+
+/// The cells from `low` up to, but not including, `high`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Region {
+    /// The first cell.
+    pub low: Cell,
+    /// One past the last cell on each axis.
+    pub high: Cell,
+}
+
+impl Region {
+    /// The length along each axis.
+    pub fn extent(&self) -> [u32; 3] {
+        from_fn(|axis| self.high[axis].saturating_sub(self.low[axis]))
+    }
+
+    /// The number of cells.
+    pub fn volume(&self) -> usize {
+        self.extent().iter().map(|&length| length as usize).product()
+    }
+
+    /// Whether it has no cells.
+    pub fn is_empty(&self) -> bool {
+        (0..3).any(|axis| self.high[axis] <= self.low[axis])
+    }
+
+    /// Whether `cell` is inside.
+    pub fn contains(&self, cell: Cell) -> bool {
+        (0..3).all(|axis| self.low[axis] <= cell[axis] && cell[axis] < self.high[axis])
+    }
+
+    /// Whether all of `other` is inside.
+    pub fn encloses(&self, other: &Region) -> bool {
+        (0..3).all(|axis| self.low[axis] <= other.low[axis] && other.high[axis] <= self.high[axis])
+    }
+
+    /// The cells in both, if there are any.
+    pub fn intersect(&self, other: &Region) -> Option<Region> {
+        let both = Region {
+            low: from_fn(|axis| self.low[axis].max(other.low[axis])),
+            high: from_fn(|axis| self.high[axis].min(other.high[axis])),
+        };
+        (!both.is_empty()).then_some(both)
+    }
+
+    /// The smallest region that encloses both.
+    pub fn hull(&self, other: &Region) -> Region {
+        Region {
+            low: from_fn(|axis| self.low[axis].min(other.low[axis])),
+            high: from_fn(|axis| self.high[axis].max(other.high[axis])),
+        }
+    }
+
+    /// The position of `cell` when the region is laid out in C order.
+    pub fn index_of(&self, cell: Cell) -> usize {
+        let [_, ny, nx] = self.extent().map(|length| length as usize);
+        let [z, y, x] = from_fn(|axis| (cell[axis] - self.low[axis]) as usize);
+        (z * ny + y) * nx + x
+    }
+
+    /// The first cell of each run along x, in C order.
+    pub fn rows(&self) -> impl Iterator<Item = Cell> + use<> {
+        let Region { low, high } = *self;
+        (low[0]..high[0]).flat_map(move |z| (low[1]..high[1]).map(move |y| [z, y, low[2]]))
+    }
+}
+
+impl fmt::Display for Region {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let ([z0, y0, x0], [z1, y1, x1]) = (self.low, self.high);
+        write!(f, "[{z0}:{z1}, {y0}:{y1}, {x0}:{x1}]")
+    }
+}

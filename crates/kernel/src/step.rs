@@ -1,0 +1,57 @@
+//! One block's step from one iteration to the next.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Cells, Grid, Region};
+
+/// What a step starts from.
+#[derive(Clone, Copy, Debug)]
+pub struct Input<'a> {
+    /// The whole grid.
+    pub grid: &'a Grid,
+    /// The cells to compute.
+    pub region: Region,
+    /// The iteration to compute, counted from 1.
+    pub iteration: u64,
+    /// The state of the iteration before. The parts cover every cell within the model's halo of
+    /// the region. They may overlap, and may extend further.
+    pub state: &'a [Cells],
+    /// Runs of rows: each observation whose nearest cell is within the model's emit reach of the
+    /// region, once. They are in order of origin if the model is ordered. Otherwise each run is
+    /// in key order, which only matters to the processor's caches.
+    pub observations: &'a [Bytes],
+}
+
+/// What a step ends with.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The region's new state.
+    pub cells: Cells,
+    /// Each declared statistic in quanta, over the observations whose nearest cell is in the
+    /// region.
+    pub statistics: Vec<i128>,
+}
+
+/// The combined transitions and statistics from some of a region's observations. Only the kernel
+/// that made them can read them.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals(pub Bytes);
+
+/// A model's failure: an outcome of the step, not a fault of the node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Failure {
+    /// What went wrong, at which line, for which observation or cell, and what to do.
+    pub message: String,
+    /// Whether every machine would fail the same way. Running out of time or memory is not.
+    pub certain: bool,
+}
+
+/// A model that is ready to run. Several threads may use it at once.
+pub trait Kernel: Send + Sync {
+    /// Triggers the input's observations, adds `shards`, and aggregates every cell of the region.
+    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure>;
+
+    /// Triggers a share of a region's observations, for a model that is not ordered.
+    fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure>;
+}

@@ -1,0 +1,39 @@
+//! What the planner decides.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+
+/// A node. It keeps this number for as long as it keeps its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+/// A machine. Nodes that share one can fail together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MachineId(pub u32);
+
+/// One block, and who works on it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// The block, which is not empty.
+    pub block: Block,
+    /// Up to four nodes on different machines. Of those that are present, the first runs the
+    /// block and holds it, and the second holds its copy; so a takeover needs no new plan.
+    pub nodes: Vec<NodeId>,
+    /// Empty, unless the block's observations are divided: then the node that triggers each share.
+    pub shards: Vec<NodeId>,
+}
+
+/// Blocks that cover the grid once, in key order, and who works on each.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plan {
+    /// One for each block.
+    pub assignments: Vec<Assignment>,
+}
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "node {}", self.0)
+    }
+}
