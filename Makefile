@@ -1,0 +1,42 @@
+# Every verb does its own set-up, into .venv. It needs Python 3.11+, Rust and a C compiler.
+
+PYTHON ?= python3
+BIN := $(CURDIR)/.venv/bin
+export PATH := $(BIN):$(PATH)
+
+# A test may start a dozen nodes, so there is one test process for every four cores.
+TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
+
+.PHONY: test lint demo bench soak setup
+
+## Lint everything, then run the Rust and the Python tests.
+test: lint
+	cargo test --workspace --locked
+	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
+
+lint: setup
+	cargo fmt --all --check
+	cargo clippy --workspace --all-targets --locked -- -D warnings
+	$(BIN)/ruff format --check
+	$(BIN)/ruff check
+	$(BIN)/mypy
+
+## Analyse a storm on a small local cluster, and draw it.
+demo: setup
+	$(BIN)/stratus demo $(ARGS)
+
+## Time the main job: make bench ARGS="--nodes 16 --size stand-in --scenario calm"
+bench: setup
+	$(BIN)/python -m bench $(ARGS)
+
+## The fault tests that run for minutes.
+soak: setup
+	$(BIN)/pytest -m soak $(ARGS)
+
+## Install the package in place, with a release build of the node if any Rust has changed.
+setup: $(BIN)/uv
+	MATURIN_PEP517_ARGS="--compression-method stored" $(BIN)/uv sync --frozen --inexact
+
+$(BIN)/uv:
+	$(PYTHON) -m venv .venv
+	$(BIN)/python -m pip install --quiet uv

@@ -1,0 +1,89 @@
+"""Iterative analysis of observations on a grid, over many machines, with the same bits as one.
+
+Write a `Model` as two functions, start a `LocalCluster` or `connect` to a running one, and make a
+`Simulation`. It takes observations, runs iterations, and gives each commit as an xarray Dataset.
+`reference` computes the same answer in one process.
+"""
+
+import importlib
+import sys
+from types import ModuleType
+from typing import TYPE_CHECKING, Any
+
+from stratus.errors import (
+    AccessError,
+    CapacityError,
+    ConflictError,
+    Error,
+    ExpiredError,
+    InvalidError,
+    LaunchError,
+    ModelError,
+    NotFoundError,
+    UnavailableError,
+)
+
+if TYPE_CHECKING:
+    from stratus import models
+    from stratus.cluster import Cluster, connect
+    from stratus.local import LocalCluster
+    from stratus.model import Max, Min, Model, Sum, nearby
+    from stratus.reference import reference
+    from stratus.simulation import Simulation
+
+__all__ = [
+    "AccessError",
+    "CapacityError",
+    "Cluster",
+    "ConflictError",
+    "Error",
+    "ExpiredError",
+    "InvalidError",
+    "LaunchError",
+    "LocalCluster",
+    "Max",
+    "Min",
+    "Model",
+    "ModelError",
+    "NotFoundError",
+    "Simulation",
+    "Sum",
+    "UnavailableError",
+    "connect",
+    "models",
+    "nearby",
+    "reference",
+]
+
+# Numba, Arrow and xarray take seconds to import, and `stratus status` needs none of them.
+_HOMES = {
+    "cluster": ["Cluster", "connect"],
+    "local": ["LocalCluster"],
+    "model": ["Max", "Min", "Model", "Sum", "nearby"],
+    "reference": ["reference"],
+    "simulation": ["Simulation"],
+}
+_SUBMODULES = ["models"]
+
+
+class _Package(ModuleType):
+    """Imports each public name when it is first used."""
+
+    def __getattr__(self, name: str) -> Any:
+        if name in _SUBMODULES:
+            return importlib.import_module(f"stratus.{name}")
+        for home, names in _HOMES.items():
+            if name in names:
+                return getattr(importlib.import_module(f"stratus.{home}"), name)
+        raise AttributeError(f"module 'stratus' has no attribute {name!r}")
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        # Importing the module `stratus.reference` would otherwise hide the function of that name.
+        if not (name == "reference" and isinstance(value, ModuleType)):
+            super().__setattr__(name, value)
+
+    def __dir__(self) -> list[str]:
+        return __all__
+
+
+sys.modules[__name__].__class__ = _Package

@@ -1,0 +1,41 @@
+"""Everything that Stratus raises. Each message says what was wrong and what to do."""
+
+
+class Error(Exception):
+    """The base of every error that Stratus raises."""
+
+
+class ModelError(Error):
+    """A model is declared wrongly, does not compile, or failed while it ran."""
+
+
+class InvalidError(Error, ValueError):
+    """An argument or a batch was refused whole. Nothing changed."""
+
+
+class ConflictError(Error):
+    """A name or a batch id is already in use for something else. Nothing changed."""
+
+
+class NotFoundError(Error, LookupError):
+    """There is no such simulation, iteration, tag, token or node."""
+
+
+class ExpiredError(Error):
+    """The iteration was committed, but is older than its simulation's retention."""
+
+
+class AccessError(Error):
+    """The token is missing or revoked, or does not allow this."""
+
+
+class CapacityError(Error):
+    """The cluster has too little memory or disk for this."""
+
+
+class UnavailableError(Error):
+    """No node could answer in time. The call may have taken effect, and is safe to repeat."""
+
+
+class LaunchError(Error):
+    """Nodes could not be started or stopped."""
