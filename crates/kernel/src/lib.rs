@@ -2,9 +2,18 @@
 //!
 //! A step is a pure function: a block's new state depends only on the old state around it and on
 //! the observations that can reach it. So any node may take any step, twice if it likes.
+//!
+//! [`Kernel`] is that contract. With the feature `wasm`, `load` makes a kernel from a [`Model`]
+//! that was compiled to WebAssembly.
 
+mod check;
 mod model;
 mod step;
+#[cfg(feature = "wasm")]
+mod wasm;
 
-pub use model::{Model, Reach, Statistic};
+pub use check::check;
+pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
 pub use step::{Failure, Input, Kernel, Outcome, Totals};
+#[cfg(feature = "wasm")]
+pub use wasm::load;

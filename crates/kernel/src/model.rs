@@ -33,13 +33,49 @@ pub struct Statistic {
     pub quantum: f64,
 }
 
-/// A model, compiled.
+/// How the values that a cell receives for one field are combined.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fold {
+    /// Each is rounded to a multiple of this quantum, and the multiples are added as integers.
+    Sum(f64),
+    /// The least is kept.
+    Min,
+    /// The greatest is kept.
+    Max,
+    /// All are kept, in order of origin and then as emitted.
+    Ordered,
+}
+
+/// One field of a transition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TransitionField {
+    /// What the model calls it.
+    pub name: String,
+    /// How it is combined.
+    pub fold: Fold,
+}
+
+/// The lines of the user's Python that failures cite.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Each place where the module can fail, by the number that the module gives it.
+    pub sites: Vec<String>,
+    /// For each field of the state, the lines that assign to it.
+    pub assignments: Vec<String>,
+}
+
+/// A model, compiled.
+///
+/// Equality leaves out `source`, so that moving a file or adding a comment makes no new model.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Model {
     /// A cell's fields.
     pub state: Schema,
     /// An observation's fields, of which the first three are z, y and x.
     pub observation: Schema,
+    /// A transition's fields.
+    pub transition: Vec<TransitionField>,
     /// How far it looks and acts.
     pub reach: Reach,
     /// The number of iterations that a batch takes part in; `None` for all that follow.
@@ -50,5 +86,39 @@ pub struct Model {
     /// The statistics that it declares.
     pub statistics: Vec<Statistic>,
     /// The WebAssembly module.
+    #[serde(with = "base64_in_text")]
     pub module: Bytes,
+    /// Where the module's code came from.
+    #[serde(default)]
+    pub source: Source,
+}
+
+impl PartialEq for Model {
+    fn eq(&self, other: &Model) -> bool {
+        let Model { state, observation, transition, reach, lifetime, ordered, .. } = self;
+        (state, observation, transition) == (&other.state, &other.observation, &other.transition)
+            && (*reach, *lifetime, *ordered) == (other.reach, other.lifetime, other.ordered)
+            && (&self.statistics, &self.module) == (&other.statistics, &other.module)
+    }
+}
+
+mod base64_in_text {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use bytes::Bytes;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(bytes: &Bytes, serializer: S) -> Result<S::Ok, S::Error> {
+        match serializer.is_human_readable() {
+            true => BASE64_STANDARD.encode(bytes).serialize(serializer),
+            false => bytes.serialize(serializer),
+        }
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, D::Error> {
+        if !deserializer.is_human_readable() {
+            return Bytes::deserialize(deserializer);
+        }
+        let text = String::deserialize(deserializer)?;
+        BASE64_STANDARD.decode(text).map(Bytes::from).map_err(D::Error::custom)
+    }
 }

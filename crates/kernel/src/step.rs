@@ -17,8 +17,8 @@ pub struct Input<'a> {
     /// the region. They may overlap, and may extend further.
     pub state: &'a [Cells],
     /// Runs of rows: each observation whose nearest cell is within the model's emit reach of the
-    /// region, once. They are in order of origin if the model is ordered. Otherwise each run is
-    /// in key order, which only matters to the processor's caches.
+    /// region, once. Their order does not matter, even to an ordered model, and rows from further
+    /// away are ignored.
     pub observations: &'a [Bytes],
 }
 
@@ -45,6 +45,18 @@ pub struct Failure {
     pub message: String,
     /// Whether every machine would fail the same way. Running out of time or memory is not.
     pub certain: bool,
+}
+
+impl Failure {
+    /// A failure that every machine would meet.
+    pub fn certain(message: impl Into<String>) -> Failure {
+        Failure { message: message.into(), certain: true }
+    }
+
+    /// A failure that another machine might not meet.
+    pub fn uncertain(message: impl Into<String>) -> Failure {
+        Failure { message: message.into(), certain: false }
+    }
 }
 
 /// A model that is ready to run. Several threads may use it at once.
