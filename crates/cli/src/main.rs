@@ -1,0 +1,36 @@
+//! `stratus-node`: the program that every Stratus node runs.
+
+mod cluster_folder;
+mod run;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// One node of a Stratus cluster. Most people start it through `stratus up` or `stratus node`.
+#[derive(Parser)]
+#[command(name = "stratus-node", version)]
+enum Command {
+    /// Make a cluster folder: the certificate authority and the administrator's token.
+    Init {
+        /// The folder to make. One that is already complete is left as it is.
+        dir: PathBuf,
+    },
+    /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
+    Run(Box<run::Options>),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Init { dir } => cluster_folder::init(&dir),
+        Command::Run(options) => run::run(*options),
+    };
+    match outcome {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("stratus-node: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
