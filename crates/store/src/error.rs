@@ -1,0 +1,55 @@
+//! What can go wrong, divided by what the caller should do about it.
+
+use std::io;
+
+/// Why the store could not do what was asked.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// There is no room. Nothing of the group counts as written.
+    #[error("the disk or its budget is full: free some space, or give the node a larger budget")]
+    Full,
+    /// The record failed its checksum. The store has forgotten it; write it again from a copy.
+    #[error("a record failed its checksum")]
+    Corrupt,
+    /// There is no record of that name.
+    #[error("no record has that name")]
+    Missing,
+    /// The disk reported an error. Nothing of the group counts as written.
+    #[error("the disk failed: {0}")]
+    Failed(io::Error),
+    /// Another process has the store open.
+    #[error("another process is using this folder: stop it, or give this node its own folder")]
+    Locked,
+    /// The disk holds another cluster's data, which has been left as it was.
+    #[error(
+        "this folder holds the data of cluster {found:016x}, not of {expected:016x}: \
+         start the node in its own cluster, or give it an empty folder"
+    )]
+    OtherCluster {
+        /// The cluster that the disk belongs to.
+        found: u64,
+        /// The cluster that tried to open it.
+        expected: u64,
+    },
+    /// The disk is in a format that this release does not read, and has been left as it was.
+    #[error(
+        "this folder is in storage format {found}, and this release reads format {expected}: \
+         run the release that wrote it, or give the node an empty folder"
+    )]
+    OtherFormat {
+        /// The disk's format.
+        found: u32,
+        /// This release's format.
+        expected: u32,
+    },
+}
+
+impl From<io::Error> for Error {
+    fn from(error: io::Error) -> Error {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        match error.kind() {
+            StorageFull | QuotaExceeded | FileTooLarge => Error::Full,
+            _ => Error::Failed(error),
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! Named, immutable records on one node's disk.
+//!
+//! # Guarantees
+//!
+//! - When [`Store::write`] returns `Ok`, its records survive a loss of power until they are
+//!   released. A whole group costs one flush.
+//! - [`Store::open`] and [`Store::read`] give only bytes that were written under that name.
+//! - A flipped bit costs at most the record that it hits.
+//! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
+//!
+//! A release is not durable, and a failed write may have reached the disk, so `open` can list
+//! records that nobody expects. A name stands for one value, which makes that harmless.
+//!
+//! # Layout
+//!
+//! One file of 4 KiB pages: two copies of the superblock, then *pieces*, each a header and a part
+//! of one record's payload. There is no index or log on the disk to keep in step with the data;
+//! `open` finds the pieces as it verifies them. Released pages are overwritten in place, so in the
+//! steady state a flush has no file system metadata to write.
+//!
+//! ```
+//! use stratus_store::{FileDisk, Record, Store};
+//!
+//! let folder = tempfile::tempdir()?;
+//! let disk = FileDisk::open(&folder.path().join("records"))?;
+//! let (store, found) = Store::open(disk, /* cluster */ 7, /* budget */ 1 << 30)?;
+//! assert!(found.is_empty());
+//! store.write(&[Record { name: b"a".to_vec(), label: vec![], payload: "cells".into() }])?;
+//! assert_eq!(store.read(b"a")?, "cells");
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+mod disk;
+mod error;
+mod file;
+mod piece;
+mod record;
+mod recovery;
+#[cfg(feature = "simulated")]
+mod simulated;
+mod space;
+mod store;
+mod superblock;
+mod writer;
+
+pub use disk::{Disk, PAGE_BYTES};
+pub use error::Error;
+pub use file::{Caching, FileDisk};
+pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
+#[cfg(feature = "simulated")]
+pub use simulated::{Failure, SimulatedDisk};
+pub use store::{Scrubbed, Store, Usage};

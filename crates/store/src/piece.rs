@@ -1,0 +1,99 @@
+//! A part of a record on consecutive pages: a header, some of the payload, then zeros.
+//!
+//! Each piece describes itself fully, so it can be found and verified with no other page's help.
+
+use bytes::{Buf, BufMut};
+use twox_hash::XxHash3_64;
+
+use crate::PAGE_BYTES;
+use crate::disk::pages_for;
+
+/// The longest piece, which bounds the memory for any one read or write.
+pub const MAX_PAGES: u64 = 1024;
+
+/// The secret and the checksum, which covers everything after it.
+const SEAL_BYTES: usize = 16 + 8;
+const FIXED_BYTES: usize = SEAL_BYTES + 4 * 8 + 4 + 1 + 2;
+
+/// Tells one writing of a record from every other, and orders them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp {
+    /// Greater than that of any piece that was readable at the time.
+    pub sequence: u64,
+    /// Drawn at each opening, in case a piece was unreadable then and is readable later.
+    pub opening: u64,
+}
+
+/// A piece's contents.
+pub struct Piece<'a> {
+    pub stamp: Stamp,
+    pub name: &'a [u8],
+    pub label: &'a [u8],
+    /// The size of the record's whole payload.
+    pub total_bytes: u64,
+    /// Where `part` starts in the payload.
+    pub offset: u64,
+    pub part: &'a [u8],
+}
+
+/// The size of a header, which always leaves room in its page.
+pub fn header_bytes(name: &[u8], label: &[u8]) -> usize {
+    FIXED_BYTES + name.len() + label.len()
+}
+
+impl<'a> Piece<'a> {
+    /// The pages that it takes.
+    pub fn pages(&self) -> u64 {
+        pages_for(header_bytes(self.name, self.label) + self.part.len())
+    }
+
+    /// Lays it out at the start of `out`, which is bound for `page`.
+    pub fn seal(&self, secret: u128, page: u64, out: &mut [u8]) {
+        let out = &mut out[..self.pages() as usize * PAGE_BYTES];
+        let (mut seal, body) = out.split_at_mut(SEAL_BYTES);
+        let mut rest = &mut *body;
+        rest.put_u32_le(self.part.len() as u32);
+        rest.put_u8(self.name.len() as u8);
+        rest.put_u16_le(self.label.len() as u16);
+        for number in [self.stamp.sequence, self.stamp.opening, self.total_bytes, self.offset] {
+            rest.put_u64_le(number);
+        }
+        for bytes in [self.name, self.label, self.part] {
+            rest.put_slice(bytes);
+        }
+        rest.fill(0);
+        let padding_bytes = rest.len();
+        seal.put_u128_le(secret);
+        seal.put_u64_le(checksum(page, &body[..body.len() - padding_bytes]));
+    }
+
+    /// The piece at the start of `bytes`, which were read from `page`, if there is a sound one.
+    pub fn verify(secret: u128, page: u64, bytes: &'a [u8]) -> Option<Piece<'a>> {
+        let [part_bytes, name_bytes, label_bytes] = lengths(secret, bytes)?;
+        let body = bytes.get(SEAL_BYTES..FIXED_BYTES + name_bytes + label_bytes + part_bytes)?;
+        if (&bytes[16..]).get_u64_le() != checksum(page, body) {
+            return None;
+        }
+        let mut rest = &body[4 + 1 + 2..];
+        let [sequence, opening, total_bytes, offset] = [(); 4].map(|()| rest.get_u64_le());
+        let (name, rest) = rest.split_at(name_bytes);
+        let (label, part) = rest.split_at(label_bytes);
+        Some(Piece { stamp: Stamp { sequence, opening }, name, label, total_bytes, offset, part })
+    }
+}
+
+/// If `first_page` looks like the start of a piece, the pages that it claims to take.
+pub fn claimed_pages(secret: u128, first_page: &[u8]) -> Option<u64> {
+    let pages = pages_for(FIXED_BYTES + lengths(secret, first_page)?.iter().sum::<usize>());
+    (pages <= MAX_PAGES).then_some(pages)
+}
+
+fn lengths(secret: u128, bytes: &[u8]) -> Option<[usize; 3]> {
+    let mut fields = &bytes.strip_prefix(&secret.to_le_bytes())?[8..];
+    Some([fields.get_u32_le() as usize, fields.get_u8().into(), fields.get_u16_le().into()])
+}
+
+/// Seeded by the page, so that a write that went to the wrong place does not verify there.
+fn checksum(page: u64, body: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(page, body)
+}

@@ -1,0 +1,31 @@
+//! What goes into the store, and what is found there.
+
+use bytes::Bytes;
+
+/// The longest name.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// The longest label.
+pub const MAX_LABEL_BYTES: usize = 3072;
+
+/// A value to keep.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Record {
+    /// What it is read by: at most [`MAX_NAME_BYTES`].
+    pub name: Vec<u8>,
+    /// What its owner needs to know of it after a restart: at most [`MAX_LABEL_BYTES`].
+    pub label: Vec<u8>,
+    /// The value.
+    pub payload: Bytes,
+}
+
+/// A record that was found whole and durable when the store was opened.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// As written.
+    pub name: Vec<u8>,
+    /// As written.
+    pub label: Vec<u8>,
+    /// The size of its payload.
+    pub bytes: u64,
+}

@@ -1,0 +1,102 @@
+//! Which pages are free, and where the next write goes.
+
+use std::collections::BTreeMap;
+
+/// A hole of this size is worth a write of its own, rather than a longer file.
+const WORTHWHILE_PAGES: u64 = 64;
+
+/// Consecutive pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub first: u64,
+    pub pages: u64,
+}
+
+impl Extent {
+    pub fn end(&self) -> u64 {
+        self.first + self.pages
+    }
+}
+
+/// The pages of a disk. Records can be cut anywhere, so every free page is usable.
+#[derive(Debug)]
+pub struct Space {
+    /// The length of each hole by its first page. No two touch.
+    holes: BTreeMap<u64, u64>,
+    free_pages: u64,
+    end: u64,
+}
+
+impl Space {
+    /// Pages `start..end`, all free but for `taken`.
+    pub fn new(start: u64, end: u64, mut taken: Vec<Extent>) -> Space {
+        let mut space = Space { holes: BTreeMap::new(), free_pages: 0, end };
+        taken.sort_by_key(|extent| extent.first);
+        let mut next = start;
+        for extent in taken.into_iter().chain([Extent { first: end, pages: 0 }]) {
+            space.give_back(Extent { first: next, pages: extent.first - next });
+            next = extent.end();
+        }
+        space
+    }
+
+    /// One past the last page.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn used_pages(&self) -> u64 {
+        self.end - self.free_pages
+    }
+
+    /// Takes between one and `wanted` pages, without growing past `limit`.
+    ///
+    /// Low pages go first, which keeps the end of the file free to be cut off.
+    pub fn take(&mut self, wanted: u64, limit: u64) -> Option<Extent> {
+        let holes = || self.holes.iter().map(|(&first, &pages)| Extent { first, pages });
+        let room = limit.saturating_sub(self.end);
+        let is_riddled = self.free_pages > self.end / 4;
+        let hole = holes().find(|hole| hole.pages >= wanted).or_else(|| {
+            let largest = holes().max_by_key(|hole| hole.pages)?;
+            (largest.pages >= WORTHWHILE_PAGES || is_riddled || room == 0).then_some(largest)
+        });
+        let Some(hole) = hole else {
+            let grown = Extent { first: self.end, pages: wanted.min(room) };
+            self.end = grown.end();
+            return (grown.pages > 0).then_some(grown);
+        };
+        let taken = Extent { first: hole.first, pages: wanted.min(hole.pages) };
+        self.holes.remove(&hole.first);
+        if taken.pages < hole.pages {
+            self.holes.insert(taken.end(), hole.pages - taken.pages);
+        }
+        self.free_pages -= taken.pages;
+        Some(taken)
+    }
+
+    pub fn give_back(&mut self, extent: Extent) {
+        if extent.pages == 0 {
+            return;
+        }
+        self.free_pages += extent.pages;
+        let pages = extent.pages + self.holes.remove(&extent.end()).unwrap_or(0);
+        match self.holes.range_mut(..extent.end()).next_back() {
+            Some((first, before)) if first + *before >= extent.first => {
+                assert_eq!(first + *before, extent.first, "a page was freed twice");
+                *before += pages;
+            }
+            _ => drop(self.holes.insert(extent.first, pages)),
+        }
+    }
+
+    /// Moves the end down as far towards `goal` as the pages in use allow.
+    pub fn shrink_towards(&mut self, goal: u64) {
+        let Some((&first, &pages)) = self.holes.last_key_value() else { return };
+        if first + pages == self.end && goal < self.end {
+            self.holes.remove(&first);
+            self.free_pages -= pages;
+            self.end = goal.max(first);
+            self.give_back(Extent { first, pages: self.end - first });
+        }
+    }
+}

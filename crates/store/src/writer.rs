@@ -1,0 +1,109 @@
+//! Pours a group of records into free extents, with one write for each extent.
+//!
+//! Small records share a write, and a large one is cut wherever an extent ends. Records that are
+//! written together lie together and tend to be released together, which keeps holes large.
+
+use crate::disk::{Buffer, pages_for};
+use crate::piece::{self, Piece, Stamp};
+use crate::space::{Extent, Space};
+use crate::store::Place;
+use crate::{Disk, Error, PAGE_BYTES, Record};
+
+/// Where each byte of a group is to go.
+pub struct Layout {
+    /// One for each record.
+    pub places: Vec<Place>,
+    writes: Vec<(Extent, Vec<Cut>)>,
+}
+
+/// The part of a record's payload that makes one piece.
+struct Cut {
+    record: usize,
+    bytes: std::ops::Range<usize>,
+}
+
+fn pages_from(record: &Record, offset: usize) -> u64 {
+    pages_for(piece::header_bytes(&record.name, &record.label) + record.payload.len() - offset)
+}
+
+impl Layout {
+    /// Takes room for all of `records` from `space`, or for none. They are stamped from `first` on.
+    pub fn new(
+        records: &[Record],
+        first: Stamp,
+        space: &mut Space,
+        limit_pages: u64,
+    ) -> Result<Layout, Error> {
+        let stamps = (first.sequence..).map(|sequence| Stamp { sequence, ..first });
+        let places = stamps.take(records.len()).map(|stamp| Place { stamp, extents: vec![] });
+        let mut layout = Layout { places: places.collect(), writes: vec![] };
+        let mut later_pages: u64 = records.iter().map(|record| pages_from(record, 0)).sum();
+        let mut room = Extent { first: 0, pages: 0 };
+        for (index, record) in records.iter().enumerate() {
+            later_pages -= pages_from(record, 0);
+            let mut offset = 0;
+            while offset < record.payload.len() || layout.places[index].extents.is_empty() {
+                let needed = pages_from(record, offset);
+                if room.pages == 0 {
+                    let wanted = (needed + later_pages).min(piece::MAX_PAGES);
+                    let Some(taken) = space.take(wanted, limit_pages) else {
+                        layout.abandon(space);
+                        return Err(Error::Full);
+                    };
+                    room = taken;
+                    layout.writes.push((taken, vec![]));
+                }
+                let extent = Extent { first: room.first, pages: needed.min(room.pages) };
+                room = Extent { first: extent.end(), pages: room.pages - extent.pages };
+                offset = layout.cut(index, record, offset, extent);
+            }
+        }
+        Ok(layout)
+    }
+
+    /// Fills `extent` with `record` from `offset` on, and returns how far that got.
+    fn cut(&mut self, index: usize, record: &Record, offset: usize, extent: Extent) -> usize {
+        let header_bytes = piece::header_bytes(&record.name, &record.label);
+        let room_bytes = extent.pages as usize * PAGE_BYTES - header_bytes;
+        let end = record.payload.len().min(offset + room_bytes);
+        self.places[index].extents.push(extent);
+        let (_, cuts) = self.writes.last_mut().expect("the extent is part of a write");
+        cuts.push(Cut { record: index, bytes: offset..end });
+        end
+    }
+
+    /// Gives its room back.
+    pub fn abandon(self, space: &mut Space) {
+        self.writes.into_iter().for_each(|(extent, _)| space.give_back(extent));
+    }
+
+    /// Writes and flushes the `records` that it was made for.
+    pub fn write(
+        &self,
+        records: &[Record],
+        disk: &dyn Disk,
+        secret: u128,
+        buffer: &mut Buffer,
+    ) -> Result<(), Error> {
+        for (extent, cuts) in &self.writes {
+            let bytes = buffer.pages(extent.pages);
+            let mut page = extent.first;
+            for cut in cuts {
+                let Record { name, label, payload } = &records[cut.record];
+                let piece = Piece {
+                    stamp: self.places[cut.record].stamp,
+                    name,
+                    label,
+                    total_bytes: payload.len() as u64,
+                    offset: cut.bytes.start as u64,
+                    part: &payload[cut.bytes.clone()],
+                };
+                piece.seal(secret, page, &mut bytes[(page - extent.first) as usize * PAGE_BYTES..]);
+                page += piece.pages();
+            }
+            assert_eq!(page, extent.end(), "the pieces do not fill their extent");
+            disk.write(extent.first, bytes)?;
+        }
+        Ok(disk.flush()?)
+    }
+}

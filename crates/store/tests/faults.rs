@@ -1,0 +1,228 @@
+//! The store's guarantees, on disks that misbehave.
+
+#![allow(clippy::unwrap_used)]
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use stratus_store::{Disk, Entry, Error, Failure, PAGE_BYTES, Record, SimulatedDisk, Store};
+
+const CLUSTER: u64 = 7;
+const PAGE: u64 = PAGE_BYTES as u64;
+
+fn record(number: u64, bytes: usize) -> Record {
+    let mut payload = vec![0; bytes];
+    Rng::with_seed(number).fill(&mut payload);
+    let label = vec![number as u8; number as usize * 37 % 1000];
+    Record { name: number.to_be_bytes().to_vec(), label, payload: payload.into() }
+}
+
+fn open(disk: &SimulatedDisk) -> (Store, Vec<Entry>) {
+    Store::open(disk.clone(), CLUSTER, u64::MAX).unwrap()
+}
+
+fn holds(store: &Store, record: &Record) -> bool {
+    store.read(&record.name).is_ok_and(|payload| payload == record.payload)
+}
+
+#[test]
+fn what_was_confirmed_survives_any_mix_of_failures_and_power_cuts() {
+    let sized = |number: u64| record(number, (number * number * 131 % 40_000) as usize);
+    for seed in 0..300 {
+        let (mut rng, disk) = (Rng::with_seed(seed), SimulatedDisk::new(seed));
+        let mut store = open(&disk).0;
+        let mut confirmed = BTreeMap::new();
+        for _ in 0..120 {
+            match rng.u32(..12) {
+                0..5 => {
+                    let group: Vec<_> = (0..rng.u32(1..5)).map(|_| sized(rng.u64(..40))).collect();
+                    if store.write(&group).is_ok() {
+                        confirmed.extend(group.into_iter().map(|it| (it.name.clone(), it)));
+                    }
+                }
+                5..8 => {
+                    let name = rng.u64(..40).to_be_bytes().to_vec();
+                    store.release(&name);
+                    confirmed.remove(&name);
+                }
+                8 => {
+                    let halt = Failure::HaltAfter(rng.u32(..4));
+                    disk.fail(rng.choice([Failure::Flushes, Failure::Writes, halt]));
+                }
+                9 => disk.set_capacity(rng.u64(10..400) * PAGE),
+                10 => {
+                    disk.fail(None);
+                    assert!(store.scrub(u64::MAX).lost.is_empty(), "seed {seed}");
+                }
+                _ => {
+                    if rng.bool() {
+                        disk.lose_power()
+                    } else {
+                        disk.reopen()
+                    }
+                    let found;
+                    (store, found) = open(&disk);
+                    for Entry { name, label, bytes } in found {
+                        let record = sized(u64::from_be_bytes(name.try_into().unwrap()));
+                        assert_eq!((&label, bytes), (&record.label, record.payload.len() as u64));
+                        assert!(holds(&store, &record), "seed {seed}");
+                    }
+                    assert!(confirmed.values().all(|it| holds(&store, it)), "seed {seed}");
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_anywhere_costs_at_most_one_record() {
+    let disk = SimulatedDisk::new(1);
+    let records = [record(1, 100), record(2, 6000), record(3, 0)];
+    let store = open(&disk).0;
+    store.write(&records).unwrap();
+    for byte in 0..disk.pages().unwrap() * PAGE {
+        let damaged = disk.copy(byte);
+        damaged.flip_bit(byte * 8 + byte % 8);
+        let (reopened, found) = open(&damaged);
+        assert_eq!(reopened.disk_id(), store.disk_id());
+        assert!(found.len() >= if byte < 2 * PAGE { 3 } else { 2 }, "byte {byte}");
+        assert_eq!(records.iter().filter(|it| holds(&reopened, it)).count(), found.len());
+    }
+}
+
+#[test]
+fn rot_is_reported_once_and_the_record_can_be_written_again() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    let records = [record(1, 3000), record(2, 3000), record(3, 3000)];
+    store.write(&records).unwrap();
+    disk.flip_bit((2 * PAGE + 2000) * 8);
+    disk.flip_bit((4 * PAGE + 2000) * 8);
+    assert!(matches!(store.read(&records[0].name), Err(Error::Corrupt)));
+    assert!(matches!(store.read(&records[0].name), Err(Error::Missing)));
+    assert!(store.scrub(1).lost.is_empty());
+    assert_eq!(store.scrub(1).lost, [records[2].name.clone()]);
+    assert!(store.scrub(1).finished_round);
+    store.write(&records).unwrap();
+    assert!(records.iter().all(|record| holds(&store, record)));
+}
+
+#[test]
+fn scrubbing_mends_the_superblock() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    disk.flip_bit(100);
+    store.scrub(u64::MAX);
+    disk.flip_bit(PAGE * 8 + 100);
+    assert_eq!(open(&disk).0.disk_id(), store.disk_id());
+}
+
+#[test]
+fn a_disk_that_lost_both_superblocks_comes_back_empty_under_a_new_id() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    store.write(&[record(1, 100)]).unwrap();
+    disk.flip_bit(100);
+    disk.flip_bit(PAGE * 8 + 100);
+    let (reopened, found) = open(&disk);
+    assert!(found.is_empty() && reopened.disk_id() != store.disk_id());
+}
+
+#[test]
+fn an_unreadable_disk_is_not_mistaken_for_an_empty_one() {
+    let disk = SimulatedDisk::new(1);
+    open(&disk).0.write(&[record(1, 100)]).unwrap();
+    disk.fail(Some(Failure::Reads));
+    assert!(matches!(Store::open(disk.clone(), CLUSTER, u64::MAX), Err(Error::Failed(_))));
+    disk.fail(None);
+    assert_eq!(open(&disk).1.len(), 1);
+}
+
+#[test]
+fn a_failed_flush_is_not_redeemed_by_the_next() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    disk.fail(Some(Failure::Flushes));
+    assert!(matches!(store.write(&[record(1, 9000)]), Err(Error::Failed(_))));
+    disk.fail(None);
+    store.write(&[record(2, 100)]).unwrap();
+    assert!(matches!(store.read(&record(1, 0).name), Err(Error::Missing)));
+}
+
+#[test]
+fn the_newest_writing_of_a_name_is_the_one_found() {
+    let disk = SimulatedDisk::new(1);
+    for bytes in [9000, 100, 20_000, 5000] {
+        open(&disk).0.write(&[record(1, bytes)]).unwrap();
+        assert!(holds(&open(&disk).0, &record(1, bytes)));
+    }
+}
+
+#[test]
+fn a_payload_that_is_an_image_of_the_disk_yields_no_records() {
+    #[repr(align(4096))]
+    struct Aligned([u8; PAGE_BYTES]);
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    store.write(&[record(1, 100)]).unwrap();
+    let mut image = Aligned([0; PAGE_BYTES]);
+    disk.read(2, &mut image.0).unwrap();
+    store.release(&record(1, 0).name);
+    // One of these shifts puts the image at the start of a page.
+    for shift in PAGE_BYTES - 200..PAGE_BYTES {
+        let payload = Bytes::from([&vec![0; shift][..], &image.0].concat());
+        let copy = disk.copy(1);
+        let store = open(&copy).0;
+        store.release(&record(1, 0).name);
+        store.write(&[record(2, 0), Record { payload, ..record(0, 0) }]).unwrap();
+        copy.flip_bit(3 * PAGE * 8);
+        assert_eq!(open(&copy).1.len(), 1);
+    }
+}
+
+#[test]
+fn another_clusters_disk_is_refused_and_left_alone() {
+    let disk = SimulatedDisk::new(1);
+    open(&disk).0.write(&[record(1, 100)]).unwrap();
+    let version = disk.version();
+    let refusal = Store::open(disk.clone(), 8, u64::MAX);
+    assert!(matches!(refusal, Err(Error::OtherCluster { found: CLUSTER, expected: 8 })));
+    assert_eq!(disk.version(), version);
+}
+
+#[test]
+fn scattered_holes_take_a_large_record_when_the_budget_is_spent() {
+    let store = Store::open(SimulatedDisk::new(1), CLUSTER, 102 * PAGE).unwrap().0;
+    let small: Vec<_> = (0..100).map(|number| record(number, 100)).collect();
+    store.write(&small).unwrap();
+    assert_eq!(store.usage().available_bytes, 0);
+    let large = record(1000, 45 * PAGE_BYTES);
+    assert!(matches!(store.write(std::slice::from_ref(&large)), Err(Error::Full)));
+    small.iter().step_by(2).for_each(|record| store.release(&record.name));
+    store.write(std::slice::from_ref(&large)).unwrap();
+    assert!(holds(&store, &large));
+}
+
+#[test]
+fn the_file_stays_near_its_contents_under_churn_and_shrinks_afterwards() {
+    let (mut rng, disk) = (Rng::with_seed(1), SimulatedDisk::new(1));
+    let store = open(&disk).0;
+    let zeros = Bytes::from(vec![0; 2 << 20]);
+    let (mut live, mut peak_bytes) = (Vec::new(), 0);
+    for number in 0..3000 {
+        let payload = zeros.slice(..rng.usize(..zeros.len()) >> rng.u32(..8));
+        store.write(&[Record { payload, ..record(number, 0) }]).unwrap();
+        live.push(number);
+        peak_bytes = peak_bytes.max(store.usage().used_bytes);
+        if live.len() > 200 {
+            store.release(&live.swap_remove(rng.usize(..200)).to_be_bytes());
+        }
+    }
+    assert!(disk.pages().unwrap() * PAGE < peak_bytes * 5 / 4);
+    live.iter().for_each(|number| store.release(&number.to_be_bytes()));
+    assert_eq!(store.usage().used_bytes, 0);
+    store.scrub(u64::MAX);
+    store.scrub(u64::MAX);
+    assert!(disk.pages().unwrap() * PAGE < 17 << 20);
+}

@@ -1,0 +1,84 @@
+//! The store on a real file.
+
+#![allow(clippy::unwrap_used)]
+
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use stratus_store::{Caching, Entry, Error, FileDisk, Record, Store};
+
+fn record(number: u64, bytes: usize) -> Record {
+    let mut payload = vec![0; bytes];
+    fastrand::Rng::with_seed(number).fill(&mut payload);
+    Record { name: number.to_be_bytes().to_vec(), label: vec![1, 2], payload: payload.into() }
+}
+
+fn open(path: &Path) -> Result<(Store, Vec<Entry>), Error> {
+    Store::open(FileDisk::open(path)?, 7, u64::MAX)
+}
+
+#[test]
+fn records_of_every_size_come_back_after_a_restart() {
+    let sizes = [0, 1, 4023, 4024, 100_000, 3 << 20, 21 << 20, 100];
+    let records: Vec<_> = (0..).zip(sizes).map(|(number, bytes)| record(number, bytes)).collect();
+    for caching in [Caching::Direct, Caching::Buffered] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("new/folder/records");
+        let disk = FileDisk::open_with(&path, caching).unwrap();
+        Store::open(disk, 7, u64::MAX).unwrap().0.write(&records).unwrap();
+        let (store, found) = open(&path).unwrap();
+        assert_eq!(found.iter().map(|entry| entry.bytes as usize).collect::<Vec<_>>(), sizes);
+        assert!(records.iter().all(|record| store.read(&record.name).unwrap() == record.payload));
+    }
+}
+
+#[test]
+fn an_empty_store_takes_two_pages_and_cannot_be_opened_twice() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("records");
+    let _store = open(&path).unwrap();
+    assert_eq!(path.metadata().unwrap().len(), 8192);
+    assert!(matches!(open(&path), Err(Error::Locked)));
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("records");
+    drop(open(&path).unwrap());
+    let mut bytes = std::fs::read(&path).unwrap();
+    for copy in bytes.chunks_mut(4096) {
+        copy[8] = 2;
+        let checksum = twox_hash::XxHash3_64::oneshot(&copy[..504]);
+        copy[504..512].copy_from_slice(&checksum.to_le_bytes());
+    }
+    std::fs::write(&path, &bytes).unwrap();
+    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 2, expected: 1 })));
+    assert_eq!(std::fs::read(&path).unwrap(), bytes);
+}
+
+#[test]
+fn a_reader_racing_the_reuse_of_pages_gets_the_right_bytes_or_none() {
+    const LAST: u64 = 200;
+    let folder = tempfile::tempdir().unwrap();
+    let store = open(&folder.path().join("records")).unwrap().0;
+    let newest = AtomicU64::new(0);
+    std::thread::scope(|threads| {
+        for _ in 0..2 {
+            threads.spawn(|| {
+                while let number @ ..LAST = newest.load(Relaxed) {
+                    match store.read(&number.to_be_bytes()) {
+                        Ok(payload) => assert!(payload == record(number, 200_000).payload),
+                        Err(error) => assert!(matches!(error, Error::Missing), "{error}"),
+                    }
+                    assert!(store.scrub(1).lost.is_empty());
+                }
+            });
+        }
+        for number in 1..=LAST {
+            store.release(&(number - 1).to_be_bytes());
+            store.write(&[record(number, 200_000)]).unwrap();
+            newest.store(number, Relaxed);
+        }
+    });
+}
