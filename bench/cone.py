@@ -1,0 +1,77 @@
+"""The job's answer in one box, computed by the peers' kernel on the box's dependency cone.
+
+It shares no code with the engine. A cell hears observations up to 2 cells away, and those read 1
+cell further, so each iteration back in time widens the cone by 3.
+"""
+
+from collections.abc import Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+
+from bench import job
+from bench.job import Box
+from bench.peers import kernel
+from bench.peers.layout import to_columns, to_fields, to_rows
+from stratus.synthetic import SyntheticStorm
+
+_EMIT = 2
+_WIDENING = 3
+# Tiles with another between them never emit to the same cell, so they can share the totals.
+_TILE = 2 * _EMIT
+
+
+def start_of(box: Box, iterations: int, shape: tuple[int, int, int]) -> Box:
+    """The columns that `advance` needs: the cone, and room for what its outermost rows emit."""
+    return box.grown(_WIDENING * (iterations - 1) + 2 * _EMIT, shape)
+
+
+def advance(
+    storm: SyntheticStorm, cycle: int, state: Mapping[str, np.ndarray], box: Box, iterations: int
+) -> dict[str, np.ndarray]:
+    """The state in `box`, `iterations` after `state`, which covers `start_of` it."""
+    window = start_of(box, iterations, storm.shape)
+    columns = to_columns(state)
+    flat = columns.reshape(-1, storm.shape[0], 4)
+    totals = np.zeros((*flat.shape[:2], 5), np.int64)
+    heard = [box.grown(_WIDENING * left + _EMIT, storm.shape) for left in range(iterations)]
+    rows, starts = _by_tile(to_rows(storm.region(cycle, *heard[-1].slices)), storm.shape)
+    threads = job.cores()
+    stripes = np.array_split(np.arange(len(flat)), threads)
+
+    def trigger(tiles):
+        _trigger_tiles(rows, starts, tiles, flat, totals, storm.shape, tuple(window))
+
+    with ThreadPoolExecutor(threads) as pool:
+        for near in reversed(heard):
+            for tiles in _apart(near, storm.shape):
+                list(pool.map(trigger, (tiles[n::threads].copy() for n in range(threads))))
+            list(pool.map(lambda stripe: kernel.aggregate(flat, stripe, totals, stripe), stripes))
+    return to_fields(columns[box.within(window)])
+
+
+def _tiles_along(cells: int) -> int:
+    return -(-cells // _TILE)
+
+
+def _by_tile(rows: np.ndarray, shape: tuple[int, int, int]) -> tuple[np.ndarray, np.ndarray]:
+    """The rows sorted by tile and then height, and where each tile's begin."""
+    j, i = ((rows[:, axis].astype(np.float64) + 0.5).astype(np.int32) // _TILE for axis in (1, 2))
+    tile = j * _tiles_along(shape[2]) + i
+    counts = np.bincount(tile, minlength=_tiles_along(shape[1]) * _tiles_along(shape[2]))
+    order = np.argsort(tile.astype(np.int64) * shape[0] + rows[:, 0].astype(np.int64))
+    return rows[order], np.concatenate([[0], counts.cumsum()])
+
+
+def _apart(box: Box, shape: tuple[int, int, int]) -> Iterator[np.ndarray]:
+    """The tiles that touch a box, in four sets whose members do not touch each other."""
+    ys = np.arange(box.y0 // _TILE, _tiles_along(box.y1))
+    xs = np.arange(box.x0 // _TILE, _tiles_along(box.x1))
+    for dy, dx in np.ndindex(2, 2):
+        yield (ys[dy::2, None] * _tiles_along(shape[2]) + xs[dx::2]).ravel()
+
+
+@kernel.jit
+def _trigger_tiles(rows, starts, tiles, state, totals, grid, window):
+    for tile in tiles:
+        kernel.trigger(rows[starts[tile] : starts[tile + 1]], state, totals, grid, window)

@@ -1,0 +1,80 @@
+"""The job's fixed sizes, and the boxes and digests in which its answers are stated."""
+
+import hashlib
+import math
+import os
+from collections.abc import Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+import numpy as np
+
+from stratus.synthetic import FIELDS, SyntheticStorm
+
+ITERATIONS = 50
+CELL_BYTES = 16
+OBSERVATION_BYTES = 32
+# What shuffling every transition would move: 125 of them, each as large as its observation.
+NAIVE_SHUFFLE_BYTES = 125 * OBSERVATION_BYTES
+
+SIZES = ("tiny", "stand-in", "real-load", "full")
+_FULL_SIZE_MACHINES = 400
+_STAND_IN_MACHINES = 4
+
+
+class Box(NamedTuple):
+    """A half-open range of columns, at all heights."""
+
+    y0: int
+    y1: int
+    x0: int
+    x1: int
+
+    @classmethod
+    def whole(cls, shape: tuple[int, int, int]) -> "Box":
+        return cls(0, shape[1], 0, shape[2])
+
+    @property
+    def slices(self) -> tuple[slice, slice]:
+        return slice(self.y0, self.y1), slice(self.x0, self.x1)
+
+    def grown(self, by: int, shape: tuple[int, int, int]) -> "Box":
+        y0, y1, x0, x1 = self
+        return Box(max(y0 - by, 0), min(y1 + by, shape[1]), max(x0 - by, 0), min(x1 + by, shape[2]))
+
+    def within(self, outer: "Box") -> tuple[slice, slice]:
+        """Where this box lies in an array that covers `outer`."""
+        y0, y1, x0, x1 = self
+        return slice(y0 - outer.y0, y1 - outer.y0), slice(x0 - outer.x0, x1 - outer.x0)
+
+
+def workload(size: str, nodes: int, seed: int, *, even: bool = False) -> SyntheticStorm:
+    share = 0.0 if even else 0.8
+    if size == "tiny":
+        return SyntheticStorm((12, 45, 70), 6_000, seed, share, batch_rows=1_000)
+    machines = {"stand-in": _STAND_IN_MACHINES, "real-load": nodes, "full": _FULL_SIZE_MACHINES}
+    count = machines[size]
+    ny = round(180 * math.sqrt(count))
+    return SyntheticStorm((100, ny, round(180 * 280 * count / ny)), 750_000 * count, seed, share)
+
+
+def state_bytes(storm: SyntheticStorm) -> int:
+    return math.prod(storm.shape) * CELL_BYTES
+
+
+def cores() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def batches(storm: SyntheticStorm, cycle: int, indices: Iterable[int]) -> list[dict]:
+    """Makes batches on several cores: NumPy releases the interpreter's lock."""
+    with ThreadPoolExecutor(min(cores(), 4)) as pool:
+        return list(pool.map(lambda index: storm.batch(cycle, index), indices))
+
+
+def digest(fields: Mapping[str, np.ndarray]) -> str:
+    """SHA-256 of the four fields, one after another, each in (z, y, x) order."""
+    hasher = hashlib.sha256()
+    for name in FIELDS:
+        hasher.update(np.ascontiguousarray(fields[name], "<f4"))
+    return hasher.hexdigest()
