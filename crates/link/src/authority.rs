@@ -1,15 +1,21 @@
 //! A cluster's identity: the certificate authority whose key every node holds.
 
 use rcgen::{
-    BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, KeyPair, KeyUsagePurpose,
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose, date_time_ymd,
 };
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 
 /// The cluster's certificate or key cannot be made or used.
 #[derive(Debug, thiserror::Error)]
-pub enum IdentityError {
-    /// A certificate or key could not be made or parsed.
-    #[error("the cluster's certificate or key is unusable: {0}")]
-    Certificate(#[from] rcgen::Error),
+#[error("the cluster's certificate or key is unusable: {0}")]
+pub struct IdentityError(String);
+
+impl IdentityError {
+    pub(crate) fn new(cause: impl std::fmt::Display) -> Self {
+        Self(cause.to_string())
+    }
 }
 
 /// A cluster's certificate authority. Whoever holds it may join the cluster.
@@ -21,16 +27,53 @@ pub struct Authority {
     pub key_pem: String,
 }
 
+/// A certificate signed by an [`Authority`], with its key. It lives only in memory.
+pub struct Issued {
+    /// The certificate.
+    pub certificate: CertificateDer<'static>,
+    /// Its secret key.
+    pub key: PrivateKeyDer<'static>,
+}
+
 impl Authority {
     /// Makes the identity of a new cluster.
     pub fn generate() -> Result<Self, IdentityError> {
-        let key = KeyPair::generate()?;
-        let mut params = CertificateParams::default();
-        params.distinguished_name = DistinguishedName::new();
-        params.distinguished_name.push(DnType::CommonName, "Stratus cluster");
+        let key = KeyPair::generate().map_err(IdentityError::new)?;
+        let mut params = timeless(Vec::new(), "Stratus cluster")?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let certificate_pem = params.self_signed(&key)?.pem();
-        Ok(Self { certificate_pem, key_pem: key.serialize_pem() })
+        let certificate = params.self_signed(&key).map_err(IdentityError::new)?;
+        Ok(Self { certificate_pem: certificate.pem(), key_pem: key.serialize_pem() })
     }
+
+    /// Issues a certificate, with a fresh key, for these host names or IP addresses.
+    pub fn issue(&self, names: Vec<String>) -> Result<Issued, IdentityError> {
+        let signer = KeyPair::from_pem(&self.key_pem).map_err(IdentityError::new)?;
+        let issuer =
+            Issuer::from_ca_cert_pem(&self.certificate_pem, signer).map_err(IdentityError::new)?;
+        let key = KeyPair::generate().map_err(IdentityError::new)?;
+        let mut params = timeless(names, "Stratus node")?;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let certificate = params.signed_by(&key, &issuer).map_err(IdentityError::new)?;
+        let key = PrivatePkcs8KeyDer::from(key.serialize_der()).into();
+        Ok(Issued { certificate: certificate.into(), key })
+    }
+
+    pub(crate) fn certificate(&self) -> Result<CertificateDer<'static>, IdentityError> {
+        CertificateDer::from_pem_slice(self.certificate_pem.as_bytes()).map_err(IdentityError::new)
+    }
+}
+
+/// Valid at any time that a clock can show, so that a jumping clock cuts no link. Expiry would
+/// protect nothing: every node holds the key that issues certificates.
+fn timeless(names: Vec<String>, subject: &str) -> Result<CertificateParams, IdentityError> {
+    let mut params = CertificateParams::new(names).map_err(IdentityError::new)?;
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, subject);
+    Ok(params)
 }

@@ -1,0 +1,172 @@
+//! The end of a connection that answers.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::{Buf, Bytes};
+use tokio::io::AsyncRead;
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::frame::{CallId, Message, Reader};
+use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
+use crate::outbox::Sent;
+use crate::socket::Socket;
+use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+
+pub(crate) type Callee = Connection<Ticket>;
+
+/// Names a question that arrived. No two of one link's questions share a ticket.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// What other nodes send to this one.
+pub enum Arrival {
+    /// A question, and the means to answer it.
+    Question(Bytes, Responder),
+    /// Nobody waits for this earlier question's answer any more.
+    Abandoned(Ticket),
+}
+
+/// Answers one question. If it is dropped instead, the caller gets [`LinkError::Unanswered`].
+pub struct Responder {
+    callee: Arc<Callee>,
+    call: CallId,
+    ticket: Ticket,
+    answer: Option<Payload>,
+}
+
+impl Responder {
+    /// The name under which the question may be [`Arrival::Abandoned`].
+    pub fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
+    /// Sends the answer, if the caller still waits for it.
+    pub fn answer(mut self, answer: impl Into<Payload>) {
+        let answer = answer.into();
+        if answer.remaining() <= MESSAGE_BYTES_MAX {
+            self.answer = Some(answer);
+        } else {
+            tracing::error!(bytes = answer.remaining(), "an answer is too large for a link");
+        }
+    }
+}
+
+impl Drop for Responder {
+    fn drop(&mut self) {
+        self.callee.post(|state| match (state.open.remove(&self.call), self.answer.take()) {
+            (Some(_), Some(answer)) => state.outbox.send(self.call, answer),
+            (Some(_), None) => state.outbox.cancel(self.call),
+            (None, _) => {}
+        });
+    }
+}
+
+impl Callee {
+    /// Hands on questions until the connection ends, then abandons those still open.
+    pub async fn serve(
+        self: Arc<Self>,
+        endpoint: Arc<Endpoint>,
+        (stream, from): (TcpStream, SocketAddr),
+        arrivals: mpsc::Sender<Arrival>,
+    ) {
+        let traffic = async {
+            // Boxed, so that the task does not keep the handshake's memory for life.
+            let (reading, writing) = match Box::pin(self.accept(&endpoint, stream)).await {
+                Ok(stream) => tokio::io::split(stream),
+                Err(error) => return error,
+            };
+            tokio::select! {
+                error = self.read(reading, &endpoint, &arrivals) => error,
+                error = self.write(writing) => error,
+            }
+        };
+        let (why, open) = self.run(traffic).await;
+        endpoint.report(from, &why);
+        for ticket in open.into_values() {
+            drop(arrivals.send(Arrival::Abandoned(ticket)).await);
+        }
+    }
+
+    async fn accept(
+        &self,
+        endpoint: &Endpoint,
+        stream: TcpStream,
+    ) -> io::Result<tokio_rustls::server::TlsStream<Socket>> {
+        let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
+        let handshake = endpoint.tls.acceptor.accept(socket);
+        // Until the handshake ends the peer may be anyone, and must not hold a socket for long.
+        let mut stream =
+            tokio::time::timeout(endpoint.tick * 4 * SILENT_TICKS, handshake).await??;
+        stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);
+        Ok(stream)
+    }
+
+    async fn read(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + Unpin,
+        endpoint: &Endpoint,
+        arrivals: &mpsc::Sender<Arrival>,
+    ) -> io::Error {
+        let mut reader = Reader::new(stream);
+        loop {
+            let message = match reader.next().await {
+                Ok(message) => message,
+                Err(error) => return error,
+            };
+            // Room is found first, so that a ticket cannot be lost if the connection ends here.
+            let room = arrivals.reserve().await;
+            let arrival = match message {
+                Message::Data(call, question) => self.open(call, question, endpoint.ticket()),
+                Message::Cancel(call) => self.abandon(call),
+                Message::Ping => {
+                    self.post(|state| state.outbox.ping());
+                    None
+                }
+            };
+            if let (Ok(room), Some(arrival)) = (room, arrival) {
+                room.send(arrival);
+            }
+        }
+    }
+
+    fn open(self: &Arc<Self>, call: CallId, question: Bytes, ticket: Ticket) -> Option<Arrival> {
+        let mut state = self.state.lock();
+        state.open.insert(call, ticket);
+        let within_limit = state.open.len() <= CALLS_MAX;
+        drop(state);
+        let responder = Responder { callee: self.clone(), call, ticket, answer: None };
+        within_limit.then_some(Arrival::Question(question, responder))
+    }
+
+    fn abandon(&self, call: CallId) -> Option<Arrival> {
+        self.post(|state| {
+            if state.outbox.withdraw(call) == Sent::Part {
+                state.outbox.cancel(call);
+            }
+            state.open.remove(&call).map(Arrival::Abandoned)
+        })
+    }
+
+    /// Gives a sign of life while a long question arrives, since the caller's pings queue behind
+    /// it on a slow network. Closing is left to the caller, unless it seems to have vanished: a
+    /// call that crossed our close would take this process for gone.
+    pub fn tick(&self) {
+        let heard = self.activity.heard.swap(false, Relaxed);
+        let spoke = self.activity.spoke.swap(false, Relaxed);
+        let quiet_ticks = {
+            let mut state = self.state.lock();
+            state.quiet_ticks = if heard { 0 } else { state.quiet_ticks + 1 };
+            state.quiet_ticks
+        };
+        if quiet_ticks >= 2 * IDLE_TICKS {
+            self.end(LinkError::Silent);
+        } else if heard && !spoke {
+            self.post(|state| state.outbox.ping());
+        }
+    }
+}

@@ -1,0 +1,138 @@
+//! The end of a connection that asks.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use bytes::{Buf, Bytes};
+use tokio::io::AsyncRead;
+use tokio::sync::oneshot;
+
+use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::frame::{CallId, Message, Reader};
+use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
+use crate::outbox::Sent;
+use crate::socket::{self, Socket};
+use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+
+type Outcome = Result<Bytes, LinkError>;
+pub(crate) type Caller = Connection<oneshot::Sender<Outcome>>;
+
+/// A call under way. It resolves to the answer, and dropping it cancels the call.
+#[must_use = "dropping a call cancels it"]
+pub struct Call {
+    outcome: oneshot::Receiver<Outcome>,
+    open: Option<(Arc<Caller>, CallId)>,
+}
+
+impl Future for Call {
+    type Output = Outcome;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+        let outcome = ready!(Pin::new(&mut self.outcome).poll(context));
+        self.open = None;
+        Poll::Ready(outcome.unwrap_or_else(|_| Err(LinkError::closed())))
+    }
+}
+
+impl Drop for Call {
+    fn drop(&mut self) {
+        let Some((caller, call)) = self.open.take() else { return };
+        caller.post(|state| {
+            if state.open.remove(&call).is_some() && state.outbox.withdraw(call) != Sent::Nothing {
+                state.outbox.cancel(call);
+            }
+        });
+    }
+}
+
+impl Caller {
+    pub fn call(self: &Arc<Self>, call: CallId, question: Payload) -> Call {
+        let (sender, outcome) = oneshot::channel();
+        self.post(|state| {
+            let refusal = if question.remaining() > MESSAGE_BYTES_MAX {
+                Some(LinkError::TooLarge(question.remaining()))
+            } else if state.open.len() >= CALLS_MAX {
+                Some(LinkError::Busy)
+            } else {
+                state.end.clone()
+            };
+            if let Some(error) = refusal {
+                return drop(sender.send(Err(error)));
+            }
+            // Silence counts from when there is something to hear.
+            if state.open.is_empty() {
+                state.quiet_ticks = 0;
+            }
+            state.open.insert(call, sender);
+            state.outbox.send(call, question);
+        });
+        Call { outcome, open: Some((self.clone(), call)) }
+    }
+
+    /// Connects, carries calls until the connection ends, then fails those still open.
+    pub async fn serve(self: Arc<Self>, endpoint: Arc<Endpoint>, to: SocketAddr) {
+        let traffic = async {
+            // Boxed, so that the task does not keep the handshake's memory for life.
+            let (reading, writing) = match Box::pin(self.connect(&endpoint, to)).await {
+                Ok(stream) => tokio::io::split(stream),
+                Err(error) => return error,
+            };
+            tokio::select! {
+                error = self.read(reading) => error,
+                error = self.write(writing) => error,
+            }
+        };
+        let (why, open) = self.run(traffic).await;
+        endpoint.report(to, &why);
+        for sender in open.into_values() {
+            drop(sender.send(Err(why.clone())));
+        }
+    }
+
+    async fn connect(
+        &self,
+        endpoint: &Endpoint,
+        to: SocketAddr,
+    ) -> io::Result<tokio_rustls::client::TlsStream<Socket>> {
+        let stream = socket::connect(endpoint.address.ip(), to).await?;
+        let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
+        let mut stream = endpoint.tls.connector.connect(endpoint.tls.name.clone(), socket).await?;
+        stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);
+        Ok(stream)
+    }
+
+    async fn read(&self, stream: impl AsyncRead + Unpin) -> io::Error {
+        let mut reader = Reader::new(stream);
+        loop {
+            let (call, outcome) = match reader.next().await {
+                Ok(Message::Data(call, answer)) => (call, Ok(answer)),
+                Ok(Message::Cancel(call)) => (call, Err(LinkError::Unanswered)),
+                Ok(Message::Ping) => continue,
+                Err(error) => return error,
+            };
+            let sender = self.state.lock().open.remove(&call);
+            if let Some(sender) = sender {
+                drop(sender.send(outcome));
+            }
+        }
+    }
+
+    /// Pings a quiet callee, gives up on a silent one, and closes a connection long unused.
+    pub fn tick(&self) {
+        let heard = self.activity.heard.swap(false, Relaxed);
+        let (waiting, quiet_ticks) = {
+            let mut state = self.state.lock();
+            state.quiet_ticks = if heard { 0 } else { state.quiet_ticks + 1 };
+            (!state.open.is_empty(), state.quiet_ticks)
+        };
+        if quiet_ticks >= if waiting { SILENT_TICKS } else { IDLE_TICKS } {
+            self.end(LinkError::Silent);
+        } else if waiting && quiet_ticks > 0 {
+            self.post(|state| state.outbox.ping());
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! What the two ends of a connection have in common: open calls, an outbox, and one way to end.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Buf;
+use parking_lot::Mutex;
+use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
+
+use crate::LinkError;
+use crate::frame::{CLASSES, CallId, FRAME_BYTES_MAX};
+use crate::outbox::Outbox;
+use crate::socket::Activity;
+
+/// The most calls that may be open on one connection.
+pub(crate) const CALLS_MAX: usize = 16_384;
+
+/// Lets rustls encrypt all the frames of one write before it makes a system call.
+pub(crate) const TLS_BUFFER_BYTES: Option<usize> = Some((CLASSES + 1) * FRAME_BYTES_MAX);
+
+/// One end of a connection. `T` is what it keeps for each open call.
+pub(crate) struct Connection<T> {
+    pub state: Mutex<State<T>>,
+    pub activity: Arc<Activity>,
+    sendable: Notify,
+    ended: CancellationToken,
+}
+
+pub(crate) struct State<T> {
+    pub open: BTreeMap<CallId, T>,
+    pub outbox: Outbox,
+    /// Ticks in a row in which nothing was heard.
+    pub quiet_ticks: u32,
+    /// Why the connection ended. No call is opened afterwards.
+    pub end: Option<LinkError>,
+}
+
+impl<T> Connection<T> {
+    pub fn new() -> Arc<Self> {
+        let state =
+            State { open: BTreeMap::new(), outbox: Outbox::default(), quiet_ticks: 0, end: None };
+        Arc::new(Self {
+            state: Mutex::new(state),
+            activity: Arc::default(),
+            sendable: Notify::new(),
+            ended: CancellationToken::new(),
+        })
+    }
+
+    /// Changes the state, and has the writer look at the outbox.
+    pub fn post<R>(&self, change: impl FnOnce(&mut State<T>) -> R) -> R {
+        let result = change(&mut self.state.lock());
+        self.sendable.notify_one();
+        result
+    }
+
+    /// Ends the connection. The first reason given stands.
+    pub fn end(&self, why: LinkError) {
+        self.state.lock().end.get_or_insert(why);
+        self.ended.cancel();
+    }
+
+    /// Runs `traffic` until it fails or the connection is ended. Returns why, and the open calls.
+    pub async fn run(
+        &self,
+        traffic: impl Future<Output = io::Error>,
+    ) -> (LinkError, BTreeMap<CallId, T>) {
+        let why = self.ended.run_until_cancelled(traffic).await.map_or(LinkError::Gone, Into::into);
+        let mut state = self.state.lock();
+        state.outbox = Outbox::default();
+        (state.end.get_or_insert(why).clone(), std::mem::take(&mut state.open))
+    }
+
+    /// Sends whatever is posted, until the stream fails.
+    pub async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Error {
+        loop {
+            let mut frames = self.state.lock().outbox.next_frames();
+            let bytes = frames.remaining();
+            if bytes == 0 {
+                self.sendable.notified().await;
+                continue;
+            }
+            let written = async {
+                stream.write_all_buf(&mut frames).await?;
+                stream.flush().await
+            };
+            if let Err(error) = written.await {
+                return error;
+            }
+            // A socket that is always ready must not keep the thread from the control lane.
+            if bytes >= FRAME_BYTES_MAX {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}

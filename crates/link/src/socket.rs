@@ -1,0 +1,158 @@
+//! TCP as links need it: tuned, counted, and read in large gulps without a buffer of its own.
+
+use std::cell::Cell;
+use std::io::{self, IoSlice};
+use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::task::{Context, Poll, ready};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::frame::FRAME_BYTES_MAX;
+
+/// Every node of a large cluster may call a new leader at the same moment.
+const BACKLOG: u32 = 4096;
+
+/// Room for a frame and the TLS records' own bytes.
+const GULP_BYTES: usize = FRAME_BYTES_MAX + (8 << 10);
+
+thread_local! {
+    /// A socket borrows this while it holds unread bytes, so a quiet connection owns no buffer.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
+
+fn unconnected(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // On outgoing sockets too, or one could keep a restarting neighbour from its port.
+    socket.set_reuseaddr(true)?;
+    Ok(socket)
+}
+
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = unconnected(address)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+/// Connects from `own`, if that is a specific address, so that a firewall can tell nodes apart.
+pub(crate) async fn connect(own: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = unconnected(to)?;
+    if !own.is_unspecified() && own.is_ipv4() == to.is_ipv4() {
+        // Otherwise each connection reserves a port, and 1,000 nodes on one address run out.
+        #[cfg(target_os = "linux")]
+        nix::sys::socket::setsockopt(
+            &socket,
+            nix::sys::socket::sockopt::IpBindAddressNoPort,
+            &true,
+        )?;
+        socket.bind(SocketAddr::new(own, 0))?;
+    }
+    socket.connect(to).await
+}
+
+/// Bytes on the wire, over all of a link's connections.
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub sent_bytes: AtomicU64,
+    pub received_bytes: AtomicU64,
+}
+
+/// Whether one connection has moved any bytes since these were last cleared.
+#[derive(Default)]
+pub(crate) struct Activity {
+    pub heard: AtomicBool,
+    pub spoke: AtomicBool,
+}
+
+pub(crate) struct Socket {
+    stream: TcpStream,
+    meter: Arc<Meter>,
+    activity: Arc<Activity>,
+    /// rustls asks for a few kilobytes at a time, which would cost a system call each.
+    gulp: Vec<u8>,
+    consumed: usize,
+}
+
+impl Socket {
+    pub fn new(stream: TcpStream, meter: Arc<Meter>, activity: Arc<Activity>) -> io::Result<Self> {
+        stream.set_nodelay(true)?;
+        // What the kernel has queued can be neither overtaken nor withdrawn.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * FRAME_BYTES_MAX as u32)?;
+        Ok(Self { stream, meter, activity, gulp: Vec::new(), consumed: 0 })
+    }
+
+    fn poll_gulp(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        ready!(self.stream.poll_read_ready(context))?;
+        let mut gulp = SPARE.take();
+        gulp.clear();
+        gulp.reserve(GULP_BYTES);
+        let read = tokio_util::io::poll_read_buf(Pin::new(&mut self.stream), context, &mut gulp);
+        if gulp.is_empty() {
+            SPARE.set(gulp);
+        } else {
+            self.meter.received_bytes.fetch_add(gulp.len() as u64, Relaxed);
+            self.activity.heard.store(true, Relaxed);
+            (self.gulp, self.consumed) = (gulp, 0);
+        }
+        read.map_ok(|_| ())
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        into: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.gulp.is_empty() {
+            ready!(self.poll_gulp(context))?;
+            if self.gulp.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
+        }
+        let end = self.gulp.len().min(self.consumed + into.remaining());
+        into.put_slice(&self.gulp[self.consumed..end]);
+        self.consumed = end;
+        if end == self.gulp.len() {
+            SPARE.set(std::mem::take(&mut self.gulp));
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, slices))?;
+        self.meter.sent_bytes.fetch_add(written as u64, Relaxed);
+        self.activity.spoke.store(true, Relaxed);
+        Poll::Ready(Ok(written))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}

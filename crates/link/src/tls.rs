@@ -1,0 +1,71 @@
+//! The TLS settings of both ends of a link.
+
+use std::sync::Arc;
+
+use rustls::client::Resumption;
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::ServerName;
+use rustls::server::WebPkiClientVerifier;
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{Authority, IdentityError};
+
+/// The name in every node's certificate. It proves membership of the cluster, not an address.
+const NODE_NAME: &str = "node.stratus.internal";
+
+/// The layout of frames. The handshake compares it, along with the version of their payloads.
+const FRAME_VERSION: u32 = 1;
+
+/// The cryptography that Stratus uses everywhere, with the cheapest cipher first.
+pub fn provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    provider
+        .cipher_suites
+        .sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+pub(crate) struct Tls {
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+    pub name: ServerName<'static>,
+}
+
+impl Tls {
+    pub fn new(authority: &Authority, wire_version: u32) -> Result<Self, IdentityError> {
+        let own = authority.issue(vec![NODE_NAME.to_owned()])?;
+        let mut roots = RootCertStore::empty();
+        roots.add(authority.certificate()?).map_err(IdentityError::new)?;
+        let roots = Arc::new(roots);
+        let protocols = vec![format!("stratus/{FRAME_VERSION}.{wire_version}").into_bytes()];
+
+        let mut client = ClientConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(IdentityError::new)?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![own.certificate.clone()], own.key.clone_key())
+            .map_err(IdentityError::new)?;
+        client.alpn_protocols = protocols.clone();
+        client.resumption = Resumption::disabled();
+
+        let members = WebPkiClientVerifier::builder_with_provider(roots, provider())
+            .build()
+            .map_err(IdentityError::new)?;
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_protocol_versions(&[&TLS13])
+            .map_err(IdentityError::new)?
+            .with_client_cert_verifier(members)
+            .with_single_cert(vec![own.certificate], own.key)
+            .map_err(IdentityError::new)?;
+        server.alpn_protocols = protocols;
+        server.send_tls13_tickets = 0;
+
+        Ok(Self {
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+            name: NODE_NAME.try_into().map_err(IdentityError::new)?,
+        })
+    }
+}
