@@ -1,0 +1,118 @@
+//! Whatever goes in comes out, and nothing that comes in can crash the decoder.
+
+use bytes::Bytes;
+use proptest::prelude::*;
+use stratus_codec::{DecodeError, HISTORY, decode, encode};
+use stratus_grid::{Cells, Dtype, Field, Region, Schema};
+
+fn schema_of(dtypes: &[Dtype]) -> Schema {
+    Schema(dtypes.iter().map(|&dtype| Field { name: String::new(), dtype }).collect())
+}
+
+fn cells_of(schema: &Schema, count: u32, value: impl Fn(u32) -> f64) -> Cells {
+    let field_bytes = |field: &Field, value: f64| match field.dtype {
+        Dtype::F4 => (value as f32).to_le_bytes().to_vec(),
+        Dtype::F8 => value.to_le_bytes().to_vec(),
+        Dtype::I4 => (value as i32).to_le_bytes().to_vec(),
+        Dtype::I8 => (value as i64).to_le_bytes().to_vec(),
+    };
+    let values = (0..count).map(value);
+    let bytes = values.flat_map(|value| schema.0.iter().flat_map(move |it| field_bytes(it, value)));
+    Cells::new(Region { low: [0; 3], high: [1, 1, count] }, bytes.collect::<Vec<_>>())
+}
+
+/// A converging field, newest first.
+fn converging(schema: &Schema, count: u32) -> Vec<Cells> {
+    let at = |k, cell| 9.0 * f64::from(cell % 61) - 200.0 + 0.97f64.powi(k) * f64::from(cell % 7);
+    (0..=HISTORY as i32).rev().map(|k| cells_of(schema, count, |cell| at(k, cell))).collect()
+}
+
+/// Converging iterations, with some words replaced by awkward ones.
+fn iterations() -> impl Strategy<Value = (Schema, Vec<Cells>)> {
+    let dtype = prop::sample::select(vec![Dtype::F4, Dtype::F8, Dtype::I4, Dtype::I8]);
+    let dtypes = prop_oneof![
+        prop::collection::vec(dtype.clone(), 1..6),
+        (dtype, 1..6usize).prop_map(|(dtype, count)| vec![dtype; count]),
+    ];
+    let special = [0, 1, 1 << 31, u32::MAX, 0x7f80_0000, 0x7f80_0001, 0x7ff0_0000, 0xfff0_0001];
+    let word = prop_oneof![any::<u32>(), prop::sample::select(special.to_vec())];
+    let damage =
+        prop::collection::vec((0..=HISTORY, prop_oneof![0..8usize, 0..9999usize], word), 0..99);
+    (dtypes, 1..1200u32, damage).prop_map(|(dtypes, count, damage)| {
+        let schema = schema_of(&dtypes);
+        let mut iterations = converging(&schema, count);
+        for (age, place, word) in damage {
+            let mut bytes = iterations[age].bytes().to_vec();
+            let words = bytes.as_chunks_mut().0;
+            words[place % words.len()] = word.to_le_bytes();
+            iterations[age] = Cells::new(iterations[age].region(), bytes);
+        }
+        (schema, iterations)
+    })
+}
+
+proptest! {
+    #[test]
+    fn every_bit_comes_back_and_never_in_more_bytes(
+        (schema, iterations) in iterations(),
+        depth in 0..=HISTORY,
+    ) {
+        let (cells, past) = (&iterations[0], &iterations[1..]);
+        let coded = encode(cells, &schema, &past[..depth]);
+        prop_assert!(coded.len() <= cells.bytes().len());
+        for given in depth..=HISTORY {
+            let decoded = decode(&coded, cells.region(), &schema, &past[..given]);
+            prop_assert_eq!(decoded.as_ref(), Ok(cells));
+        }
+    }
+
+    #[test]
+    fn damaged_bytes_never_crash_the_decoder(
+        (schema, iterations) in iterations(),
+        damage in prop::collection::vec(any::<(usize, u8)>(), 0..5),
+        cut in 0..3usize,
+    ) {
+        let mut coded = encode(&iterations[0], &schema, &iterations[1..]).to_vec();
+        let length = coded.len();
+        damage.into_iter().for_each(|(place, byte)| coded[place % length] = byte);
+        coded.truncate(length - cut);
+        let _ = decode(&coded.into(), iterations[0].region(), &schema, &iterations[1..]);
+    }
+}
+
+#[test]
+fn with_no_past_the_cells_are_not_even_copied() {
+    let schema = schema_of(&[Dtype::F4]);
+    let cells = cells_of(&schema, 100, f64::from);
+    assert_eq!(encode(&cells, &schema, &[]).as_ptr(), cells.bytes().as_ptr());
+}
+
+#[test]
+fn a_converging_field_takes_under_five_bits_a_value() {
+    let schema = schema_of(&[Dtype::F4; 4]);
+    let iterations = converging(&schema, 5000);
+    assert!(encode(&iterations[0], &schema, &iterations[1..]).len() * 8 < 5000 * 4 * 5);
+}
+
+#[test]
+fn too_short_a_past_is_an_error() {
+    let schema = schema_of(&[Dtype::F4]);
+    let iterations = converging(&schema, 5000);
+    let coded = encode(&iterations[0], &schema, &iterations[1..]);
+    for given in 0..HISTORY {
+        let decoded = decode(&coded, iterations[0].region(), &schema, &iterations[1..][..given]);
+        assert_eq!(decoded, Err(DecodeError::MissingHistory));
+    }
+    assert!(decode(&Bytes::new(), iterations[0].region(), &schema, &iterations[1..]).is_err());
+}
+
+/// Disks hold these bytes, so every release on every processor has to agree on them.
+#[test]
+fn the_format_is_stable() {
+    let schema = schema_of(&[Dtype::F4, Dtype::F8, Dtype::I4]);
+    let at = |k: i32, cell| f64::from(cell) * 1.1 + 1.0 / f64::from(k + 20);
+    let iterations = [3, 2, 1, 0].map(|k| cells_of(&schema, 700, |cell| at(k, cell)));
+    let coded = encode(&iterations[0], &schema, &iterations[1..]);
+    let hash = coded.iter().fold(0u32, |hash, &byte| hash.wrapping_mul(31) ^ u32::from(byte));
+    assert_eq!((coded.len(), hash), (3221, 3_037_963_052));
+}
