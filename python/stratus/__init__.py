@@ -12,6 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from stratus.errors import (
     AccessError,
+    CancelledError,
     CapacityError,
     ConflictError,
     Error,
@@ -24,20 +25,25 @@ from stratus.errors import (
 )
 
 if TYPE_CHECKING:
-    from stratus import models
-    from stratus.cluster import Cluster, connect
+    from stratus import models, plot
+    from stratus.client.cluster import Cluster, connect
+    from stratus.client.history import Ack
+    from stratus.client.simulation import Simulation
+    from stratus.grid import Grid
     from stratus.local import LocalCluster
     from stratus.model import Max, Min, Model, Sum, nearby
     from stratus.reference import reference
-    from stratus.simulation import Simulation
 
 __all__ = [
     "AccessError",
+    "Ack",
+    "CancelledError",
     "CapacityError",
     "Cluster",
     "ConflictError",
     "Error",
     "ExpiredError",
+    "Grid",
     "InvalidError",
     "LaunchError",
     "LocalCluster",
@@ -52,18 +58,21 @@ __all__ = [
     "connect",
     "models",
     "nearby",
+    "plot",
     "reference",
 ]
 
 # Numba, Arrow and xarray take seconds to import, and `stratus status` needs none of them.
 _HOMES = {
-    "cluster": ["Cluster", "connect"],
+    "client.cluster": ["Cluster", "connect"],
+    "client.history": ["Ack"],
+    "client.simulation": ["Simulation"],
+    "grid": ["Grid"],
     "local": ["LocalCluster"],
     "model": ["Max", "Min", "Model", "Sum", "nearby"],
     "reference": ["reference"],
-    "simulation": ["Simulation"],
 }
-_SUBMODULES = ["models"]
+_SUBMODULES = ["models", "plot"]
 
 
 class _Package(ModuleType):

@@ -1,5 +1,8 @@
 """Everything that Stratus raises. Each message says what was wrong and what to do."""
 
+from collections.abc import Sequence
+from typing import Any
+
 
 class Error(Exception):
     """The base of every error that Stratus raises."""
@@ -11,6 +14,9 @@ class ModelError(Error):
 
 class InvalidError(Error, ValueError):
     """An argument or a batch was refused whole. Nothing changed."""
+
+    #: For a batch: each `reason`, with its `column`, the number of `rows` and the `first_row`.
+    reasons: Sequence[dict[str, Any]] = ()
 
 
 class ConflictError(Error):
@@ -31,6 +37,10 @@ class AccessError(Error):
 
 class CapacityError(Error):
     """The cluster has too little memory or disk for this."""
+
+
+class CancelledError(Error):
+    """Someone cancelled the run. The simulation keeps its commits, and `run` carries on."""
 
 
 class UnavailableError(Error):

@@ -1,0 +1,154 @@
+"""`stratus run`: the whole job, from a model file and a folder of observations."""
+
+import contextlib
+import importlib
+import os
+import runpy
+import sys
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+import click
+
+from stratus.client.cluster import Cluster, connect
+from stratus.errors import InvalidError
+
+if TYPE_CHECKING:
+    from stratus.client.history import Ack
+    from stratus.client.simulation import Simulation
+    from stratus.grid import Grid
+    from stratus.model import Model
+
+
+@dataclass(frozen=True)
+class Job:
+    """What a model file defines."""
+
+    name: str
+    model: "Model"
+    grid: "Grid | None" = None
+    initial: Any = None
+
+    @classmethod
+    def load(cls, source: str) -> Self:
+        """Runs a Python file, or takes a model of `stratus.models` by name."""
+        from stratus.model import Model
+
+        if not Path(source).is_file():
+            stock = getattr(importlib.import_module("stratus.models"), source, None)
+            if not isinstance(stock, Model):
+                raise InvalidError(f"{source} is neither a file nor one of `stratus.models`.")
+            return cls(source, stock)
+        sys.path.insert(0, str(Path(source).resolve().parent))
+        names = runpy.run_path(source)
+        if not isinstance(names.get("model"), Model):
+            raise InvalidError(f"{source} must define `model`, a `stratus.Model`.")
+        return cls(Path(source).stem, names["model"], names.get("grid"), names.get("initial"))
+
+
+@click.command()
+@click.argument("model_file")
+@click.argument("observations", nargs=-1, type=click.Path(exists=True, path_type=Path))
+@click.option("--name", help="The simulation to create or resume.  [default: the file's name]")
+@click.option("--initial", metavar="PATH", help="Zarr, NetCDF or .npz.  [default: the file's]")
+@click.option("--until", type=int, help="[default: until every batch has had its lifetime]")
+@click.option("--output", "-o", metavar="PATH", help="Export the result to this Zarr folder.")
+@click.option("--plot", metavar="PATH", help="Draw the result's middle level in this picture.")
+@click.option("--priority", type=int, help="Higher goes first.")
+@click.option(
+    "--cluster",
+    "where",
+    metavar="WHERE",
+    envvar="STRATUS_CLUSTER",
+    show_envvar=True,
+    help="A cluster folder, or a node's URL.  [default: a local cluster for this job alone]",
+)
+@click.option("--nodes", type=int, help="The size of that local cluster.  [default: 4]")
+def run(
+    model_file: str,
+    observations: tuple[Path, ...],
+    name: str | None,
+    initial: str | None,
+    until: int | None,
+    output: str | None,
+    plot: str | None,
+    priority: int | None,
+    where: str | None,
+    nodes: int | None,
+) -> None:
+    """Run a model on Parquet or radar files, or folders of them.
+
+    MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
+    a stock model, such as `storm`. Each file is a batch named after it, so running the same
+    command again sends only what is new and carries on from the last commit.
+    """
+    job = Job.load(model_file)
+    if until is None and (not observations or job.model.lifetime is None):
+        raise click.UsageError("Give --until: no batch's lifetime says when to stop.")
+    with _cluster(where, nodes) as cluster:
+        simulation = cluster.simulation(
+            name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
+        )
+        acks = _ingest(simulation, observations)
+        if until is None:
+            until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
+        simulation.run(until)
+        state = simulation.read(until)
+        click.echo(f"{simulation.name}: iteration {until} has digest {state.stratus_digest}.")
+        if output:
+            click.echo(f"Wrote {simulation.export(output, until, overwrite=True)}.")
+        if plot:
+            from stratus.plot import slice
+
+            slice(state).figure.savefig(plot, dpi=150)  # type: ignore[union-attr]
+            click.echo(f"Wrote {plot}.")
+
+
+@contextlib.contextmanager
+def _cluster(where: str | None, nodes: int | None) -> Iterator[Cluster]:
+    from stratus.local import LocalCluster
+
+    if where and nodes:
+        raise click.UsageError("--nodes starts a cluster of its own, so leave out --cluster.")
+    token = os.environ.get("STRATUS_TOKEN")
+    with connect(where, token) if where else LocalCluster(nodes) as cluster:
+        yield cluster
+
+
+def _ingest(simulation: "Simulation", sources: Sequence[Path]) -> list["Ack"]:
+    from stratus.client.batches import SUFFIXES
+
+    paths = [path for source in sources for path in _files(source)]
+    tables = [path for path in paths if path.suffix in SUFFIXES]
+    scans = [path for path in paths if path.suffix not in SUFFIXES]
+    dropped: Counter[str] = Counter()
+    acks = simulation.ingest(tables) if tables else []
+    if scans:
+        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
+    if paths:
+        rows = sum(ack.rows for ack in acks)
+        click.echo(f"{simulation.name}: {rows:,} observations in {len(acks)} batches.")
+    for reason, count in dropped.most_common():
+        click.echo(f"  dropped {count:,} gates: {reason}")
+    return acks
+
+
+def _files(source: Path) -> list[Path]:
+    if not source.is_dir():
+        return [source]
+    found = sorted(p for p in source.iterdir() if p.is_file() and p.name[0] not in "._")
+    if not found:
+        raise InvalidError(f"There are no files in {source}.")
+    return found
+
+
+def _gates(scans: Sequence[Path], grid: "Grid", dropped: Counter[str]) -> Iterator[tuple[str, Any]]:
+    from stratus import radar
+
+    for path in scans:
+        gates = radar.read(path, grid)
+        dropped.update(gates.dropped)
+        yield path.name, gates.table

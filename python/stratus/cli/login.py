@@ -1,0 +1,57 @@
+"""The options with which a command finds its cluster."""
+
+import functools
+import os
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import click
+
+from stratus.client.cluster import connect
+from stratus.client.transport import DEFAULT_TIMEOUT_S
+
+DEFAULT_FOLDER = "stratus-cluster"
+IMPATIENT_S = 20.0
+
+Command = Callable[..., Any]
+
+
+def where(help: str) -> Callable[[Command], Command]:
+    """The option that names a cluster."""
+    return click.option(
+        "--cluster",
+        "--dir",
+        "where",
+        metavar="WHERE",
+        default=DEFAULT_FOLDER,
+        envvar="STRATUS_CLUSTER",
+        show_default=True,
+        show_envvar=True,
+        help=help,
+    )
+
+
+def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:
+    """Gives a command a `Cluster` as its first argument."""
+
+    def decorate(command: Command) -> Command:
+        @where("A cluster folder, or a node's URL.")
+        @click.option(
+            "--token-file",
+            type=click.Path(path_type=Path),
+            help="A file that holds your token.  [default: $STRATUS_TOKEN, or the folder's]",
+        )
+        @click.option("--ca", envvar="STRATUS_CA", help="The certificate to trust for HTTPS.")
+        @functools.wraps(command)
+        def run(where: str, token_file: Path | None, ca: str | None, **arguments: Any) -> Any:
+            token = token_file or os.environ.get("STRATUS_TOKEN")
+            with connect(where, token, ca=ca, timeout_s=timeout_s) as cluster:
+                return command(cluster, **arguments)
+
+        return run
+
+    return decorate
+
+
+patient = connected(DEFAULT_TIMEOUT_S)

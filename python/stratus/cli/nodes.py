@@ -1,0 +1,118 @@
+"""Commands that start, stop and show nodes."""
+
+import json
+import os
+
+import click
+
+from stratus import binary
+from stratus.cli import login
+from stratus.client.cluster import Cluster
+from stratus.errors import InvalidError, NotFoundError
+from stratus.folder import ClusterFolder
+from stratus.status import render
+
+
+@click.command()
+@click.option("--nodes", "-n", type=int, help="How many.  [default: as before, or 4]")
+@click.option("--machines", type=int, help="Machines to simulate.  [default: one for each node]")
+@login.where("The cluster folder. On the same one, the cluster comes back with its data.")
+@click.option("--threads", type=int, help="For each node.  [default: an equal share]")
+@click.option("--memory", metavar="BYTES", help="For each node, such as 4GiB.")
+@click.option("--disk", metavar="BYTES", help="For each node, such as 20GB.")
+def up(
+    nodes: int | None,
+    machines: int | None,
+    where: str,
+    threads: int | None,
+    memory: str | None,
+    disk: str | None,
+) -> None:
+    """Start a local cluster, and leave it running."""
+    from stratus.local import LocalCluster
+
+    cluster = LocalCluster(nodes, where, machines, threads=threads, memory=memory, disk=disk)
+    url, labels = cluster.url, {node.machine for node in cluster.nodes}
+    cluster.detach()
+    option = "" if where == login.DEFAULT_FOLDER else f" --dir {where}"
+    click.echo(
+        f"{len(cluster.nodes)} nodes are up, on loopback only. Their {len(labels)} machines are "
+        "simulated: all copies share this disk.\n"
+        f"  dashboard   {url}  (the token is in {where.rstrip('/')}/token)\n"
+        f"  in Python   stratus.connect({where!r})\n"
+        f"  to stop     stratus down{option}"
+    )
+
+
+@click.command()
+@login.where("The cluster folder.")
+def down(where: str) -> None:
+    """Stop a local cluster. Its data stays in its folder."""
+    from stratus.local import stop
+
+    if not ClusterFolder(where).urls():
+        raise InvalidError(f"There is no cluster in {where}. Name its folder with --dir.")
+    stopped = stop(where)
+    click.echo(f"Stopped {stopped} nodes." if stopped else "No local node was running.")
+
+
+@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def node(arguments: tuple[str, ...]) -> None:
+    """Run one node on this host, in the foreground."""
+    program = str(binary.path())
+    os.execv(program, [program, "run", *arguments])
+
+
+@click.command()
+@click.argument("folder")
+@click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
+def init(folder: str, urls: tuple[str, ...]) -> None:
+    """Make the cluster folder that `stratus node` needs. Its secrets are never replaced."""
+    made = ClusterFolder(folder)
+    made.init()
+    if new := [url for url in urls if url not in made.urls()]:
+        record = made.read()
+        made.write(record | {"nodes": record["nodes"] + [{"url": url} for url in new]})
+    click.echo(f"{made.path} is ready. Copy it to each host, and keep it secret.")
+
+
+@click.command()
+@click.option("--json", "as_json", is_flag=True, help="Everything, with each node's counters.")
+@click.option("--all", "every_node", is_flag=True, help="List every node of a large cluster.")
+@login.connected()
+def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
+    """Show the nodes, the simulations, and who is holding up each commit."""
+    now = cluster.status()
+    click.echo(json.dumps(now, indent=2) if as_json else render(now, every_node=every_node))
+
+
+@click.command()
+@click.argument("which", metavar="NODE_OR_MACHINE")
+@login.connected()
+def drain(cluster: Cluster, which: str) -> None:
+    """Move the work and data of a node, or of a machine's nodes, to the others."""
+    for node_id in _named(cluster, which):
+        cluster.drain(node_id)
+        click.echo(f"Node {node_id} is draining.")
+
+
+@click.command()
+@click.argument("which", metavar="NODE_OR_MACHINE")
+@login.connected()
+def remove(cluster: Cluster, which: str) -> None:
+    """Stop expecting a node, or a machine's nodes, to come back."""
+    for node_id in _named(cluster, which):
+        cluster.remove(node_id)
+        click.echo(f"Node {node_id} is removed.")
+
+
+def _named(cluster: Cluster, which: str) -> list[int]:
+    nodes = cluster.status()["nodes"]
+    for key in "id", "machine":
+        if found := [node["id"] for node in nodes if str(node[key]) == which]:
+            return found
+    raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
+
+
+COMMANDS = (up, down, node, init, status, drain, remove)

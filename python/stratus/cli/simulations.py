@@ -1,0 +1,103 @@
+"""Commands about simulations that exist."""
+
+import json
+
+import click
+
+from stratus.cli import login
+from stratus.client.cluster import Cluster
+from stratus.status import table
+
+_iteration = click.option("--iteration", metavar="K", help="A number or a tag.  [default: newest]")
+
+
+@click.command("list")
+@click.option("--json", "as_json", is_flag=True)
+@login.connected()
+def list_(cluster: Cluster, as_json: bool) -> None:
+    """List the simulations that you may read."""
+    found = cluster.simulations()
+    columns = ["name", "owner", "priority", "shape", "status", "committed", "until"]
+    rows = [[each[column] for column in columns] for each in found]
+    click.echo(json.dumps(found, indent=2) if as_json else table(columns, rows))
+
+
+@click.command()
+@click.argument("name")
+@login.connected()
+def history(cluster: Cluster, name: str) -> None:
+    """List a simulation's commits, with their digests and statistics."""
+    click.echo(cluster.open(name).history().to_pandas().to_string())
+
+
+@click.command()
+@click.argument("name")
+@click.argument("label", metavar="TAG")
+@click.option("--iteration", type=int, metavar="K", help="[default: newest]")
+@click.option("--remove", is_flag=True, help="Remove the tag instead.")
+@login.connected()
+def tag(cluster: Cluster, name: str, label: str, iteration: int | None, remove: bool) -> None:
+    """Name a commit, and keep it past the retention."""
+    if remove:
+        cluster.open(name).untag(label)
+    else:
+        click.echo(f"{label} is iteration {cluster.open(name).tag(label, iteration)}.")
+
+
+@click.command()
+@click.argument("name")
+@click.argument("new_name")
+@_iteration
+@click.option("--without", metavar="BATCH", multiple=True, help="A batch id to leave behind.")
+@click.option("--model", metavar="FILE", help="Another model, named as for `stratus run`.")
+@login.patient
+def fork(
+    cluster: Cluster,
+    name: str,
+    new_name: str,
+    iteration: str | None,
+    without: tuple[str, ...],
+    model: str | None,
+) -> None:
+    """Start a new simulation from a commit of another."""
+    from stratus.cli.job import Job
+
+    mended = None if model is None else Job.load(model).model
+    forked = cluster.open(name).fork(new_name, iteration, without=without, model=mended)
+    click.echo(f"{new_name} goes on from iteration {forked.committed}.")
+
+
+@click.command()
+@click.argument("name")
+@click.argument("path")
+@_iteration
+@click.option("--overwrite", is_flag=True, help="Replace an earlier export.")
+@login.patient
+def export(cluster: Cluster, name: str, path: str, iteration: str | None, overwrite: bool) -> None:
+    """Write a commit to a Zarr folder."""
+    click.echo(f"Wrote {cluster.open(name).export(path, iteration, overwrite=overwrite)}.")
+
+
+@click.command()
+@click.argument("name")
+@login.connected()
+def cancel(cluster: Cluster, name: str) -> None:
+    """Stop a run. The simulation keeps its commits, and can be run again."""
+    cluster.open(name).cancel()
+    click.echo(f"{name} opens no more iterations.")
+
+
+@click.command()
+@click.argument("name")
+@click.option("--yes", is_flag=True, help="Do not ask.")
+@login.connected()
+def delete(cluster: Cluster, name: str, yes: bool) -> None:
+    """Delete a simulation for good, tags and all."""
+    simulation = cluster.open(name)
+    if not yes:
+        click.confirm(f"Delete {name} and all its commits?", abort=True)
+    simulation.delete()
+    click.echo(f"{name} is deleted.")
+
+
+COMMANDS = (list_, history, tag, fork, export, cancel, delete)

@@ -1,0 +1,207 @@
+"""A running cluster, seen from a client."""
+
+import contextlib
+import json
+import os
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Self
+
+from stratus import errors
+from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
+from stratus.folder import ClusterFolder, StrPath, read_token
+
+if TYPE_CHECKING:
+    from stratus.client.initial import InitialLike
+    from stratus.client.simulation import Simulation
+    from stratus.grid import Grid
+    from stratus.model import Model
+
+CONNECT_TIMEOUT_S = 15.0
+
+
+def connect(
+    where: StrPath | Sequence[str],
+    token: str | Path | None = None,
+    *,
+    ca: StrPath | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+    discover: bool = True,
+) -> "Cluster":
+    """Logs in to a running cluster.
+
+    Args:
+        where: A cluster folder, or the URL of one node or several. Any node will do.
+        token: A secret, or the `Path` of a file that holds one. The default for a folder is its
+            administrator's token, and otherwise `$STRATUS_TOKEN`.
+        ca: The certificate to trust for HTTPS, beside the system's. The default is the folder's
+            `ca.pem`, or `$STRATUS_CA`.
+        timeout_s: How long a call keeps trying nodes before it raises `UnavailableError`.
+        discover: Whether to use the cluster's other nodes too. Turn it off behind a tunnel.
+    """
+    token = read_token(token) if isinstance(token, Path) else token
+    if isinstance(where, os.PathLike) or (isinstance(where, str) and "://" not in where):
+        folder = ClusterFolder(where)
+        if not (urls := folder.urls()):
+            raise errors.InvalidError(
+                f"{where} is neither a URL nor the folder of a cluster with nodes. "
+                "`stratus up` starts a local one."
+            )
+        token, ca = token or folder.token(), ca or folder.ca
+    else:
+        urls = where.split(",") if isinstance(where, str) else list(where)
+        token, ca = token or os.environ.get("STRATUS_TOKEN"), ca or os.environ.get("STRATUS_CA")
+    if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+        raise errors.InvalidError(f"A node's URL starts with http:// or https://, unlike {where}.")
+    if not token or not (token := token.strip()).isprintable():
+        raise errors.AccessError(
+            "No usable token was given. Set $STRATUS_TOKEN, or pass `token=`. "
+            "An administrator makes one with `stratus token create`."
+        )
+    transport = Transport(urls, token, Path(ca) if ca else None, timeout_s, discover)
+    transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
+    return Cluster(transport)
+
+
+class Cluster:
+    """A connection to a cluster, from `connect`. Threads may share it, and it can be pickled."""
+
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes idle connections. The cluster and its simulations go on."""
+        self._transport.pool.close()
+
+    @property
+    def url(self) -> str:
+        """A node that answers now. Its front page is the dashboard."""
+        return self._transport.send(Request("GET", "/v1/health"))[0]
+
+    @property
+    def token(self) -> str:
+        """The secret that this connection logs in with."""
+        return self._transport.token
+
+    @property
+    def storage_options(self) -> dict[str, Any]:
+        """What `xarray.open_zarr(sim.url(k), storage_options=...)` needs to log in."""
+        trust = {"ssl": self._transport.tls} if self._transport.tls else {}
+        return {"headers": dict(self._transport.headers), **trust}
+
+    def simulation(
+        self,
+        name: str,
+        model: "Model",
+        initial: "InitialLike | None" = None,
+        *,
+        grid: "Grid | None" = None,
+        shape: Sequence[int] | None = None,
+        periodic: bool | Sequence[bool] | None = None,
+        retention: int | None = None,
+        priority: int | None = None,
+        readers: Sequence[str] | None = None,
+        attributes: Mapping[str, Any] | None = None,
+        deadline_s: float | None = None,
+        part: tuple[int, int] | None = None,
+        progress: bool | None = None,
+    ) -> "Simulation":
+        """Creates a simulation, or resumes the one of that name.
+
+        Resuming with another model or grid is a `ConflictError`. `initial` is read only for the
+        pieces of iteration 0 that the cluster lacks, so running a script again changes nothing.
+
+        Args:
+            initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
+                NetCDF store; or a function from one slice for each axis to a dict of fields,
+                which several threads will call. It is loaded piece by piece.
+            grid: Where the cells are. By default, what `initial` says.
+            shape: The grid's shape, if neither `grid` nor `initial` gives it.
+            periodic: Which axes wrap round, if `grid` does not say.
+            retention: How many iterations behind the newest stay readable.
+            priority: Higher goes first. Only an administrator may go above 0.
+            readers: Other users who may read it; "*" is everyone.
+            attributes: Global attributes for its Datasets.
+            deadline_s: What the dashboard holds each cycle against.
+            part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
+                does not wait for the others; `sim.wait(0)` does.
+        """
+        from stratus.client.definition import define
+        from stratus.client.initial import Initial
+        from stratus.client.simulation import Simulation
+
+        if part is not None and not 0 <= part[0] < part[1]:
+            raise errors.InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
+        source = None if initial is None else Initial(initial)
+        path, existing = f"/v1/simulations/{segment(name)}", None
+        with contextlib.suppress(errors.NotFoundError):
+            existing = self._transport.json("GET", path)
+        if source is None and (existing is None or existing["committed"] is None):
+            raise errors.InvalidError(f"{name} has no initial state yet. Give `initial=`.")
+        options = {"retention": retention, "priority": priority, "readers": readers}
+        notes = {"attributes": attributes, "deadline_s": deadline_s}
+        definition = define(model, source, existing, grid, shape, periodic, options, notes)
+        description = self._transport.json("PUT", path, definition, kind="create")
+        simulation = Simulation(self._transport, description)
+        if source is not None and description["committed"] is None:
+            simulation._load(source, part, progress)
+        return simulation
+
+    def open(self, name: str) -> "Simulation":
+        """An existing simulation. The cluster has its model, so none is needed here."""
+        from stratus.client.simulation import Simulation
+
+        description = self._transport.json("GET", f"/v1/simulations/{segment(name)}")
+        return Simulation(self._transport, description)
+
+    def simulations(self) -> list[dict[str, Any]]:
+        """The simulations that this token may read."""
+        return self._transport.json("GET", "/v1/simulations")["simulations"]
+
+    def status(self) -> dict[str, Any]:
+        """The nodes with their counters, and the simulations with who is holding each up."""
+        return self._transport.json("GET", "/v1/status", kind="status")
+
+    def create_token(self, name: str, role: str = "write") -> str:
+        """A new secret, shown only this once. `ada:laptop` belongs to the user `ada`."""
+        request = {"name": name, "role": role}
+        return self._transport.json("POST", "/v1/tokens", request, repeatable=False)["secret"]
+
+    def tokens(self) -> list[dict[str, str]]:
+        """Each token's name and role."""
+        return self._transport.json("GET", "/v1/tokens")["tokens"]
+
+    def revoke_token(self, name: str) -> None:
+        """Makes a token useless."""
+        # A retry may find the token gone, so only a first look can tell a misspelt name.
+        if name not in [token["name"] for token in self.tokens()]:
+            raise errors.NotFoundError(f"There is no token {name!r}. See `stratus token list`.")
+        with contextlib.suppress(errors.NotFoundError):
+            self._transport.json("DELETE", f"/v1/tokens/{segment(name)}")
+
+    def drain(self, node_id: int) -> None:
+        """Starts moving a node's work and data to the others."""
+        self._transport.json("POST", f"/v1/nodes/{int(node_id)}/drain")
+
+    def remove(self, node_id: int) -> None:
+        """Stops expecting a node back."""
+        self._transport.json("DELETE", f"/v1/nodes/{int(node_id)}")
+
+    def __repr__(self) -> str:
+        return f"<Cluster: {self._summary()}>"
+
+    def _summary(self) -> str:
+        try:
+            url, body = self._transport.send(Request("GET", "/v1/nodes"), timeout_s=2)
+        except errors.Error:
+            return "out of reach"
+        counts = Counter(node["status"] for node in json.loads(body)["nodes"])
+        nodes = ", ".join(f"{count} {status}" for status, count in counts.most_common())
+        return f"nodes {nodes}; dashboard at {url}"

@@ -1,0 +1,136 @@
+"""One request to one node, over a kept connection, which another thread can abandon.
+
+This is `http.client` and not a larger library because hedging has to cut a connection that is
+blocked in a send to a paused node, and their pools do not hand out the socket.
+"""
+
+import contextlib
+import http.client
+import os
+import socket
+import ssl
+import threading
+from collections import deque
+from dataclasses import dataclass
+from urllib.parse import urlsplit
+
+MOST_IDLE = 64
+
+Body = bytes | memoryview
+
+
+@dataclass(frozen=True)
+class Answer:
+    """What a node said."""
+
+    status: int
+    body: bytes
+
+
+class Pool:
+    """Idle connections. Beyond `MOST_IDLE`, the one unused for longest is closed."""
+
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        self._tls = tls
+        self._idle: deque[tuple[str, http.client.HTTPConnection]] = deque()
+        self._lock = threading.Lock()
+        self._pid = os.getpid()
+
+    def take(self, url: str) -> http.client.HTTPConnection | None:
+        """An idle connection to `url`, if there is one."""
+        if self._pid != os.getpid():
+            # A forked child would read its parent's answers.
+            self._idle, self._lock, self._pid = deque(), threading.Lock(), os.getpid()
+        with self._lock:
+            entry = next((entry for entry in reversed(self._idle) if entry[0] == url), None)
+            if entry is None:
+                return None
+            self._idle.remove(entry)
+            return entry[1]
+
+    def open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
+        """A new connection to `url`."""
+        parts = urlsplit(url)
+        connection = (
+            http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
+            if parts.scheme == "https"
+            else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
+        )
+        connection.connect()
+        connection.sock.settimeout(None)
+        return connection
+
+    def keep(self, url: str, connection: http.client.HTTPConnection) -> None:
+        """Keeps a connection that has finished its request."""
+        with self._lock:
+            self._idle.append((url, connection))
+            if len(self._idle) > MOST_IDLE:
+                self._idle.popleft()[1].close()
+
+    def close(self) -> None:
+        """Closes the idle connections. The pool stays usable."""
+        with self._lock:
+            while self._idle:
+                self._idle.pop()[1].close()
+
+
+class Attempt:
+    """One request to one node."""
+
+    CONNECT_TIMEOUT_S = 10.0
+
+    def __init__(self, pool: Pool, url: str) -> None:
+        self.url = url
+        self.sent = False
+        self._pool = pool
+        self._socket: socket.socket | None = None
+        self._abandoned = False
+        self._lock = threading.Lock()
+
+    def send(
+        self, method: str, path: str, headers: dict[str, str], body: Body | None, *, reuse: bool
+    ) -> Answer:
+        """Blocks until the node answers, or raises `OSError` or `HTTPException`."""
+        if reuse and (kept := self._pool.take(self.url)):
+            # A connection that the node has closed since says nothing about the node now.
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                return self._exchange(kept, method, path, headers, body)
+        connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
+        return self._exchange(connection, method, path, headers, body)
+
+    def abandon(self) -> None:
+        """Makes `send` fail at once, from any thread."""
+        with self._lock, contextlib.suppress(OSError):
+            self._abandoned = True
+            if self._socket is not None:
+                # An SSL socket's own `shutdown` would pull its state from under the other thread.
+                socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+    def _exchange(
+        self,
+        connection: http.client.HTTPConnection,
+        method: str,
+        path: str,
+        headers: dict[str, str],
+        body: Body | None,
+    ) -> Answer:
+        reusable = False
+        try:
+            with self._lock:
+                if self._abandoned:
+                    raise ConnectionAbortedError("abandoned")
+                self._socket, self.sent = connection.sock, True
+            # A node may refuse a request and hang up before it has read the body.
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                connection.request(method, urlsplit(self.url).path + path, body, headers)
+            response = connection.getresponse()
+            answer = Answer(response.status, response.read())
+            reusable = response.status == 200 and not response.will_close
+            return answer
+        finally:
+            with self._lock:
+                self._socket = None
+                if reusable and not self._abandoned:
+                    self._pool.keep(self.url, connection)
+                else:
+                    connection.close()

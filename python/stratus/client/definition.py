@@ -1,0 +1,91 @@
+"""What defines a simulation: the caller's arguments, over what the cluster already has."""
+
+from collections.abc import Sequence
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stratus.client.initial import Initial
+from stratus.errors import InvalidError
+from stratus.grid import Grid
+
+if TYPE_CHECKING:
+    from stratus.model import Model
+
+
+def define(
+    model: "Model",
+    initial: Initial | None,
+    existing: dict[str, Any] | None,
+    grid: Grid | None,
+    shape: Sequence[int] | None,
+    periodic: bool | Sequence[bool] | None,
+    options: dict[str, Any],
+    notes: dict[str, Any],
+) -> dict[str, Any]:
+    """The request that creates or resumes. What is `None` keeps its existing or default value."""
+    kept = ["shape", "periodic", "owner", "metadata", *options]
+    definition = {key: existing[key] for key in kept} if existing else {}
+    shape = _shape(model, initial, grid, shape, definition.get("shape"))
+    if periodic is None and grid is not None:
+        periodic = grid.periodic
+    if periodic is not None:
+        definition["periodic"] = Grid(shape, periodic=periodic).periodic
+    definition |= {"shape": shape, "model": compiled(model, len(shape)), **_given(options)}
+
+    metadata = definition.get("metadata", {}) | _given(notes)
+    if existing is None and initial is not None:
+        initial.check(cell_dtype(definition["model"]), shape)
+        grid = grid or initial.grid(shape)
+        metadata["fields"] = _field_attributes(model, initial, grid)
+    if grid is not None:
+        metadata["coordinates"] = grid.to_metadata()
+        if grid.crs is not None:
+            metadata["attributes"] = {"Conventions": "CF-1.11", **metadata.get("attributes", {})}
+    return definition | {"metadata": metadata}
+
+
+def compiled(model: "Model", ndim: int) -> dict[str, Any]:
+    """A model as it travels."""
+    return _checked(model).compile(ndim).to_json()
+
+
+def cell_dtype(model: dict[str, Any]) -> np.dtype:
+    """The layout of a compiled model's packed cells."""
+    return np.dtype([(field["name"], "<" + field["dtype"]) for field in model["state"]])
+
+
+def _shape(
+    model: "Model",
+    initial: Initial | None,
+    grid: Grid | None,
+    given: Sequence[int] | None,
+    existing: Sequence[int] | None,
+) -> tuple[int, ...]:
+    if grid is not None:
+        if given is not None and tuple(given) != grid.shape:
+            raise InvalidError(f"`shape` is {given}, but the grid's is {grid.shape}. Give one.")
+        return grid.shape
+    if given is None and initial is not None:
+        given = initial.shape(list(_checked(model).state))
+    if (shape := existing if given is None else given) is None:
+        raise InvalidError("`initial` does not show the grid's shape. Give `shape=` or `grid=`.")
+    return Grid(shape).shape
+
+
+def _field_attributes(model: "Model", initial: Initial, grid: Grid | None) -> dict[str, Any]:
+    mapping = {"grid_mapping": "crs"} if grid is not None and grid.crs is not None else {}
+    return {
+        field: initial.attributes(field) | dict(model.attributes.get(field, {})) | mapping
+        for field in model.state
+    }
+
+
+def _checked(model: "Model") -> "Model":
+    if not hasattr(model, "compile"):
+        raise InvalidError(f"A {type(model).__name__} is not a `stratus.Model`.")
+    return model
+
+
+def _given(values: dict[str, Any]) -> dict[str, Any]:
+    return {key: value for key, value in values.items() if value is not None}

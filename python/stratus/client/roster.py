@@ -1,0 +1,86 @@
+"""Which node to ask next, and how long to wait before asking another as well."""
+
+import random
+import statistics
+import time
+from collections import defaultdict, deque
+from collections.abc import Collection, Hashable, Iterable
+
+SHUN_S = 20.0
+LEAST_HEDGE_S = 0.2
+FIRST_HEDGE_S = 1.0
+SLOWEST_BYTES_PER_S = 10e6
+
+# Seeding the global generator, as scripts do, must not send every client to the same node.
+_random = random.SystemRandom()
+
+
+class Roster:
+    """The nodes that a client knows of. Threads share it without a lock: it only holds hints."""
+
+    def __init__(self, seeds: Iterable[str]) -> None:
+        self.seeds = list(seeds)
+        self._urls = self.seeds
+        self._unwell: set[str] = set()
+        self._shunned_until: dict[str, float] = {}
+        self._last_good: str | None = None
+        self._turn = _random.randrange(1 << 30)
+
+    @property
+    def urls(self) -> list[str]:
+        """Every node that is known."""
+        return self._urls
+
+    def learn(self, well: Collection[str], unwell: Collection[str]) -> None:
+        """Takes the cluster's own list. Seeds stay, in case that list is all out of reach."""
+        urls = list({*self.seeds, *well, *unwell})
+        _random.shuffle(urls)
+        self._urls, self._unwell = urls, set(unwell)
+
+    def add(self, url: str) -> None:
+        """Takes one more seed."""
+        self.seeds, self._urls = [*self.seeds, url], [*self._urls, url]
+
+    def choose(self, tried: Collection[str], busy: Collection[str]) -> str | None:
+        """The best node that is not `busy`. First tries take turns, to spread the load."""
+        if tried and self._last_good and self._last_good not in {*tried, *busy}:
+            return self._last_good
+        now, urls = time.monotonic(), self._urls
+        best: tuple[tuple[bool, ...], str] | None = None
+        start = self._turn
+        for step in range(1, len(urls) + 1):
+            url = urls[(start + step) % len(urls)]
+            faults = (url in tried, self._shunned_until.get(url, 0) > now, url in self._unwell)
+            if url not in busy and (best is None or faults < best[0]):
+                best, self._turn = (faults, url), start + step
+                if not any(faults):
+                    break
+        return best[1] if best else None
+
+    def answered(self, url: str) -> None:
+        """Notes that a node gave an answer."""
+        self._shunned_until.pop(url, None)
+        self._last_good = url
+
+    def shun(self, url: str) -> None:
+        """Notes that a node failed, or was overtaken."""
+        self._shunned_until[url] = time.monotonic() + SHUN_S
+        if self._last_good == url:
+            self._last_good = None
+
+
+class Pace:
+    """How long requests of each kind and size have lately taken."""
+
+    def __init__(self) -> None:
+        self._recent_s: dict[Hashable, deque[float]] = defaultdict(lambda: deque(maxlen=15))
+
+    def record(self, kind: str, size_bytes: int, took_s: float) -> None:
+        """Notes an answered request."""
+        self._recent_s[kind, size_bytes.bit_length()].append(took_s)
+
+    def hedge_after_s(self, kind: str, size_bytes: int) -> float:
+        """When a request is late. Following the median keeps a busy cluster from more load."""
+        if recent_s := self._recent_s[kind, size_bytes.bit_length()].copy():
+            return max(LEAST_HEDGE_S, 3 * statistics.median(recent_s))
+        return FIRST_HEDGE_S + size_bytes / SLOWEST_BYTES_PER_S

@@ -1,0 +1,358 @@
+"""A simulation: one model's state on one grid, with the observations that drive it."""
+
+import contextlib
+import hashlib
+import json
+import operator
+import time
+from collections.abc import Iterable, Sequence
+from functools import cached_property
+from html import escape
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from stratus import errors
+from stratus.client import batches
+from stratus.client.definition import cell_dtype, compiled
+from stratus.client.history import Ack, History
+from stratus.client.initial import Initial
+from stratus.client.transport import Request, Transport, segment
+from stratus.folder import StrPath
+from stratus.grid import Grid
+from stratus.progress import bar, overlapped
+from stratus.status import describe_wait
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from stratus.client.state import State
+    from stratus.model import Model
+
+#: A wait is renewed this often, which bounds how long a paused node can hide a commit.
+POLL_S = 1
+STALLED_S = 3.0
+LOADING_THREADS = 8
+
+
+class Simulation:
+    """A handle on a simulation, from `Cluster.simulation` or `Cluster.open`.
+
+    Threads may share it and it can be pickled. Every call tries other nodes until one answers,
+    and is safe to repeat.
+    """
+
+    def __init__(self, transport: Transport, description: dict[str, Any]) -> None:
+        self._transport = transport
+        self._description = description
+        self._path = f"/v1/simulations/~{description['id']}"
+        self.id: int = description["id"]
+        self.name: str = description["name"]
+        self.shape: tuple[int, ...] = tuple(description["shape"])
+
+    @cached_property
+    def grid(self) -> Grid:
+        """Where its cells are."""
+        coordinates = self._description["metadata"].get("coordinates", {})
+        return Grid.from_metadata(self.shape, self._description["periodic"], coordinates)
+
+    @property
+    def committed(self) -> int:
+        """The newest commit's number, or -1 while the initial state is still loading."""
+        return _committed(self.status())
+
+    def status(self) -> dict[str, Any]:
+        """Its `status`, `committed`, `digest`, `until`, `oldest`, `tags` and `failure`, now."""
+        return self._transport.json("GET", self._path)
+
+    def observe(self, observations: Any, id: str | None = None) -> Ack:
+        """Adds one batch, whole or not at all, and returns once it is durable.
+
+        Args:
+            observations: An Arrow table, a DataFrame, a dict of columns, a structured array or the
+                path of a Parquet file. Positions are z, y and x in cells, or on a grid with a
+                projection, latitude, longitude and height.
+            id: Sending an id again counts once. The default is a hash of the batch.
+        """
+        fields = [field["name"] for field in self._description["model"]["observation"]]
+        body = batches.encode(observations, fields, self.grid)
+        id = hashlib.sha256(body).hexdigest()[:32] if id is None else id
+        request = Request("POST", f"{self._path}/batches/{segment(id)}", body, kind="batch")
+        return Ack.from_json(json.loads(self._transport.send(request)[1]))
+
+    def ingest(
+        self,
+        source: StrPath | Sequence[StrPath] | Iterable[tuple[str, Any]],
+        *,
+        batch_rows: int = 250_000,
+        threads: int = 4,
+        progress: bool | None = None,
+    ) -> list[Ack]:
+        """Adds many batches, a few at a time, and returns their acknowledgments in order given.
+
+        Args:
+            source: Parquet files, a folder of them, or an iterable of `(id, observations)`. A
+                file's name is its batch's id.
+            batch_rows: Larger files are streamed in batches of this many rows, with the ids
+                `name#first_row`. Keep it the same when sending files again.
+            threads: How many batches travel at once. A model whose fold depends on order gets
+                them one at a time, so that the same files always give the same answer.
+        """
+        paths = batches.files(source)
+        pairs: Any = source if paths is None else batches.divide(paths, batch_rows)
+        total = None if paths is None else batches.count_rows(paths)
+        threads = 1 if self._description["model"]["ordered"] else threads
+
+        def send(pair: tuple[str, Any]) -> Ack:
+            if not isinstance(pair, tuple) or len(pair) != 2:
+                raise errors.InvalidError("`ingest` takes paths, or (id, observations) pairs.")
+            return self.observe(pair[1], id=pair[0])
+
+        acks = []
+        with bar(progress, "ingest", total, " rows", unit_scale=True) as shown:
+            for ack in overlapped(send, pairs, threads):
+                acks.append(ack)
+                shown.update(ack.rows)
+        return acks
+
+    def run(
+        self,
+        until: int,
+        *,
+        wait: bool = True,
+        timeout_s: float | None = None,
+        progress: bool | None = None,
+    ) -> None:
+        """Asks for iterations up to `until`, and returns once that one is committed.
+
+        The cluster does the work, so it goes on after Ctrl-C, a timeout or `wait=False`.
+
+        Raises:
+            ModelError: The model failed. The simulation stays at its last commit; `fork` it.
+        """
+        status = self._transport.json("POST", f"{self._path}/run", {"until": until})
+        if wait:
+            self._follow(status, until, timeout_s, progress, asked=True)
+
+    def wait(
+        self, until: int, *, timeout_s: float | None = None, progress: bool | None = False
+    ) -> None:
+        """Returns once iteration `until` is committed, whoever asks for it."""
+        self._follow(self.status(), until, timeout_s, progress, asked=False)
+
+    def cancel(self) -> None:
+        """Opens no more iterations until the next `run`. Those already open still commit."""
+        self._transport.json("POST", f"{self._path}/cancel")
+
+    def read(self, iteration: int | str | None = None) -> "xr.Dataset":
+        """A commit, by number or tag or else the newest, as a lazy Dataset.
+
+        It stays that iteration however far the simulation runs. One that has been superseded is
+        recomputed and checked against its digest, so its first values take longer.
+        """
+        return self._state(iteration).dataset()
+
+    def url(self, iteration: int | str | None = None) -> str:
+        """A commit's Zarr store, at a node that is up. Log in with `cluster.storage_options`."""
+        node, pin = self._pin(iteration)
+        return node + pin["zarr"]
+
+    def export(
+        self,
+        path: StrPath,
+        iteration: int | str | None = None,
+        *,
+        overwrite: bool = False,
+        progress: bool | None = None,
+    ) -> Path:
+        """Writes a commit to a Zarr folder. A folder that already holds it is left alone."""
+        self._state(iteration).export(Path(path), overwrite, progress)
+        return Path(path)
+
+    def history(self) -> History:
+        """Its commits, with their digests, statistics and inputs, and its batches."""
+        answer = self._transport.json("GET", f"{self._path}/history", kind="history")
+        lifetime = self._description["model"]["lifetime"]
+        return History.from_json(answer, lifetime, self.status()["tags"])
+
+    def statistics(self) -> "xr.Dataset":
+        """The exact sums that the model declares, for each iteration."""
+        names = [statistic["name"] for statistic in self._description["model"]["statistics"]]
+        table = self.history().to_pandas().reindex(columns=names)
+        return table[table.index > 0].to_xarray()
+
+    def blocks(self) -> list[dict[str, Any]]:
+        """The present plan: each block's `low`, `high`, `node` and `cost`."""
+        return self._transport.json("GET", f"{self._path}/blocks", kind="blocks")["blocks"]
+
+    def tag(self, name: str, iteration: int | None = None) -> int:
+        """Names a commit, by default the newest, and keeps it past the retention."""
+        iteration = self.committed if iteration is None else iteration
+        self._transport.json("PUT", f"{self._path}/tags/{segment(name)}", {"iteration": iteration})
+        return iteration
+
+    def untag(self, name: str) -> None:
+        """Lets a tagged commit expire like any other."""
+        with contextlib.suppress(errors.NotFoundError):
+            self._transport.json("DELETE", f"{self._path}/tags/{segment(name)}")
+
+    def fork(
+        self,
+        name: str,
+        iteration: int | str | None = None,
+        *,
+        without: Iterable[str] = (),
+        model: "Model | None" = None,
+    ) -> "Simulation":
+        """A new simulation that goes on from a commit, with the batches that were live there.
+
+        Args:
+            iteration: A number or a tag. The default is the newest commit.
+            without: The ids of batches to leave behind.
+            model: Another model with the same fields.
+        """
+        without = [without] if isinstance(without, str) else list(without)
+        request: dict[str, Any] = {"name": name, "without": without}
+        if iteration is not None:
+            is_tag = isinstance(iteration, str)
+            request["iteration"] = self._pin(iteration)[1]["iteration"] if is_tag else iteration
+        if model is not None:
+            request["model"] = compiled(model, len(self.shape))
+        answer = self._transport.json("POST", f"{self._path}/fork", request, kind="create")
+        return Simulation(self._transport, answer)
+
+    def delete(self) -> None:
+        """Deletes it for good, tags and all, and frees its name."""
+        with contextlib.suppress(errors.ExpiredError, errors.NotFoundError):
+            self._transport.json("DELETE", self._path)
+
+    def __repr__(self) -> str:
+        facts = "".join(f"\n  {name:<10} {value}" for name, value in self._facts().items())
+        return f"<Simulation {self.name!r}>{facts}"
+
+    def _repr_html_(self) -> str:
+        rows = "".join(
+            f"<tr><th>{name}</th><td style='text-align:left'>{escape(value)}</td></tr>"
+            for name, value in self._facts().items()
+        )
+        return f"<b>Simulation {escape(self.name)}</b><table>{rows}</table>"
+
+    def _facts(self) -> dict[str, str]:
+        fields = ", ".join(field["name"] for field in self._description["model"]["state"])
+        facts = {"grid": " x ".join(map(str, self.shape)), "fields": fields}
+        try:
+            now = json.loads(self._transport.send(Request("GET", self._path), timeout_s=2)[1])
+        except errors.Error:
+            return facts | {"status": "out of reach"}
+        facts["status"] = now["status"]
+        if now["committed"] is not None:
+            facts["committed"] = f"{now['committed']} of {now['until']}, digest {now['digest']}"
+        if now["tags"]:
+            facts["tags"] = ", ".join(f"{tag} ({at})" for tag, at in now["tags"].items())
+        if now["failure"]:
+            facts["failure"] = now["failure"]["message"]
+        return facts
+
+    def _load(self, initial: Initial, part: tuple[int, int] | None, progress: bool | None) -> None:
+        """Sends the pieces of iteration 0 that the cluster lacks."""
+        index, count = part or (0, 1)
+        dtype = cell_dtype(self._description["model"])
+        pieces = self._transport.json("GET", f"{self._path}/pieces", kind="pieces")["pieces"]
+        pieces = [p for p in pieces if not p["loaded"] and p["index"] % count == index]
+
+        def send(piece: dict[str, Any]) -> None:
+            box = tuple(map(slice, piece["low"], piece["high"]))
+            body = initial.cells(dtype, self.shape, box).reshape(-1).view("u1").data
+            path = f"{self._path}/pieces/{piece['index']}"
+            self._transport.send(Request("PUT", path, body, kind="piece"))
+
+        with bar(progress, "initial state", len(pieces), " pieces") as shown:
+            for _ in overlapped(send, pieces, LOADING_THREADS):
+                shown.update()
+        if part is None:
+            self.wait(0, timeout_s=self._transport.timeout_s)
+
+    def _pin(self, iteration: int | str | None) -> tuple[str, dict[str, Any]]:
+        if iteration is not None and not isinstance(iteration, str):
+            iteration = _whole(iteration)
+        which = "newest" if iteration is None else segment(str(iteration))
+        node, body = self._transport.send(Request("POST", f"{self._path}/iterations/{which}/pin"))
+        return node, json.loads(body)
+
+    def _state(self, iteration: int | str | None) -> "State":
+        from stratus.client.state import State
+
+        _, pin = self._pin(iteration)
+        return State(self._transport, self._description, pin["iteration"], pin["digest"])
+
+    def _follow(
+        self,
+        status: dict[str, Any],
+        until: int,
+        timeout_s: float | None,
+        progress: bool | None,
+        *,
+        asked: bool,
+    ) -> None:
+        started = moved = time.monotonic()
+        first = seen = _committed(status)
+        with bar(progress if seen < until else False, self.name, until - first, "it") as shown:
+            while seen < until:
+                self._check_can_reach(status, until, asked)
+                if timeout_s is not None and time.monotonic() - started > timeout_s:
+                    raise errors.UnavailableError(
+                        f"After {timeout_s:g} s, {self.name} is at iteration {seen} of {until}"
+                        f"{self._held_up_by()}. It goes on; wait again, or `cancel` it."
+                    )
+                status = self._poll(until if shown.disable else seen + 1, status)
+                if _committed(status) > seen:
+                    shown.set_postfix_str("", refresh=False)
+                    shown.update(min(_committed(status), until) - seen)
+                    seen, moved = _committed(status), time.monotonic()
+                elif not shown.disable and time.monotonic() - moved > STALLED_S:
+                    shown.set_postfix_str(self._held_up_by().removeprefix(", "))
+
+    def _poll(self, until: int, last: dict[str, Any]) -> dict[str, Any]:
+        if last["until"] < until:
+            # Nobody has asked for that iteration yet, so the node answers at once.
+            time.sleep(0.02)
+        path = f"{self._path}/wait?until={_whole(until)}&timeout_s={POLL_S}"
+        try:
+            return self._transport.json("GET", path, held_s=POLL_S)
+        except KeyboardInterrupt as interrupt:
+            interrupt.add_note(f"{self.name} is unharmed. `run` waits again; `cancel` stops it.")
+            raise
+
+    def _check_can_reach(self, status: dict[str, Any], until: int, asked: bool) -> None:
+        if failure := status["failure"]:
+            remedy = "model=mended"
+            if failure["batch"] is not None:
+                remedy = f"without=[{failure['batch']!r}])` or `sim.fork(name, {remedy}"
+            raise errors.ModelError(
+                f"{self.name} failed in iteration {failure['iteration']}: {failure['message']}\n"
+                f"It stays at commit {status['committed']}. Go on with `sim.fork(name, {remedy})`."
+            )
+        if asked and status["until"] < until:
+            raise errors.CancelledError(
+                f"{self.name} was cancelled, and stops at iteration {status['until']}. "
+                "`run` carries on from there."
+            )
+
+    def _held_up_by(self) -> str:
+        with contextlib.suppress(errors.UnavailableError):
+            _, body = self._transport.send(Request("GET", "/v1/status", kind="status"), 2)
+            status = json.loads(body)
+            for simulation in status["simulations"]:
+                if simulation["id"] == self.id and simulation["waiting_for"]:
+                    return f", waiting for {describe_wait(simulation, status['nodes'])}"
+        return ""
+
+
+def _whole(iteration: Any) -> int:
+    try:
+        return operator.index(iteration)
+    except TypeError:
+        raise errors.InvalidError(f"An iteration is a whole number, not {iteration!r}.") from None
+
+
+def _committed(status: dict[str, Any]) -> int:
+    return -1 if status["committed"] is None else status["committed"]

@@ -1,0 +1,196 @@
+"""One committed iteration as a lazy xarray Dataset.
+
+It asks for exact windows through the client's transport. `xarray.open_zarr` on the same iteration
+gives the same Dataset, but fetches whole chunks and is tied to one node.
+"""
+
+import itertools
+import json
+import math
+import shutil
+import warnings
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xarray as xr
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+from stratus.client.transport import Request, Transport
+from stratus.errors import ConflictError
+from stratus.grid import AXES
+from stratus.progress import bar, overlapped
+
+WINDOW_BYTES = 8 << 20
+THREADS = 8
+
+Box = tuple[slice, ...]
+
+
+@dataclass(frozen=True)
+class State:
+    """An iteration of a simulation, and the way to its cells."""
+
+    transport: Transport
+    description: dict[str, Any]
+    iteration: int
+    digest: str
+
+    def dataset(self) -> xr.Dataset:
+        """Its fields, which are read only when and where they are used."""
+        return xr.open_dataset(self, engine=_Backend)  # type: ignore[arg-type]
+
+    def export(self, path: Path, overwrite: bool, progress: bool | None) -> None:
+        """Writes it to a Zarr folder, which appears whole or not at all."""
+        if path.exists():
+            if _exported_digest(path) == self.digest and not overwrite:
+                return
+            if not overwrite or _exported_digest(path) is None:
+                raise ConflictError(
+                    f"{path} holds something else. Choose another path, or pass `overwrite=True` "
+                    "if it is an earlier export."
+                )
+        draft = path.with_name(f"{path.name}.partial")
+        try:
+            self._write(draft, progress)
+            if path.exists():
+                shutil.rmtree(path)
+            draft.rename(path)
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+
+    def window(self, field: str, dtype: np.dtype, box: Box) -> np.ndarray:
+        """One field's values in a box that is small enough for one request."""
+        extent = [side.stop - side.start for side in box]
+        path = (
+            f"/v1/simulations/~{self.description['id']}/iterations/{self.iteration}/cells"
+            f"?low={','.join(str(side.start) for side in box)}"
+            f"&high={','.join(str(side.stop) for side in box)}&field={field}"
+        )
+        size_bytes = math.prod(extent) * dtype.itemsize
+        _, body = self.transport.send(Request("GET", path, kind="cells", answer_bytes=size_bytes))
+        return np.frombuffer(body, dtype).reshape(extent)
+
+    def _write(self, path: Path, progress: bool | None) -> None:
+        import zarr
+
+        dataset = self.dataset()
+        with warnings.catch_warnings():
+            # Consolidated metadata is an extension of Zarr v3, which xarray expects to find.
+            warnings.filterwarnings("ignore", "Consolidated metadata")
+            dataset.drop_vars(dataset.data_vars).to_zarr(path, mode="w", consolidated=False)
+            group = zarr.open_group(path, mode="r+")
+            group.attrs.pop("coordinates", None)
+            scalars = " ".join(str(name) for name in dataset.coords if name not in dataset.dims)
+            jobs = []
+            for name, field in dataset.data_vars.items():
+                chunks = _tile_shape(field.shape, field.dtype.itemsize)
+                array = group.create_array(
+                    str(name),
+                    shape=field.shape,
+                    dtype=field.dtype,
+                    chunks=chunks,
+                    dimension_names=[str(axis) for axis in field.dims],
+                    attributes=field.attrs | ({"coordinates": scalars} if scalars else {}),
+                    # A chunk of -0.0 equals the fill value, and must not come back as 0.0.
+                    config={"write_empty_chunks": True},
+                )
+                whole = tuple(slice(0, length) for length in field.shape)
+                jobs += [(array, box) for box in _tiles(whole, chunks)]
+            zarr.consolidate_metadata(path)
+
+        def copy(job: tuple[Any, Box]) -> int:
+            array, box = job
+            array[box] = values = self.window(array.basename, array.dtype, box)
+            return values.nbytes
+
+        total = sum(field.nbytes for field in dataset.data_vars.values())
+        with bar(progress, "export", total, "B", unit_scale=True) as shown:
+            for written in overlapped(copy, jobs, THREADS):
+                shown.update(written)
+
+
+class _Backend(BackendEntrypoint):
+    def open_dataset(self, state: Any, *, drop_variables: Any = None) -> xr.Dataset:
+        shape, metadata = state.description["shape"], state.description["metadata"]
+        axes = metadata.get("dimensions") or AXES[-len(shape) :]
+        fields = {}
+        for field in state.description["model"]["state"]:
+            array = _Field(state, field["name"], np.dtype("<" + field["dtype"]), shape)
+            chunks = _tile_shape(shape, array.dtype.itemsize)
+            fields[field["name"]] = xr.Variable(
+                axes,
+                indexing.LazilyIndexedArray(array),
+                metadata.get("fields", {}).get(field["name"]),
+                encoding={"preferred_chunks": dict(zip(axes, chunks, strict=True))},
+            )
+        coordinates = {}
+        for name, given in metadata.get("coordinates", {}).items():
+            values = np.array(given["values"], given.get("dtype", "f8"))
+            values = values if given["dimensions"] else values.reshape(())
+            coordinates[name] = (given["dimensions"], values, given.get("attributes"))
+        attributes = metadata.get("attributes", {}) | {
+            "stratus_simulation": state.description["name"],
+            "stratus_iteration": state.iteration,
+            "stratus_digest": state.digest,
+        }
+        return xr.Dataset(fields, coordinates, attributes)
+
+
+class _Field(BackendArray):
+    def __init__(self, state: State, name: str, dtype: np.dtype, shape: Sequence[int]) -> None:
+        self.state, self.name, self.dtype, self.shape = state, name, dtype, tuple(shape)
+
+    def __getitem__(self, key: Any) -> np.ndarray:
+        support = indexing.IndexingSupport.BASIC
+        return indexing.explicit_indexing_adapter(key, self.shape, support, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> np.ndarray:
+        wanted = [
+            range(length)[at] if isinstance(at, slice) else range(length)[at:][:1]
+            for at, length in zip(key, self.shape, strict=True)
+        ]
+        values = np.empty([len(cells) for cells in wanted], self.dtype)
+
+        def fill(tile: Box) -> None:
+            picks = [cells[side] for cells, side in zip(wanted, tile, strict=True)]
+            box = tuple(slice(cells[0], cells[-1] + 1) for cells in picks)
+            window = self.state.window(self.name, self.dtype, box)
+            values[tile] = window[tuple(slice(None, None, cells.step) for cells in picks)]
+
+        # A strided read fetches the cells between too, so they count towards a request's size.
+        stride = math.prod(min(cells.step, n) for cells, n in zip(wanted, self.shape, strict=True))
+        whole = tuple(slice(0, length) for length in values.shape)
+        tiles = list(_tiles(whole, _tile_shape(values.shape, self.dtype.itemsize * stride)))
+        if len(tiles) == 1:
+            fill(tiles[0])
+        else:
+            list(overlapped(fill, tiles, THREADS))
+        return values[tuple(slice(None) if isinstance(at, slice) else 0 for at in key)]
+
+
+def _tile_shape(shape: Sequence[int], cell_bytes: int) -> tuple[int, ...]:
+    """Halves the longest axis, as blocks do, so that a request touches few of them."""
+    tile = [max(length, 1) for length in shape]
+    while math.prod(tile) * cell_bytes > WINDOW_BYTES and max(tile) > 1:
+        longest = tile.index(max(tile))
+        tile[longest] = -(-tile[longest] // 2)
+    return tuple(tile)
+
+
+def _tiles(box: Box, tile: Sequence[int]) -> Iterator[Box]:
+    sides = [
+        [slice(low, min(low + step, side.stop)) for low in range(side.start, side.stop, step)]
+        for side, step in zip(box, tile, strict=True)
+    ]
+    return itertools.product(*sides)
+
+
+def _exported_digest(path: Path) -> str | None:
+    try:
+        return json.loads((path / "zarr.json").read_text())["attributes"]["stratus_digest"]
+    except (OSError, ValueError, KeyError):
+        return None

@@ -1,0 +1,267 @@
+"""Getting an answer from a cluster, whichever of its nodes are dead, paused or cut off.
+
+Requests are idempotent, so a failed one goes to the next node at once, and a late one is sent to
+another node as well. The first answer wins.
+"""
+
+import contextlib
+import http.client
+import json
+import queue
+import ssl
+import threading
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote
+
+from stratus import errors
+from stratus.client.connections import Answer, Attempt, Body, Pool
+from stratus.client.roster import Pace, Roster
+
+DEFAULT_TIMEOUT_S = 300.0
+DISCOVER_EVERY_S = 10.0
+MOST_IN_FLIGHT = 3
+LONGEST_HEDGE_S = 30.0
+
+_RETRIED = {408, 429, 500, 502, 503, 504}
+_ERRORS: dict[int, type[errors.Error]] = {
+    400: errors.InvalidError,
+    401: errors.AccessError,
+    403: errors.AccessError,
+    404: errors.NotFoundError,
+    409: errors.ConflictError,
+    410: errors.ExpiredError,
+    413: errors.InvalidError,
+    422: errors.ModelError,
+    507: errors.CapacityError,
+}
+
+
+@dataclass(frozen=True)
+class Request:
+    """A request, and what to expect of it."""
+
+    method: str
+    path: str
+    body: Body | None = None
+    #: Requests of one kind and size are expected to take about as long as each other.
+    kind: str = "ledger"
+    answer_bytes: int = 0
+    #: How long the node may hold the request on purpose.
+    held_s: float = 0.0
+    repeatable: bool = True
+
+    @property
+    def size_bytes(self) -> int:
+        """How much travels, both ways."""
+        return self.answer_bytes + (0 if self.body is None else len(self.body))
+
+
+class Transport:
+    """A thread-safe, picklable way to ask a cluster."""
+
+    def __init__(
+        self,
+        urls: Iterable[str],
+        token: str,
+        ca: Path | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        discover: bool = True,
+    ) -> None:
+        self.roster = Roster(url.rstrip("/") for url in urls)
+        self.timeout_s = timeout_s
+        self.headers = {"Authorization": f"Bearer {token}"}
+        secure = any(url.startswith("https:") for url in self.roster.urls)
+        self.tls = _trusting(ca) if secure else None
+        self.pool = Pool(self.tls)
+        self.pace = Pace()
+        self.token, self._ca, self._discover = token, ca, discover
+        self._discovered_at = time.monotonic()
+        self._stopped: str | None = None
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Transport, (self.roster.urls, self.token, self._ca, self.timeout_s, self._discover)
+
+    def json(self, method: str, path: str, content: Any = None, **expectations: Any) -> Any:
+        """Sends JSON, if any, and returns the JSON answer."""
+        body = None if content is None else _encode(content)
+        return json.loads(self.send(Request(method, path, body, **expectations))[1])
+
+    def send(self, request: Request, timeout_s: float | None = None) -> tuple[str, bytes]:
+        """The URL of the node that answered first, and what it said."""
+        if self._stopped:
+            raise errors.UnavailableError(f"The cluster cannot answer: {self._stopped}.")
+        if self._discover and time.monotonic() - self._discovered_at > DISCOVER_EVERY_S:
+            self._discovered_at = time.monotonic()
+            threading.Thread(target=self._rediscover, daemon=True).start()
+        url, answer = _Call(self, request).finish(timeout_s or self.timeout_s)
+        if answer.status != 200:
+            raise _error(answer)
+        return url, answer.body
+
+    def discover(self, timeout_s: float) -> None:
+        """Asks which nodes there are, which also proves the token."""
+        nodes = json.loads(self.send(Request("GET", "/v1/nodes"), timeout_s)[1])["nodes"]
+        if self._discover:
+            # Where the caller chose HTTPS, the token never travels without it.
+            nodes = [node for node in nodes if not self.tls or node["url"].startswith("https:")]
+            self.roster.learn(
+                well=[node["url"] for node in nodes if node["status"] == "up"],
+                unwell=[node["url"] for node in nodes if node["status"] != "up"],
+            )
+
+    def stop(self, reason: str) -> None:
+        """Makes later calls fail at once, for a cluster that is known to be gone."""
+        self._stopped = reason
+        self.pool.close()
+
+    def _rediscover(self) -> None:
+        with contextlib.suppress(errors.Error):
+            self.discover(DISCOVER_EVERY_S)
+
+
+class _Call:
+    """One request's attempts. Each runs in a thread, so the caller stays interruptible."""
+
+    def __init__(self, transport: Transport, request: Request) -> None:
+        self._transport, self._request = transport, request
+        self._outcomes: queue.SimpleQueue[tuple[Attempt, Answer | Exception]] = queue.SimpleQueue()
+        self._started: dict[Attempt, float] = {}
+        self._tried: set[str] = set()
+        self._failures = 0
+        self._refusal: str | None = None
+        self._trouble = "no node replied"
+        self._hedge_s = transport.pace.hedge_after_s(request.kind, request.size_bytes)
+
+    def finish(self, timeout_s: float) -> tuple[str, Answer]:
+        next_at = time.monotonic()
+        deadline = next_at + self._request.held_s + timeout_s
+        try:
+            while (now := time.monotonic()) < deadline:
+                if now >= next_at:
+                    self._launch()
+                    hedge_at = now + self._request.held_s + self._hedge_s
+                    next_at = hedge_at if self._request.repeatable else deadline
+                try:
+                    attempt, outcome = self._outcomes.get(timeout=min(next_at, deadline) - now)
+                except queue.Empty:
+                    self._hedge_s = max(self._hedge_s, min(1.5 * self._hedge_s, LONGEST_HEDGE_S))
+                    continue
+                if attempt not in self._started:
+                    continue
+                if isinstance(outcome, Answer) and outcome.status not in _RETRIED:
+                    self._won(attempt, outcome)
+                    return attempt.url, outcome
+                next_at = time.monotonic() + self._failed(attempt, outcome)
+        finally:
+            for attempt in self._started:
+                attempt.abandon()
+        raise errors.UnavailableError(
+            f"The cluster gave no answer in {timeout_s:g} s: {self._refusal or self._trouble}. "
+            "See `stratus status`. The call may have taken effect, and is safe to repeat."
+        )
+
+    def _launch(self) -> None:
+        url = self._transport.roster.choose(self._tried, [a.url for a in self._started])
+        if url is None:
+            return
+        if len(self._started) == MOST_IN_FLIGHT:
+            # The oldest stays: if the request is merely long, it is the nearest to its end.
+            displaced = list(self._started)[1]
+            displaced.abandon()
+            del self._started[displaced]
+        if url in self._tried:
+            self._tried.clear()
+        self._tried.add(url)
+        attempt = Attempt(self._transport.pool, url)
+        self._started[attempt] = time.monotonic()
+        threading.Thread(target=partial(self._run, attempt), daemon=True).start()
+
+    def _run(self, attempt: Attempt) -> None:
+        request, headers = self._request, self._transport.headers
+        outcome: Answer | Exception
+        try:
+            outcome = attempt.send(
+                request.method, request.path, headers, request.body, reuse=request.repeatable
+            )
+        except Exception as error:
+            outcome = error
+        self._outcomes.put((attempt, outcome))
+
+    def _won(self, attempt: Attempt, answer: Answer) -> None:
+        request, transport = self._request, self._transport
+        started = self._started.pop(attempt)
+        transport.roster.answered(attempt.url)
+        for other, other_started in self._started.items():
+            if other_started < started:
+                transport.roster.shun(other.url)
+        if answer.status == 200 and not request.held_s:
+            transport.pace.record(request.kind, request.size_bytes, time.monotonic() - started)
+
+    def _failed(self, attempt: Attempt, outcome: Answer | Exception) -> float:
+        """Notes a failure, and returns how long to wait before the next attempt."""
+        del self._started[attempt]
+        self._transport.roster.shun(attempt.url)
+        if isinstance(outcome, Answer):
+            self._refusal = _complaint(outcome)["message"].rstrip(".")
+        elif isinstance(outcome, ssl.SSLCertVerificationError):
+            raise errors.AccessError(
+                f"{attempt.url} has a certificate that is not trusted ({outcome.verify_message}). "
+                "Give the cluster folder's ca.pem as `ca=`, `--ca` or $STRATUS_CA."
+            )
+        elif isinstance(outcome, OSError | http.client.HTTPException):
+            self._trouble = f"{attempt.url} failed with {outcome!r}"
+        else:
+            raise outcome
+        if attempt.sent and not self._request.repeatable:
+            raise errors.UnavailableError(
+                f"{self._refusal or self._trouble}. The call may have taken effect: look first."
+            )
+        # A dead node costs nothing to pass over, but a cluster that is refusing needs a rest.
+        if isinstance(outcome, Exception) and len(self._tried) < len(self._transport.roster.urls):
+            return 0.0
+        self._failures += 1
+        return min(0.01 * 2 ** min(self._failures, 8), 0.5)
+
+
+def segment(name: str) -> str:
+    """A name as one segment of a path."""
+    if not isinstance(name, str) or not name:
+        raise errors.InvalidError(f"A name or id is a string that is not empty, not {name!r}.")
+    return quote(name, safe="", errors="surrogatepass")
+
+
+def _trusting(ca: Path | None) -> ssl.SSLContext:
+    context = ssl.create_default_context()
+    if ca is not None:
+        try:
+            context.load_verify_locations(ca)
+        except OSError as error:
+            raise errors.InvalidError(f"{ca} is not a readable certificate: {error}") from error
+    return context
+
+
+def _encode(content: Any) -> bytes:
+    def plain(value: Any) -> Any:
+        return value.tolist() if hasattr(value, "tolist") else str(value)
+
+    return json.dumps(content, default=plain).encode()
+
+
+def _complaint(answer: Answer) -> dict[str, Any]:
+    try:
+        return json.loads(answer.body)["error"]
+    except (ValueError, KeyError, TypeError):
+        return {"message": f"HTTP status {answer.status}, which is not from a Stratus node"}
+
+
+def _error(answer: Answer) -> errors.Error:
+    complaint = _complaint(answer)
+    error = _ERRORS.get(answer.status, errors.Error)(complaint["message"])
+    if isinstance(error, errors.InvalidError):
+        error.reasons = complaint.get("reasons", ())
+    return error

@@ -1,0 +1,315 @@
+"""Starting and stopping a local cluster."""
+
+import atexit
+import contextlib
+import fcntl
+import os
+import shutil
+import signal
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+from stratus import binary
+from stratus.client.cluster import Cluster
+from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
+from stratus.errors import InvalidError, LaunchError
+from stratus.folder import ClusterFolder, StrPath
+from stratus.local import ports, shares
+from stratus.local.node import LocalNode
+from stratus.local.warden import Warden
+
+DEFAULT_NODES = 4
+SEEDS = 7
+STOP_TIMEOUT_S = 10.0
+
+
+class LocalCluster(Cluster):
+    """Starts node processes on this machine, and returns once all have joined.
+
+    They listen on loopback only, and end with the `with` block, `close` or this process.
+
+    Machines are **simulated** by labels. Each commit is still flushed twice, but to one real disk,
+    so a local cluster survives the loss of nodes and not the loss of this machine's disk.
+
+    Args:
+        nodes: How many. The default is as many as `dir` had, or 4.
+        dir: The cluster folder. On the same one, the cluster comes back with its data and its
+            ports. The default is a temporary folder that is deleted at the end.
+        machines: How many machines to deal the nodes among, or a label for each node. The
+            default is one for each node. A commit needs two.
+        threads, memory, disk: Each node's limits, as numbers or like "4GiB". The default is an
+            equal share of this machine.
+        configure: Called with each `LocalNode` before it first starts, to change its fields.
+        timeout_s: How long a node may take to join, and a call may keep trying nodes.
+    """
+
+    def __init__(
+        self,
+        nodes: int | None = None,
+        dir: StrPath | None = None,
+        machines: int | Sequence[str] | None = None,
+        *,
+        threads: int | None = None,
+        memory: int | str | None = None,
+        disk: int | str | None = None,
+        configure: Callable[[LocalNode], object] | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+    ) -> None:
+        self._temporary = dir is None
+        self._folder = ClusterFolder(tempfile.mkdtemp(prefix="stratus-") if dir is None else dir)
+        self.dir: Path = self._folder.path
+        self.nodes: list[LocalNode] = []
+        self.timeout_s = timeout_s
+        self._configure = configure
+        self._binary = binary.path()
+        self._owner = os.getpid()
+        self._lock = threading.RLock()
+        self._warden: Warden | None = Warden()
+        atexit.register(self.close)
+        try:
+            with _starting(self._folder):
+                self._restore()
+                count = (len(self.nodes) or DEFAULT_NODES) if nodes is None else nodes
+                self._add(_labels(count, machines, [node.machine for node in self.nodes]))
+                self._limits = {
+                    "--threads": threads or shares.threads(count),
+                    "--memory": memory or shares.memory_bytes(count),
+                    "--disk": disk or shares.disk_bytes(count, self.dir),
+                }
+                self._start()
+        except BaseException:
+            self.close()
+            raise
+
+    def add_node(self, machine: str | None = None, **fields: Any) -> LocalNode:
+        """Starts one more node, by default on a new machine. `fields` are those of `LocalNode`."""
+        with self._lock:
+            (node,) = self._add([machine or _label(len(self.nodes))], **fields)
+        node.start()
+        self._transport.roster.add(node.url)
+        node.wait()
+        return node
+
+    def wait(self) -> None:
+        """Returns once every running node has joined and caught up, and the voters are in place."""
+        running = [node for node in self.nodes if node.running]
+        for node in running:
+            node.wait()
+        machines = len({node.machine for node in running})
+        wanted = 5 if machines >= 5 else 3 if machines >= 3 else 1
+        addresses = {node.address for node in running}
+        deadline = time.monotonic() + self.timeout_s
+        while True:
+            known = [n for n in self.status()["nodes"] if n["status"] != "down"]
+            known = [n for n in known if n["address"] in addresses]
+            voters = sum(node["voter"] for node in known)
+            if len(known) >= len(running) and voters >= wanted:
+                return self._transport.discover(self.timeout_s)
+            if time.monotonic() > deadline:
+                raise LaunchError(
+                    f"The cluster has {len(known)} of {len(running)} nodes and {voters} of "
+                    f"{wanted} voters after {self.timeout_s:g} s. See {self.dir / 'logs'}."
+                )
+            time.sleep(0.02)
+
+    def close(self) -> None:
+        """Stops every node and waits for it. Nothing that was acknowledged needs a drain."""
+        with self._lock:
+            if (warden := self._release()) is None:
+                return
+            try:
+                for node in self.nodes:
+                    node.signal(signal.SIGINT)
+                deadline = time.monotonic() + STOP_TIMEOUT_S
+                for node in self.nodes:
+                    node.end(signal.SIGINT, max(deadline - time.monotonic(), 0))
+            finally:
+                warden.end()
+            if hasattr(self, "_transport"):
+                self._transport.stop("its `LocalCluster` has been closed")
+            if self._temporary:
+                shutil.rmtree(self.dir, ignore_errors=True)
+
+    def detach(self) -> None:
+        """Leaves the nodes running after this process ends, until `stratus down`."""
+        with self._lock:
+            if (warden := self._release()) is not None:
+                warden.end(spare_group=True)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Cluster, (self._transport,)
+
+    def __repr__(self) -> str:
+        machines = len({node.machine for node in self.nodes})
+        return f"<LocalCluster in {self.dir}, on {machines} simulated machines: {self._summary()}>"
+
+    def _release(self) -> Warden | None:
+        """Gives up the nodes, once, and never from a forked child."""
+        if os.getpid() != self._owner:
+            return None
+        atexit.unregister(self.close)
+        warden, self._warden = self._warden, None
+        return warden
+
+    def _restore(self) -> None:
+        record = self._folder.read()
+        if record["nodes"] and "founded" not in record:
+            raise InvalidError(f"{self.dir} is not a local cluster's folder. `connect` to it.")
+        # Nodes whose Python has just been killed take a moment to follow it.
+        if _outlast(_processes(record), timeout_s=2):
+            raise LaunchError(
+                f"The cluster in {self.dir} is already running. Use `stratus.connect` on that "
+                "folder, or stop it with `stratus down`."
+            )
+        self._founded = record.get("founded", False)
+        if not self._founded:
+            # The first start was cut short. No client has used these disks, so it begins again.
+            for index in range(len(record["nodes"])):
+                shutil.rmtree(self.dir / "nodes" / str(index), ignore_errors=True)
+            return
+        for index, entry in enumerate(record["nodes"]):
+            kept = ("machine", "port", "http_port", "ip", "advertise")
+            self._enrol(LocalNode(self, index, **{name: entry[name] for name in kept}))
+        ports.renew(self.dir, self._ports())
+
+    def _add(self, machines: Sequence[str], **fields: Any) -> list[LocalNode]:
+        free = iter(ports.claim(self.dir, 2 * len(machines), self._ports()))
+        return [
+            self._enrol(LocalNode(self, len(self.nodes), machine, next(free), next(free), **fields))
+            for machine in machines
+        ]
+
+    def _enrol(self, node: LocalNode) -> LocalNode:
+        if self._configure is not None:
+            self._configure(node)
+        self.nodes.append(node)
+        return node
+
+    def _ports(self) -> set[int]:
+        return {port for node in self.nodes for port in (node.port, node.http_port)}
+
+    def _start(self) -> None:
+        urls = [node.url for node in self.nodes]
+        super().__init__(Transport(urls, self._folder.token(), timeout_s=self.timeout_s))
+        self._save()
+        if not self._founded:
+            # The others would only back off from a founder that is not there yet.
+            self.nodes[0].spawn(found=True)
+            self.nodes[0].wait()
+        for node in self.nodes:
+            if not node.running:
+                node.spawn(found=False)
+        self._save()
+        # A node that cannot start may be why the others cannot join, so that is ruled out first.
+        for node in self.nodes:
+            node.wait_to_listen()
+        self.wait()
+        self._founded = True
+        self._save()
+
+    def _save(self) -> None:
+        with self._lock:
+            records = [node.record() for node in self.nodes]
+            self._folder.write({"founded": self._founded, "nodes": records})
+
+    def _group(self) -> int:
+        if self._warden is None:
+            raise LaunchError(f"This cluster is closed. Make another with `dir={str(self.dir)!r}`.")
+        return self._warden.group
+
+    def _command(self, node: LocalNode) -> list[str]:
+        options = {
+            "--dir": node.dir,
+            "--cluster": self.dir,
+            "--listen": node.listen,
+            "--http": f"127.0.0.1:{node.http_port}",
+            "--advertise": node.advertise,
+            "--machine": node.machine,
+            "--join": ",".join(peer.address for peer in self.nodes[:SEEDS] if peer is not node),
+            **self._limits,
+        }
+        words = [str(self._binary), "run"]
+        for option, value in options.items():
+            if value and option not in node.arguments:
+                words += [option, str(value)]
+        return words + node.arguments
+
+
+def stop(dir: StrPath) -> int:
+    """Stops the local cluster in a folder, whoever started it, and counts the nodes stopped."""
+    processes = _processes(ClusterFolder(dir).read())
+    for numbers in [signal.SIGINT, signal.SIGCONT], [signal.SIGKILL]:
+        for process in processes:
+            for number in numbers:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+        left = _outlast(processes, STOP_TIMEOUT_S)
+    if left:
+        raise LaunchError(f"Processes {left} outlived SIGKILL. Their disk may be stuck.")
+    return len(processes)
+
+
+def _processes(record: dict[str, Any]) -> list[psutil.Process]:
+    """The recorded nodes that are running. A process id alone may be someone else's by now."""
+    found = []
+    for node in record["nodes"]:
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(node["pid"]) if node.get("pid") else None
+            if process is not None and node["dir"] in process.cmdline():
+                found.append(process)
+    return found
+
+
+def _outlast(processes: list[psutil.Process], timeout_s: float) -> list[int]:
+    """Waits for processes to end, and returns the ids of those that do not."""
+    deadline = time.monotonic() + timeout_s
+    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return [process.pid for process in processes]
+
+
+def _alive(process: psutil.Process) -> bool:
+    try:
+        # A zombie's other threads may still be closing its files and ports.
+        ended = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+        return process.is_running() and not ended
+    except psutil.NoSuchProcess:
+        return False
+
+
+def _label(index: int) -> str:
+    return f"simulated-{index}"
+
+
+def _labels(count: int, machines: int | Sequence[str] | None, kept: Sequence[str]) -> list[str]:
+    """The machines of the nodes that are new."""
+    if count < max(len(kept), 1):
+        reason = f"this folder has {len(kept)}" if kept else "a cluster needs at least one"
+        raise InvalidError(f"Cannot start {count} nodes: {reason}.")
+    if machines is None or isinstance(machines, int):
+        if machines is not None and machines < 1:
+            raise InvalidError("A cluster needs at least one machine, and a commit needs two.")
+        return [_label(index % (machines or count)) for index in range(len(kept), count)]
+    if isinstance(machines, str) or len(machines) != count:
+        raise InvalidError(f"`machines` is a number, or a label for each of the {count} nodes.")
+    return list(machines[len(kept) :])
+
+
+@contextlib.contextmanager
+def _starting(folder: ClusterFolder) -> Iterator[None]:
+    """Keeps two processes from starting on one folder at once."""
+    folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    lock = os.open(folder.path, os.O_RDONLY)
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        folder.init()
+        yield
+    finally:
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        os.close(lock)

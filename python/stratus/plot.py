@@ -1,0 +1,175 @@
+"""Pictures of a state, of convergence and of the plan. Each returns its matplotlib axes."""
+
+from typing import TYPE_CHECKING, Any
+
+import matplotlib.pyplot as plt
+import numpy as np
+from matplotlib.axes import Axes
+from matplotlib.collections import PatchCollection
+from matplotlib.colors import LogNorm
+from matplotlib.patches import Rectangle
+from matplotlib.ticker import MaxNLocator
+
+from stratus.errors import InvalidError
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from stratus.client.simulation import Simulation
+
+ARROWS_ACROSS = 28
+WIND = {"x": "u", "y": "v", "z": "w"}
+
+
+def slice(
+    state: "xr.Dataset",
+    field: str | None = None,
+    *,
+    z: int | None = None,
+    y: int | None = None,
+    x: int | None = None,
+    arrows: tuple[str, str] | bool = True,
+    ax: Axes | None = None,
+    **style: Any,
+) -> Axes:
+    """One plane of a state, with wind arrows. Only that plane is read.
+
+    Args:
+        field: What to colour by. The default is `dbz` if there is one, or else the first field.
+        z, y, x: The index of the plane. The default is the middle level.
+        arrows: The fields to draw across and up. `True` takes those of `u`, `v` and `w` that lie
+            in the plane, if the state has them.
+        style: For `pcolormesh`: `cmap`, `vmin`, `vmax` and so on.
+    """
+    name = field or ("dbz" if "dbz" in state else str(next(iter(state.data_vars))))
+    if name not in state.data_vars:
+        raise InvalidError(f"There is no field {name!r}; choose from {list(state.data_vars)}.")
+    cut = {axis: at for axis, at in {"z": z, "y": y, "x": x}.items() if at is not None}
+    if not cut and state[name].ndim == 3:
+        cut = {"z": state.sizes["z"] // 2}
+    plane = _in_kilometres(state).isel(cut)
+    ax = ax or plt.subplots(figsize=(8, 6), layout="constrained")[1]
+    if plane[name].ndim == 1:
+        ax.plot(plane[plane[name].dims[0]], plane[name], **style)
+        ax.set(xlabel=_label(plane[plane[name].dims[0]]), ylabel=_label(plane[name]))
+    else:
+        up, across = map(str, plane[name].dims)
+        style = {"cmap": "magma_r" if name == "dbz" else "viridis", **style}
+        mesh = ax.pcolormesh(plane[across], plane[up], plane[name], rasterized=True, **style)
+        ax.figure.colorbar(mesh, ax=ax, label=_label(plane[name]), shrink=0.8)
+        pair = (WIND[across], WIND[up]) if arrows is True else arrows
+        if pair and (arrows is not True or set(pair) <= set(plane.data_vars)):
+            _draw_arrows(ax, plane, pair, across, up)
+        ax.set(xlabel=_label(plane[across]), ylabel=_label(plane[up]))
+        ax.set_aspect("auto" if up == "z" else "equal")
+    ax.set_title(_title(plane, cut), loc="left")
+    return ax
+
+
+def convergence(simulation: "Simulation", *names: str, ax: Axes | None = None) -> Axes:
+    """How the misses shrink, iteration by iteration.
+
+    Statistics `NAME_squared` are drawn as an RMS, and `NAME` as a bias, over `NAME_count` or
+    `count`. A model with none of that form gets its sums drawn as they are, as do `names`.
+    """
+    sums = simulation.statistics()
+    if not sums.data_vars:
+        raise InvalidError(f"{simulation.name}'s model declares no statistics to draw.")
+    ax = ax or plt.subplots(figsize=(7, 4), layout="constrained")[1]
+    errors = {} if names else misses(sums)
+    for name, (bias, rms) in errors.items():
+        (line,) = ax.plot(sums.iteration, rms, label=f"{name}, RMS")
+        ax.plot(sums.iteration, bias, "--", color=line.get_color(), label=f"{name}, bias")
+    for name in () if errors else names or map(str, sums.data_vars):
+        ax.plot(sums.iteration, sums[name], label=name)
+    ax.set(xlabel="iteration", ylabel="observation minus state" if errors else "sum")
+    ax.set_title(f"{simulation.name}: convergence", loc="left")
+    ax.xaxis.set_major_locator(MaxNLocator(integer=True))
+    ax.grid(alpha=0.3)
+    ax.legend(frameon=False)
+    return ax
+
+
+def misses(sums: "xr.Dataset") -> dict[str, tuple["xr.DataArray", "xr.DataArray"]]:
+    """The bias and RMS of each quantity whose count, sum and sum of squares are statistics."""
+    found = {}
+    for name in map(str, sums.data_vars):
+        count = sums.get(f"{name}_count", sums.get("count"))
+        if count is not None and f"{name}_squared" in sums:
+            count = count.where(count > 0)
+            found[name] = sums[name] / count, (sums[f"{name}_squared"] / count) ** 0.5
+    return found
+
+
+def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
+    """The plan from above. Each block has the colour of the cost of a column of cells in it."""
+    cost: dict[tuple[int, ...], float] = {}
+    for block in (plan := simulation.blocks()):
+        footprint = (*[0, *block["low"]][-2:], *[1, *block["high"]][-2:])
+        cost[footprint] = cost.get(footprint, 0.0) + block["cost"]
+    boxes = np.array(sorted(cost, key=lambda box: (box[0] - box[2]) * (box[3] - box[1])))
+    if not len(boxes):
+        raise InvalidError(f"{simulation.name} has no plan yet. Run it first.")
+    mean = sum(cost.values()) / np.prod(simulation.shape[-2:])
+    load = np.maximum(_column_costs(boxes, cost) / mean, 1e-3) if mean else np.ones(len(boxes))
+    shapes = [Rectangle((x0 - 0.5, y0 - 0.5), x1 - x0, y1 - y0) for y0, x0, y1, x1 in boxes]
+    norm = LogNorm(min(load.min(), 0.5), max(load.max(), 2))
+    patches = PatchCollection(shapes, cmap="YlOrRd", norm=norm, edgecolor="0.3", linewidth=0.4)
+    patches.set_array(load)
+    ax = ax or plt.subplots(figsize=(8, 6), layout="constrained")[1]
+    ax.add_collection(patches)
+    ax.margins(0)
+    ax.autoscale_view()
+    ax.set(xlabel="x (cells)", ylabel="y (cells)")
+    ax.set_aspect("equal" if len(simulation.shape) > 1 else "auto")
+    nodes = len({block["node"] for block in plan})
+    ax.set_title(f"{simulation.name}: {len(plan)} blocks on {nodes} nodes", loc="left")
+    ax.figure.colorbar(patches, ax=ax, label="cost of a column, over the mean", shrink=0.8)
+    return ax
+
+
+def _column_costs(boxes: np.ndarray, cost: dict[tuple[int, ...], float]) -> np.ndarray:
+    """Blocks may be stacked, so a column's cost comes from every footprint that covers it."""
+    low, high = boxes[:, :2], boxes[:, 2:]
+    density = np.array([cost[tuple(box)] for box in boxes]) / (high - low).prod(axis=1)
+    covering = (((low <= box[:2]) & (high >= box[2:])).all(axis=1) for box in boxes)
+    return np.array([density[covers].sum() for covers in covering])
+
+
+def _draw_arrows(ax: Axes, plane: "xr.Dataset", pair: Any, across: str, up: str) -> None:
+    steps = {axis: max(1, round(plane.sizes[axis] / ARROWS_ACROSS)) for axis in (across, up)}
+    if up != "z":
+        steps = dict.fromkeys(steps, max(steps.values()))
+    sparse = plane.isel({axis: np.s_[step // 2 :: step] for axis, step in steps.items()})
+    first, second = (sparse[name].to_numpy() for name in pair)
+    if not (fastest := float(np.hypot(first, second).max())):
+        return
+    look: dict[str, Any] = {"color": "0.1", "edgecolor": "white", "linewidth": 0.4, "width": 0.003}
+    scale = fastest * len(sparse[across]) / 1.4
+    drawn = ax.quiver(sparse[across], sparse[up], first, second, scale=scale, pivot="mid", **look)
+    key = float(f"{fastest:.1g}")
+    label = f"{key:g} {sparse[pair[0]].attrs.get('units', '')}"
+    ax.quiverkey(drawn, 0.94, 1.025, key, label, labelpos="W")
+
+
+def _in_kilometres(state: "xr.Dataset") -> "xr.Dataset":
+    metric = [axis for axis in state.dims if state[axis].attrs.get("units") == "m"]
+    return state.assign_coords(
+        {axis: (axis, state[axis].to_numpy() / 1000, {"units": "km"}) for axis in metric}
+    )
+
+
+def _label(values: "xr.DataArray") -> str:
+    units = values.attrs.get("units")
+    return f"{values.name} ({units})" if units else str(values.name)
+
+
+def _title(plane: "xr.Dataset", cut: dict[str, int]) -> str:
+    parts = []
+    if "stratus_iteration" in plane.attrs:
+        parts.append(f"{plane.stratus_simulation}, iteration {plane.stratus_iteration}")
+    for axis, index in cut.items():
+        at = plane.coords.get(axis)
+        where = index if at is None else f"{float(at):g} {at.attrs.get('units', '')}".strip()
+        parts.append(f"{axis} = {where}")
+    return ", ".join(parts)

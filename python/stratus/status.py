@@ -1,0 +1,72 @@
+"""A cluster's status as text."""
+
+import statistics
+from collections import Counter
+from collections.abc import Sequence
+from typing import Any
+
+#: In a larger cluster only the nodes that need attention, and the voters, are listed.
+MOST_NODES_LISTED = 24
+MOST_WAITS_NAMED = 3
+
+
+def render(status: dict[str, Any], *, every_node: bool = False) -> str:
+    """What `stratus status` prints."""
+    nodes = status["nodes"]
+    counts = Counter(node["status"] for node in nodes)
+    summary = (
+        f"{len(nodes)} nodes on {len({node['machine'] for node in nodes})} machines: "
+        + ", ".join(f"{count} {state}" for state, count in counts.most_common())
+    )
+    if status["leader"] is None:
+        summary += ". The coordinator has no leader, so nothing can commit"
+    if not every_node and len(nodes) > MOST_NODES_LISTED:
+        nodes = [node for node in nodes if node["voter"] or node["status"] != "up"]
+    rows = [[n["id"], n["machine"], n["url"], n["status"], _role(n)] for n in nodes]
+    parts = [summary, table(["node", "machine", "url", "status", "role"], rows)]
+    if status["simulations"]:
+        header = ["simulation", "owner", "grid", "status", "committed", "iteration", "note"]
+        parts.append(table(header, [_row(each, status["nodes"]) for each in status["simulations"]]))
+    return "\n\n".join(parts)
+
+
+def describe_wait(simulation: dict[str, Any], nodes: Sequence[dict[str, Any]]) -> str:
+    """Who holds up a simulation's next commit."""
+    machines = {node["id"]: node["machine"] for node in nodes}
+    waits = simulation["waiting_for"]
+    named = [
+        f"node {wait['node']} on {machines.get(wait['node'], '?')} "
+        f"({wait['blocks']} blocks, {wait['reason']})"
+        for wait in waits[:MOST_WAITS_NAMED]
+    ]
+    return ", ".join(named + ([f"{len(waits) - len(named)} more"] if waits[len(named) :] else []))
+
+
+def table(header: Sequence[str], rows: Sequence[Sequence[Any]]) -> str:
+    """Columns that line up."""
+    lines = [[name.upper() for name in header], *([str(cell) for cell in row] for row in rows)]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    return "\n".join("  ".join(map(str.ljust, line, widths)).rstrip() for line in lines)
+
+
+def _role(node: dict[str, Any]) -> str:
+    return "leader" if node["leader"] else "voter" if node["voter"] else ""
+
+
+def _row(simulation: dict[str, Any], nodes: Sequence[dict[str, Any]]) -> list[Any]:
+    times_s = [each["duration_s"] for each in simulation["iterations"] if each["duration_s"]]
+    note = ""
+    if simulation["failure"]:
+        note = simulation["failure"]["message"].splitlines()[0]
+    elif simulation["waiting_for"]:
+        note = f"waiting for {describe_wait(simulation, nodes)}"
+    committed = simulation["committed"]
+    return [
+        simulation["name"],
+        simulation["owner"],
+        "x".join(map(str, simulation["shape"])),
+        simulation["status"],
+        "" if committed is None else f"{committed} of {simulation['until']}",
+        f"{statistics.median(times_s):.2f} s" if times_s else "",
+        note,
+    ]
