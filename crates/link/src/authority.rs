@@ -1,8 +1,10 @@
 //! A cluster's identity: the certificate authority whose key every node holds.
 
+use aws_lc_rs::digest::{SHA256, digest};
+use bytes::Buf;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, date_time_ymd,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
@@ -38,7 +40,7 @@ pub struct Issued {
 impl Authority {
     /// Makes the identity of a new cluster.
     pub fn generate() -> Result<Self, IdentityError> {
-        let key = KeyPair::generate().map_err(IdentityError::new)?;
+        let key = new_key()?;
         let mut params = timeless(Vec::new(), "Stratus cluster")?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -51,7 +53,7 @@ impl Authority {
         let signer = KeyPair::from_pem(&self.key_pem).map_err(IdentityError::new)?;
         let issuer =
             Issuer::from_ca_cert_pem(&self.certificate_pem, signer).map_err(IdentityError::new)?;
-        let key = KeyPair::generate().map_err(IdentityError::new)?;
+        let key = new_key()?;
         let mut params = timeless(names, "Stratus node")?;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -62,9 +64,19 @@ impl Authority {
         Ok(Issued { certificate: certificate.into(), key })
     }
 
+    /// A number that stands for the cluster, by which its disks are told from another's.
+    pub fn cluster_id(&self) -> Result<u64, IdentityError> {
+        Ok(digest(&SHA256, &self.certificate()?).as_ref().get_u64_le())
+    }
+
     pub(crate) fn certificate(&self) -> Result<CertificateDer<'static>, IdentityError> {
         CertificateDer::from_pem_slice(self.certificate_pem.as_bytes()).map_err(IdentityError::new)
     }
+}
+
+/// P-256 is the cheapest curve to verify that browsers accept too.
+fn new_key() -> Result<KeyPair, IdentityError> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(IdentityError::new)
 }
 
 /// Valid at any time that a clock can show, so that a jumping clock cuts no link. Expiry would

@@ -7,8 +7,8 @@
 //!   is gone from one that is silent. After an error the question may or may not have arrived; it
 //!   never arrives twice.
 //! - Dropping a [`Call`] cancels it, and the callee is told.
-//! - Calls are not ordered. Those of [`Lane::Control`] never wait behind those of [`Lane::Bulk`],
-//!   and within a lane short messages overtake long ones.
+//! - Calls are not ordered. Those of one [`Lane`] never queue behind those of another, and within
+//!   a lane short messages overtake long ones.
 //! - Only holders of the cluster's [`Authority`] that speak the same wire version are heard.
 //!
 //! ```

@@ -32,12 +32,14 @@ const ARRIVALS_MAX: usize = 256;
 
 const CALLEES_MAX: usize = 16_384;
 
-/// Each lane has a TCP connection of its own, so no buffer is shared between the two.
+/// Each lane has a TCP connection of its own, so no buffer is shared between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
     /// Calls that are small both ways and must not wait.
     Control,
-    /// Calls whose question or answer may be large.
+    /// Calls for data that a step or a reader is waiting for.
+    Halo,
+    /// Calls for data that can take its time.
     Bulk,
 }
 
