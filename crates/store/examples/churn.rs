@@ -1,10 +1,9 @@
 //! Measures the store under the load of a cycle: many processes, each flushing its share of two
 //! copies of the state every iteration and releasing the iteration before last.
 //!
-//!     cargo run --release -p stratus-store --example churn -- FOLDER PROCESSES MEGABYTES CACHING
+//!     cargo run --release -p stratus-store --example churn -- FOLDER PROCESSES MEGABYTES
 //!
-//! MEGABYTES is written by all the processes together each iteration. CACHING is `direct` or
-//! `buffered`.
+//! MEGABYTES is written by all the processes together each iteration.
 
 use std::error::Error;
 use std::io::{BufRead, BufReader, Read};
@@ -13,7 +12,7 @@ use std::process::{Command, Stdio};
 use std::time::Instant;
 
 use bytes::Bytes;
-use stratus_store::{Caching, FileDisk, Record, Store};
+use stratus_store::{FileDisk, Record, Store};
 
 const WARM_UP_ITERATIONS: usize = 3;
 const ITERATIONS: usize = 20;
@@ -21,14 +20,13 @@ const RECORDS_IN_A_GROUP: usize = 16;
 
 fn main() -> Result<(), Box<dyn Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [folder, processes, megabytes, caching, member @ ..] = &arguments[..] else {
-        return Err("usage: churn FOLDER PROCESSES MEGABYTES direct|buffered".into());
+    let [folder, processes, megabytes, member @ ..] = &arguments[..] else {
+        return Err("usage: churn FOLDER PROCESSES MEGABYTES".into());
     };
     let processes: usize = processes.parse()?;
     if let [member] = member {
-        let caching = if caching == "direct" { Caching::Direct } else { Caching::Buffered };
         let share_bytes = megabytes.parse::<usize>()? * 1_000_000 / processes;
-        return churn(&Path::new(folder).join(member), share_bytes, caching);
+        return churn(&Path::new(folder).join(member), share_bytes);
     }
     let mut members = Vec::new();
     for member in 0..processes {
@@ -55,8 +53,8 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-fn churn(path: &Path, share_bytes: usize, caching: Caching) -> Result<(), Box<dyn Error>> {
-    let (store, _) = Store::open(FileDisk::open_with(path, caching)?, 0, u64::MAX)?;
+fn churn(path: &Path, share_bytes: usize) -> Result<(), Box<dyn Error>> {
+    let (store, _) = Store::open(FileDisk::open(path)?, 0, u64::MAX)?;
     let mut payload = vec![0; share_bytes / RECORDS_IN_A_GROUP];
     fastrand::fill(&mut payload);
     let payload = Bytes::from(payload);

@@ -20,6 +20,9 @@ pub trait Disk: Send + Sync + 'static {
     /// Fills `buffer`, starting at `page`.
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
 
+    /// The same, from the device itself. A cache would hide rot from the scrubber.
+    fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
+
     /// Writes `buffer`, starting at `page`. Until the next flush, any part of it may be lost.
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()>;
 

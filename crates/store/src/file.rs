@@ -1,41 +1,29 @@
 //! A real file as a disk.
+//!
+//! Writes go through the page cache, because a flush then hands the device a whole group at once.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::disk::Buffer;
 use crate::{Disk, Error, PAGE_BYTES};
 
 /// Left to others on the file system, above all to the consensus log, which has to stay writable
 /// for the cluster to agree to free anything.
 const RESERVE_BYTES: u64 = 64 << 20;
 
-/// Whether data goes through the operating system's page cache.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Caching {
-    /// It does not, unless the file system insists.
-    Direct,
-    /// It does.
-    Buffered,
-}
-
 /// One file, locked against other processes for as long as this value lives.
 #[derive(Debug)]
 pub struct FileDisk {
     file: File,
-    caching: Caching,
+    /// The same file, read past the page cache, where the file system allows that.
+    direct: Option<File>,
 }
 
 impl FileDisk {
     /// Opens the file at `path`, creating it and its folder if need be.
     pub fn open(path: &Path) -> Result<FileDisk, Error> {
-        FileDisk::open_with(path, Caching::Direct)
-    }
-
-    /// The same, with a choice of caching.
-    pub fn open_with(path: &Path, caching: Caching) -> Result<FileDisk, Error> {
         let file = create_durably(&std::path::absolute(path)?)?;
         file.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => Error::Locked,
@@ -44,14 +32,8 @@ impl FileDisk {
         // A killed process leaves writes that are readable but not durable, and a failed flush
         // leaves pages in the cache that the disk never got. Neither may pass for a record.
         file.sync_all()?;
-        cache::evict(&file, 0, 0)?;
-        let direct = caching == Caching::Direct && go_direct(&file);
-        Ok(FileDisk { file, caching: if direct { Caching::Direct } else { Caching::Buffered } })
-    }
-
-    /// The caching in effect.
-    pub fn caching(&self) -> Caching {
-        self.caching
+        cache::evict(&file)?;
+        Ok(FileDisk { file, direct: cache::open_direct(path) })
     }
 }
 
@@ -77,17 +59,6 @@ fn create_durably(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Some file systems refuse the flag, and some take it and then refuse the reads.
-fn go_direct(file: &File) -> bool {
-    let works = cache::bypass(file, true).is_ok()
-        && file.read_at(Buffer::default().pages(1), PAGE_BYTES as u64).is_ok();
-    if !works {
-        // This fails only where the flag was never set.
-        let _ = cache::bypass(file, false);
-    }
-    works
-}
-
 impl Disk for FileDisk {
     fn pages(&self) -> io::Result<u64> {
         Ok(self.file.metadata()?.len() / PAGE_BYTES as u64)
@@ -100,12 +71,11 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let offset = page * PAGE_BYTES as u64;
-        if self.caching == Caching::Buffered {
-            // A cached page would hide rot on the disk from the scrubber.
-            cache::evict(&self.file, offset, buffer.len() as u64)?;
-        }
-        self.file.read_exact_at(buffer, offset)
+        self.file.read_exact_at(buffer, page * PAGE_BYTES as u64)
+    }
+
+    fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.direct.as_ref().unwrap_or(&self.file).read_exact_at(buffer, page * PAGE_BYTES as u64)
     }
 
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
@@ -129,19 +99,22 @@ impl Disk for FileDisk {
 mod cache {
     use std::fs::File;
     use std::io;
-    use std::num::NonZero;
+    use std::os::unix::fs::FileExt;
+    use std::path::Path;
 
-    use rustix::fs::{Advice, OFlags, fadvise, fcntl_getfl, fcntl_setfl};
+    use rustix::fs::{Advice, Mode, OFlags};
 
-    /// A length of 0 reaches to the end of the file.
-    pub fn evict(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
-        Ok(fadvise(file, offset, NonZero::new(bytes), Advice::DontNeed)?)
+    use crate::disk::Buffer;
+
+    pub fn evict(file: &File) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
     }
 
-    pub fn bypass(file: &File, bypass: bool) -> io::Result<()> {
-        let mut flags = fcntl_getfl(file)?;
-        flags.set(OFlags::DIRECT, bypass);
-        Ok(fcntl_setfl(file, flags)?)
+    /// Some file systems refuse the flag, and some take it and then refuse the reads.
+    pub fn open_direct(path: &Path) -> Option<File> {
+        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
+        file.read_at(Buffer::default().pages(1), 0).is_ok().then_some(file)
     }
 }
 
@@ -149,12 +122,13 @@ mod cache {
 mod cache {
     use std::fs::File;
     use std::io;
+    use std::path::Path;
 
-    pub fn evict(_: &File, _offset: u64, _bytes: u64) -> io::Result<()> {
+    pub fn evict(_: &File) -> io::Result<()> {
         Ok(())
     }
 
-    pub fn bypass(_: &File, _bypass: bool) -> io::Result<()> {
-        Err(io::ErrorKind::Unsupported.into())
+    pub fn open_direct(_: &Path) -> Option<File> {
+        None
     }
 }

@@ -45,7 +45,7 @@ mod writer;
 
 pub use disk::{Disk, PAGE_BYTES};
 pub use error::Error;
-pub use file::{Caching, FileDisk};
+pub use file::FileDisk;
 pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
 #[cfg(feature = "simulated")]
 pub use simulated::{Failure, SimulatedDisk};

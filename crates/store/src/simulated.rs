@@ -184,6 +184,10 @@ impl Disk for SimulatedDisk {
         Ok(())
     }
 
+    fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read(page, buffer)
+    }
+
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
         let mut state = self.state();
         state.count_towards_halt()?;

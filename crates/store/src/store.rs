@@ -1,6 +1,7 @@
 //! The records of one disk, shared between threads.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Bound;
 use std::sync::{Mutex, MutexGuard};
 
@@ -79,8 +80,9 @@ impl Store {
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
         let superblock = Superblock::establish(&disk, cluster)?;
-        // A disk that cannot be written can still be read. Scrubbing will try again.
-        let _ = superblock.repair(&disk);
+        if let Some(page) = Superblock::damaged_copy(&disk) {
+            superblock.repair(&disk, page);
+        }
         let end = disk.pages()?.max(superblock::PAGES);
         let recovered = recover(&disk, superblock.secret, end);
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
@@ -149,7 +151,7 @@ impl Store {
         loop {
             let place = lock(&self.index).places.get(name).cloned().ok_or(Error::Missing)?;
             let mut payload = Vec::new();
-            let outcome = self.each_piece(name, &place, |piece| {
+            let outcome = self.each_piece(name, &place, <dyn Disk>::read, |piece| {
                 payload.reserve_exact(piece.total_bytes as usize - payload.len());
                 payload.extend_from_slice(piece.part);
             });
@@ -195,7 +197,7 @@ impl Store {
                 break;
             };
             step.bytes += place.extents.iter().map(|at| at.pages * PAGE_BYTES as u64).sum::<u64>();
-            if self.each_piece(&name, &place, |_| {}).is_err() {
+            if self.each_piece(&name, &place, <dyn Disk>::read_uncached, |_| {}).is_err() {
                 let mut index = lock(&self.index);
                 if index.is_current(&name, &place) {
                     index.remove(&name);
@@ -207,10 +209,12 @@ impl Store {
     }
 
     fn tidy(&self) {
+        let damaged = Superblock::damaged_copy(&*self.disk);
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::default();
-        // The next round tries again, and a failing disk shows in its writes.
-        let _ = self.superblock.repair(&*self.disk);
+        if let Some(page) = damaged {
+            self.superblock.repair(&*self.disk, page);
+        }
         let mut index = lock(&self.index);
         let used_pages = index.space.used_pages();
         let goal = 2 * std::mem::replace(&mut index.peak_pages, used_pages) + KEPT_PAGES;
@@ -238,13 +242,14 @@ impl Store {
         &self,
         name: &[u8],
         place: &Place,
+        read: fn(&(dyn Disk + 'static), u64, &mut [u8]) -> io::Result<()>,
         mut found: impl FnMut(Piece),
     ) -> Result<(), Error> {
         let mut buffer = Buffer::default();
         for extent in &place.extents {
             let bytes = buffer.pages(extent.pages);
-            self.disk.read(extent.first, bytes).map_err(|error| match error.kind() {
-                std::io::ErrorKind::UnexpectedEof => Error::Corrupt,
+            read(&*self.disk, extent.first, bytes).map_err(|error| match error.kind() {
+                io::ErrorKind::UnexpectedEof => Error::Corrupt,
                 _ => Error::Failed(error),
             })?;
             let piece = Piece::verify(self.superblock.secret, extent.first, bytes);

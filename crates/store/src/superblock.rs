@@ -53,16 +53,21 @@ impl Superblock {
         Ok(new)
     }
 
-    /// Rewrites a damaged copy, never touching a sound one.
-    pub fn repair(&self, disk: &dyn Disk) -> Result<(), Error> {
-        let is_sound = |page| matches!(Superblock::read(disk, page), Ok(Some(_)));
-        (0..PAGES).filter(|&page| !is_sound(page)).try_for_each(|at| self.write(disk, at..at + 1))
+    /// The page of a copy that is damaged or unreadable, if there is one.
+    pub fn damaged_copy(disk: &dyn Disk) -> Option<u64> {
+        (0..PAGES).find(|&page| !matches!(Superblock::read(disk, page), Ok(Some(_))))
+    }
+
+    /// Rewrites the copy at `page`. If that fails the other copy still serves, and the next round
+    /// of scrubbing tries again.
+    pub fn repair(&self, disk: &dyn Disk, page: u64) {
+        let _ = self.write(disk, page..page + 1);
     }
 
     fn read(disk: &dyn Disk, page: u64) -> Result<Option<Superblock>, Error> {
         let mut buffer = Buffer::default();
         let bytes = buffer.pages(1);
-        disk.read(page, bytes)?;
+        disk.read_uncached(page, bytes)?;
         let (checked, mut checksum) = bytes.split_at(CHECKED_BYTES);
         let Some(mut fields) = checked.strip_prefix(&MAGIC) else { return Ok(None) };
         if checksum.get_u64_le() != XxHash3_64::oneshot(checked) {

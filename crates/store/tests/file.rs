@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use stratus_store::{Caching, Entry, Error, FileDisk, Record, Store};
+use stratus_store::{Entry, Error, FileDisk, Record, Store};
 
 fn record(number: u64, bytes: usize) -> Record {
     let mut payload = vec![0; bytes];
@@ -21,15 +21,12 @@ fn open(path: &Path) -> Result<(Store, Vec<Entry>), Error> {
 fn records_of_every_size_come_back_after_a_restart() {
     let sizes = [0, 1, 4023, 4024, 100_000, 3 << 20, 21 << 20, 100];
     let records: Vec<_> = (0..).zip(sizes).map(|(number, bytes)| record(number, bytes)).collect();
-    for caching in [Caching::Direct, Caching::Buffered] {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("new/folder/records");
-        let disk = FileDisk::open_with(&path, caching).unwrap();
-        Store::open(disk, 7, u64::MAX).unwrap().0.write(&records).unwrap();
-        let (store, found) = open(&path).unwrap();
-        assert_eq!(found.iter().map(|entry| entry.bytes as usize).collect::<Vec<_>>(), sizes);
-        assert!(records.iter().all(|record| store.read(&record.name).unwrap() == record.payload));
-    }
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("new/folder/records");
+    open(&path).unwrap().0.write(&records).unwrap();
+    let (store, found) = open(&path).unwrap();
+    assert_eq!(found.iter().map(|entry| entry.bytes as usize).collect::<Vec<_>>(), sizes);
+    assert!(records.iter().all(|record| store.read(&record.name).unwrap() == record.payload));
 }
 
 #[test]
@@ -81,4 +78,15 @@ fn a_reader_racing_the_reuse_of_pages_gets_the_right_bytes_or_none() {
             newest.store(number, Relaxed);
         }
     });
+}
+
+#[test]
+fn scrubbing_finds_damage_in_the_file() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("records");
+    let store = open(&path).unwrap().0;
+    store.write(&[record(1, 100_000), record(2, 100)]).unwrap();
+    let file = std::fs::File::options().write(true).open(&path).unwrap();
+    std::os::unix::fs::FileExt::write_all_at(&file, b"rot", 50_000).unwrap();
+    assert_eq!(store.scrub(u64::MAX).lost, [record(1, 0).name]);
 }
