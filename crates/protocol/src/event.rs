@@ -1,0 +1,198 @@
+//! Everything that passes between a [`Node`](crate::Node) and the world.
+
+use std::any::Any;
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratus_kernel::{Failure, Kernel, Model};
+
+use crate::{DiskId, Error, Request, Response, Term};
+
+/// Time since the node started, by a clock that never goes back. Only speed depends on it.
+pub type Time = Duration;
+
+/// Makes a model ready to run. It is only called inside a [`Job`].
+pub type Loader = Arc<dyn Fn(&Model) -> Result<Arc<dyn Kernel>, Failure> + Send + Sync>;
+
+/// What a node is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    /// Where clients reach it.
+    pub url: String,
+    /// Its machine's label.
+    pub machine: String,
+    /// Its disk.
+    pub disk: DiskId,
+    /// A random number, new for each process.
+    pub process: u64,
+    /// Nodes that may know who leads.
+    pub seeds: Vec<SocketAddr>,
+    /// How many jobs can run at once.
+    pub threads: usize,
+    /// How much memory it may use.
+    pub memory_bytes: u64,
+    /// How much of the disk it may use.
+    pub disk_bytes: u64,
+    /// Makes models ready to run.
+    pub loader: Loader,
+}
+
+/// Something that the node asked for. Exactly one event ends it, unless it is cancelled.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Op(pub u64);
+
+/// Something that was asked of the node. The caller numbers questions and requests alike.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Ticket(pub u64);
+
+/// What has happened.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Event {
+    /// Another node asks a question, to be ended by [`Effect::Answer`].
+    Asked { ticket: Ticket, message: Bytes },
+    /// A client makes a request, to be ended by [`Effect::Respond`].
+    Requested { ticket: Ticket, request: Request },
+    /// Whoever asked no longer waits.
+    Abandoned(Ticket),
+    /// Ends an [`Effect::Ask`].
+    Answered { op: Op, result: Result<Bytes, LinkError> },
+    /// Ends an [`Effect::Compute`], with the processor time and the wall time that the job ran.
+    Computed { op: Op, output: Output, cpu: Duration, wall: Duration },
+    /// Ends an [`Effect::Write`]. `Ok` means that the record is flushed.
+    Written { op: Op, result: Result<(), DiskError> },
+    /// Ends an [`Effect::Read`] with a payload whose name and checksum were verified.
+    Loaded { op: Op, result: Result<Bytes, DiskError> },
+    /// The record of this name, which was flushed, can no longer be read.
+    Rotted(Vec<u8>),
+    /// This node leads. The snapshot is of a [`Log`](crate::Log) with every earlier term's entries.
+    Leading { term: Term, snapshot: Bytes },
+    /// While leading: the next entry of the log.
+    Applied(Bytes),
+    /// While leading: the voters in force that have caught up.
+    Voters(Vec<SocketAddr>),
+    /// This node no longer leads.
+    Deposed,
+    /// Who leads, as far as this voter knows.
+    LeaderIs(Option<SocketAddr>),
+    /// The operator wants this node to hand over its work and stop.
+    Drain,
+}
+
+/// What the node wants done.
+#[derive(Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Effect {
+    /// Ask another node. The message is its parts, joined. An answer may take many seconds.
+    Ask { op: Op, to: SocketAddr, lane: Lane, parts: Vec<Bytes> },
+    /// Answer a question, on the lane that it came by.
+    Answer { ticket: Ticket, parts: Vec<Bytes> },
+    /// Answer a client.
+    Respond { ticket: Ticket, result: Result<Response, Error> },
+    /// Run a job on another thread: the lowest priority first, and the oldest among equals.
+    Compute { op: Op, priority: Priority, job: Job },
+    /// The result of this question or job is no longer wanted. It may still be delivered.
+    Cancel(Op),
+    /// Write and flush a record. A write and a release of one name take effect in order.
+    Write { op: Op, record: Record },
+    /// Read a record's payload.
+    Read { op: Op, name: Vec<u8> },
+    /// Reuse a record's space. It does no harm if the record is back after a restart.
+    Release(Vec<u8>),
+    /// Append an entry to the log, if this node still leads in `term`.
+    Propose { term: Term, entry: Bytes },
+    /// Make these nodes the voters, if this node still leads in `term`.
+    SetVoters { term: Term, voters: Vec<SocketAddr> },
+    /// Let another voter lead.
+    HandOver,
+    /// The process that led at this address has closed its connections.
+    LeaderIsGone(SocketAddr),
+    /// Add these addresses to the seeds of the next start.
+    Remember(Vec<SocketAddr>),
+    /// The node has joined and caught up.
+    Ready,
+    /// The process should end: `Ok` if it was drained, or else why it cannot go on.
+    Stop(Result<(), String>),
+}
+
+/// Messages on one lane must not wait behind those on a later one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Lane {
+    /// The ledger and reports.
+    Control,
+    /// What a step or a reader is waiting for.
+    Halo,
+    /// Copies.
+    Bulk,
+}
+
+/// Why a question got no answer. It may or may not have arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LinkError {
+    /// The connection was refused or reset.
+    Closed,
+    /// Nothing came back for a long time.
+    Silent,
+}
+
+/// Why a record was not written or read.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct DiskError(pub String);
+
+/// An immutable value for the disk.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// Identifies it.
+    pub name: Vec<u8>,
+    /// A few bytes about it, which are handed back at the next start.
+    pub label: Vec<u8>,
+    /// The value.
+    pub payload: Bytes,
+}
+
+/// A record that was found whole on the disk at the start.
+#[derive(Clone, Debug)]
+pub struct Found {
+    /// As it was written.
+    pub name: Vec<u8>,
+    /// As it was written.
+    pub label: Vec<u8>,
+    /// The size of its payload.
+    pub bytes: u64,
+}
+
+/// The order in which jobs run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Priority {
+    /// A short job that a client or another node waits for. It should not wait for a step to end.
+    Urgent,
+    /// A model's arithmetic: by simulation, then by iteration, and borders before the interior.
+    Step { rank: i64, iteration: u64, interior: bool },
+}
+
+/// A pure function that is too slow for the node's own thread.
+pub struct Job(pub(crate) Box<dyn FnOnce() -> Output + Send>);
+
+/// What a [`Job`] made.
+#[derive(Debug)]
+pub struct Output(pub(crate) Box<dyn Any + Send>);
+
+impl Job {
+    /// Does the work.
+    pub fn run(self) -> Output {
+        self.0()
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Job")
+    }
+}

@@ -1,0 +1,94 @@
+//! A commit that is kept on disk, and who holds each of its blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use stratus_grid::Block;
+use stratus_planner::{NodeId, Plan};
+
+use super::{Ledger, Placement};
+use crate::{Index, StateId};
+
+/// Nodes that hold a copy. The first is the most likely to have it in memory.
+pub type Holders = SmallVec<[NodeId; 4]>;
+
+/// Where a commit's blocks are: as they were placed, with exceptions. Every node has every
+/// checkpoint, so listing all the holders of all the blocks would cost too much.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checkpoint {
+    placement: Placement,
+    /// Nodes that no longer hold what was placed on them.
+    voided: BTreeSet<NodeId>,
+    /// All the holders of some blocks, by position in the plan.
+    exceptions: BTreeMap<usize, Holders>,
+    /// The entry that made it. A commit that is dropped and recomputed is a new checkpoint.
+    pub(crate) since: Index,
+}
+
+impl Checkpoint {
+    pub(super) fn new(
+        placement: Placement,
+        exceptions: Vec<(usize, Holders)>,
+        since: Index,
+    ) -> Self {
+        let exceptions = exceptions.into_iter().collect();
+        Checkpoint { placement, voided: BTreeSet::new(), exceptions, since }
+    }
+
+    /// Its blocks.
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.placement.plan
+    }
+
+    /// Where `block` stands in the plan.
+    pub fn position(&self, block: Block) -> Option<usize> {
+        self.placement.position(block)
+    }
+
+    /// Who holds the block at `position`.
+    pub fn holders(&self, position: usize) -> Holders {
+        self.exceptions.get(&position).cloned().unwrap_or_else(|| {
+            self.placement.acting(position).filter(|node| !self.voided.contains(node)).collect()
+        })
+    }
+
+    /// Who holds each block.
+    pub fn all_holders(&self) -> impl Iterator<Item = Holders> {
+        (0..self.plan().assignments.len()).map(|position| self.holders(position))
+    }
+
+    pub(super) fn add(&mut self, block: Block, node: NodeId) {
+        let Some(position) = self.position(block) else { return };
+        let mut holders = self.holders(position);
+        if !holders.contains(&node) {
+            let runner = self.placement.acting(position).next();
+            holders.insert(if runner == Some(node) { 0 } else { holders.len() }, node);
+            self.exceptions.insert(position, holders);
+        }
+    }
+
+    pub(super) fn void(&mut self, node: NodeId) {
+        self.voided.insert(node);
+        self.exceptions.values_mut().for_each(|holders| holders.retain(|&mut n| n != node));
+    }
+}
+
+impl Ledger {
+    /// Whether each block of `state` has a holder that responds.
+    pub fn is_readable(&self, state: StateId) -> bool {
+        self.checkpoints.get(&state).is_some_and(|checkpoint| {
+            checkpoint
+                .all_holders()
+                .all(|holders| holders.iter().any(|&n| self.member(n).responds()))
+        })
+    }
+
+    /// Whether each block of `state` is on at least `copies` machines that are staying.
+    pub fn has_copies(&self, state: StateId, copies: usize) -> bool {
+        self.checkpoints.get(&state).is_some_and(|checkpoint| {
+            checkpoint.all_holders().all(|holders| self.lasting(&holders).len() >= copies)
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! What any node may propose. A command can be delayed or logged twice, so each is checked when
+//! it is applied, and a repeat changes nothing.
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::Digest;
+use stratus_planner::NodeId;
+
+use super::{
+    Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
+};
+use crate::{Error, Iteration, Response, SimId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Command {
+    /// Nothing. That it was logged proves that the leader still led.
+    Sync,
+    Join(Box<Join>),
+    Claim(Witness, Holdings),
+    /// The witness's parcels below this serial number will never be recorded, if they are not.
+    CloseUploads(Witness, u64),
+    Drain(NodeId),
+    Leave(Witness),
+    Remove(NodeId),
+    Create {
+        name: String,
+        definition: Box<Definition>,
+    },
+    Declare {
+        sim: SimId,
+        piece: usize,
+        digest: Digest,
+    },
+    Load {
+        sim: SimId,
+        piece: usize,
+        witnesses: Vec<Witness>,
+    },
+    Record(Manifest),
+    Run {
+        sim: SimId,
+        until: Iteration,
+    },
+    Cancel(SimId),
+    Pin {
+        sim: SimId,
+        iteration: Option<Iteration>,
+    },
+    Tag {
+        sim: SimId,
+        tag: String,
+        iteration: Iteration,
+    },
+    Untag {
+        sim: SimId,
+        tag: String,
+    },
+    Fork(Box<Fork>),
+    Delete(SimId),
+    Grant {
+        name: String,
+        token: Token,
+    },
+    Revoke(String),
+}
+
+impl Ledger {
+    pub(super) fn obey(&mut self, command: Command) -> Outcome {
+        match command {
+            Command::Sync => {}
+            Command::Join(join) => self.join(*join),
+            Command::Claim(witness, _)
+            | Command::CloseUploads(witness, _)
+            | Command::Leave(witness)
+                if !self.stands(witness) => {}
+            Command::Claim((node, _), holdings) => self.claim(node, holdings),
+            Command::CloseUploads((node, _), serial) => {
+                let member = self.member_mut(node)?;
+                member.uploads_from = member.uploads_from.max(serial);
+            }
+            Command::Drain(node) => self.member_mut(node)?.draining = true,
+            Command::Leave((node, _)) => self.set_presence(node, Presence::Gone),
+            Command::Remove(node) => self.remove(node)?,
+            Command::Create { name, definition } => return self.create(name, *definition),
+            Command::Declare { sim, piece, digest } => return self.declare(sim, piece, digest),
+            Command::Load { sim, piece, witnesses } => return self.load(sim, piece, &witnesses),
+            Command::Record(manifest) => return self.record(manifest),
+            Command::Run { sim, until } => self.run_until(sim, until)?,
+            Command::Cancel(sim) => {
+                let sim = self.simulation_mut(sim)?;
+                sim.until = sim.opened;
+            }
+            Command::Pin { sim, iteration } => return self.pin(sim, iteration),
+            Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
+            Command::Untag { sim, tag } => drop(self.simulation_mut(sim)?.tags.remove(&tag)),
+            Command::Fork(fork) => return self.fork(*fork),
+            Command::Delete(sim) => self.delete(sim),
+            Command::Grant { name, token } => return self.grant(name, token),
+            Command::Revoke(name) => return self.revoke(&name),
+        }
+        Ok(Response::Done)
+    }
+
+    fn member_mut(&mut self, node: NodeId) -> Result<&mut Member, Error> {
+        let unknown = || Error::NotFound(format!("there is no {node}"));
+        self.members.get_mut(node.0 as usize).ok_or_else(unknown)
+    }
+
+    fn remove(&mut self, node: NodeId) -> Result<(), Error> {
+        if self.member_mut(node)?.responds() {
+            return Err(Error::Conflict(format!("{node} is running; drain it instead")));
+        }
+        self.set_presence(node, Presence::Gone);
+        Ok(())
+    }
+
+    fn run_until(&mut self, sim: SimId, until: Iteration) -> Result<(), Error> {
+        let simulation = self.simulation(sim)?;
+        if simulation.committed >= Some(until) {
+            return Ok(());
+        }
+        simulation.check_running()?;
+        if until > simulation.until {
+            self.check_durability()?;
+            self.simulation_mut(sim)?.until = until;
+        }
+        Ok(())
+    }
+}

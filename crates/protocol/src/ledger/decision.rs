@@ -1,0 +1,120 @@
+//! What only the leader decides. A decision is applied to the very ledger on which it was made.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratus_planner::{NodeId, Plan};
+
+use super::{ANCHOR_INTERVAL, Checkpoint, Halt, Holders, Ledger, Presence, Run, Summary};
+use crate::{Iteration, RunId, SimId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Decision {
+    /// Commits a run's oldest open iteration.
+    Commit(RunId, Commit),
+    /// A run's oldest open iteration cannot be computed.
+    Halt(RunId, String),
+    Presence(NodeId, Presence),
+    /// A plan for the iterations that a run opens next.
+    Plan(RunId, Arc<Plan>),
+    /// Places a run's open iterations again, under its newest plan.
+    Replace(RunId),
+    /// Opens a run's next iteration.
+    Open {
+        run: RunId,
+        chain_blocks: u8,
+    },
+    Start {
+        sim: SimId,
+        from: Iteration,
+        replay_to: Option<Iteration>,
+    },
+    Stop(RunId),
+    Unpin(SimId, Iteration),
+    Voters(Vec<SocketAddr>),
+}
+
+/// Says that every block has matching receipts from two machines.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    pub summary: Summary,
+    /// The holders of the blocks that are not where they were placed.
+    pub exceptions: Vec<(usize, Holders)>,
+}
+
+impl Ledger {
+    pub(super) fn decide(&mut self, decision: Decision) {
+        match decision {
+            Decision::Commit(run, commit) => self.commit(run, commit),
+            Decision::Halt(run, message) => self.halt(run, message),
+            Decision::Presence(node, presence) => self.set_presence(node, presence),
+            Decision::Plan(run, plan) => self.run_mut(run).plan = Some(plan),
+            Decision::Replace(run) => {
+                let chains: Vec<u8> =
+                    self.run_mut(run).open.drain(..).map(|p| p.chain_blocks).collect();
+                chains.into_iter().for_each(|chain_blocks| self.open(run, chain_blocks));
+            }
+            Decision::Open { run, chain_blocks } => self.open(run, chain_blocks),
+            Decision::Start { sim, from, replay_to } => self.start_run(sim, from, replay_to),
+            Decision::Stop(run) => drop(self.runs.remove(&run)),
+            Decision::Unpin(sim, iteration) => {
+                self.simulations.get_mut(&sim).and_then(|sim| sim.pins.remove(&iteration));
+            }
+            Decision::Voters(voters) => self.voters = voters,
+        }
+    }
+
+    fn run_mut(&mut self, run: RunId) -> &mut Run {
+        self.runs.get_mut(&run).expect("the leader saw this run")
+    }
+
+    fn open(&mut self, id: RunId, chain_blocks: u8) {
+        let run = &self.runs[&id];
+        let (sim, iteration) = (run.sim, run.opened() + 1);
+        // Opening beyond what was asked for would make the next cycle's batches miss iterations.
+        if iteration > self.goal(run) {
+            return;
+        }
+        let placement = self.place(run.plan.clone().expect("it was planned first"), chain_blocks);
+        self.run_mut(id).open.push_back(placement);
+        let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
+        sim.opened = sim.opened.max(iteration);
+    }
+
+    fn commit(&mut self, id: RunId, Commit { summary, exceptions }: Commit) {
+        let (sim, iteration) = (self.runs[&id].sim, self.runs[&id].done + 1);
+        let recorded = self.simulations[&sim].history.get(&iteration);
+        if let Some(recorded) = recorded.filter(|&recorded| *recorded != summary) {
+            let message = format!(
+                "computing it again gave the digest {}, but it was committed as {}; \
+                 a machine's processor or memory is faulty",
+                summary.digest, recorded.digest
+            );
+            return self.halt(id, message);
+        }
+        let run = self.run_mut(id);
+        // Nothing is left open if an earlier decision of this entry halted the simulation.
+        let Some(placement) = run.open.pop_front() else { return };
+        run.done = iteration;
+        let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
+        if sim.committed < Some(iteration) {
+            sim.committed = Some(iteration);
+            sim.history.insert(iteration, summary);
+            sim.anchors.extend(iteration.is_multiple_of(ANCHOR_INTERVAL).then_some(iteration));
+        }
+        let checkpoint = Checkpoint::new(placement, exceptions, self.index);
+        self.checkpoints.insert(sim.state(iteration), checkpoint);
+    }
+
+    fn halt(&mut self, id: RunId, message: String) {
+        let (sim, iteration) = (self.runs[&id].sim, self.runs[&id].done + 1);
+        let halt = &mut self.simulations.get_mut(&sim).expect("a run has a simulation").halt;
+        if halt.as_ref().is_none_or(|earlier| iteration < earlier.iteration) {
+            *halt = Some(Halt { iteration, message });
+        }
+        for run in self.runs.values_mut().filter(|run| run.sim == sim) {
+            run.open.truncate((iteration - 1).saturating_sub(run.done) as usize);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Entries, and how a replica that is behind gets those that it lacks.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Command, Decision, Ledger, Outcome};
+use crate::message::encode;
+use crate::{Index, Term};
+
+/// A replica that is further behind than this gets the whole ledger instead.
+const TAIL_ENTRIES: usize = 1024;
+const TAIL_BYTES: usize = 4 << 20;
+
+/// One entry of the log: all that the leader had to say at one moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    /// The term and the serial number by which the leader knows it again.
+    pub mark: (Term, u64),
+    /// The ledger on which the decisions were made.
+    pub basis: Index,
+    pub decisions: Vec<Decision>,
+    pub commands: Vec<Command>,
+}
+
+impl Entry {
+    pub fn decode(bytes: &[u8]) -> Entry {
+        postcard::from_bytes(bytes).expect("a leader wrote this entry, and it was checksummed")
+    }
+}
+
+/// What a replica lacks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Feed {
+    Entries { after: Index, entries: Vec<Bytes> },
+    Whole(Bytes),
+}
+
+/// The state machine that the voters replicate: a ledger, and its last few entries so that a new
+/// leader need not send a thousand nodes the whole of it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Log {
+    ledger: Ledger,
+    tail: VecDeque<Bytes>,
+    tail_bytes: usize,
+}
+
+impl Log {
+    /// Applies an entry that was proposed by [`Effect::Propose`](crate::Effect::Propose).
+    pub fn apply(&mut self, entry: Bytes) {
+        self.append(entry);
+    }
+
+    /// The ledger so far.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// The whole of it, as bytes.
+    pub fn snapshot(&self) -> Bytes {
+        encode(self)
+    }
+
+    /// The inverse of [`Log::snapshot`].
+    pub fn restore(snapshot: &[u8]) -> Result<Log, postcard::Error> {
+        postcard::from_bytes(snapshot)
+    }
+
+    /// Applies an entry, and returns its mark and its commands' outcomes.
+    pub(crate) fn append(&mut self, bytes: Bytes) -> ((Term, u64), Vec<Outcome>) {
+        let entry = Entry::decode(&bytes);
+        self.tail_bytes += bytes.len();
+        self.tail.push_back(bytes);
+        while self.tail.len() > TAIL_ENTRIES || self.tail.len() > 1 && self.tail_bytes > TAIL_BYTES
+        {
+            self.tail_bytes -= self.tail.pop_front().map_or(0, |oldest| oldest.len());
+        }
+        (entry.mark, self.ledger.apply(entry))
+    }
+
+    /// The entries that follow `after`, if they are all still here.
+    pub(crate) fn since(&self, after: Index) -> Option<Feed> {
+        let lacking = self.ledger.index.0.saturating_sub(after.0) as usize;
+        let first = self.tail.len().checked_sub(lacking)?;
+        Some(Feed::Entries { after, entries: self.tail.range(first..).cloned().collect() })
+    }
+}
+
+impl Ledger {
+    /// Catches up by a feed from any leader, past or present. Returns whether anything was new.
+    pub(crate) fn absorb(&mut self, feed: Feed) -> bool {
+        let before = self.index;
+        match feed {
+            Feed::Entries { after, entries } => {
+                let known = before.0.checked_sub(after.0).map_or(entries.len(), |n| n as usize);
+                for entry in entries.iter().skip(known) {
+                    self.apply(Entry::decode(entry));
+                }
+            }
+            Feed::Whole(bytes) => {
+                let whole: Ledger = postcard::from_bytes(&bytes).expect("a leader wrote this");
+                if whole.index > before {
+                    *self = whole;
+                }
+            }
+        }
+        self.index > before
+    }
+}

@@ -1,0 +1,270 @@
+//! The nodes of the cluster, and what each has promised to hold.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+use stratus_planner::{MachineId, NodeId};
+
+use super::{Holders, Ledger};
+use crate::{DiskId, Error, Incarnation, Index, ParcelId, StateId};
+
+/// A node, as it last joined.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    /// Its id.
+    pub id: NodeId,
+    /// Its disk.
+    pub disk: DiskId,
+    /// Where other nodes reach it.
+    pub address: SocketAddr,
+    /// Where clients reach it.
+    pub url: String,
+    /// Its machine's label.
+    pub machine: String,
+    /// The same for all members with one label.
+    pub machine_id: MachineId,
+    /// How much memory it may use.
+    pub memory_bytes: u64,
+    /// How much disk it may use.
+    pub disk_bytes: u64,
+    /// Its present stay.
+    pub incarnation: Incarnation,
+    /// Whether it is given work.
+    pub presence: Presence,
+    /// Whether it is handing over its work in order to leave.
+    pub draining: bool,
+    /// How often it has been found late.
+    pub times_late: u32,
+    /// How often it has been given up for dead.
+    pub times_down: u32,
+    /// The process that joined, and which of its attempts this was.
+    pub(crate) attempt: (u64, u64),
+    /// The entry that began this incarnation.
+    pub(crate) since: Index,
+    /// Parcels of this incarnation with lower serial numbers can no longer be recorded.
+    pub(crate) uploads_from: u64,
+}
+
+/// Whether a node is given work. The better source of data sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Presence {
+    /// It works.
+    Up,
+    /// Others do its work for now. What it holds still counts.
+    Late(Cause),
+    /// What it held is being copied again. To come back it must join as a new incarnation.
+    Down,
+    /// Down, and not expected back: it has left, or another disk has taken its address.
+    Gone,
+}
+
+/// Why a node is late.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Cause {
+    /// Its disk is full or failing.
+    Disk,
+    /// Its processor, disk or link holds up the others.
+    Slow,
+    /// It and some other nodes cannot reach each other.
+    Cut,
+    /// It does not report.
+    Silent,
+}
+
+/// A node in one incarnation.
+pub(crate) type Witness = (NodeId, Incarnation);
+
+/// What a node has verified to be on its disk.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// The node's ledger at the time. It may have released what was dropped since.
+    pub as_of: Index,
+    pub blocks: Vec<(StateId, Vec<Block>)>,
+    pub parcels: Vec<ParcelId>,
+}
+
+/// Begins an incarnation: voids all that the disk promised before, and says what it holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Join {
+    pub disk: DiskId,
+    /// The incarnation to end. A join that was delayed therefore cannot undo a later one.
+    pub replaces: Option<Incarnation>,
+    pub attempt: (u64, u64),
+    pub address: SocketAddr,
+    pub url: String,
+    pub machine: String,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+    pub holdings: Holdings,
+}
+
+impl Member {
+    /// Whether its promises stand.
+    pub fn is_alive(&self) -> bool {
+        self.presence < Presence::Down
+    }
+
+    /// Whether a question is likely to be answered.
+    pub fn responds(&self) -> bool {
+        self.presence < Presence::Late(Cause::Silent)
+    }
+
+    /// Whether it takes on new work and data.
+    pub fn works(&self) -> bool {
+        self.presence == Presence::Up && !self.draining
+    }
+}
+
+impl Ledger {
+    /// The member with an id that this ledger gave out.
+    pub fn member(&self, node: NodeId) -> &Member {
+        &self.members[node.0 as usize]
+    }
+
+    /// The member that has this disk.
+    pub fn member_with(&self, disk: DiskId) -> Option<&Member> {
+        self.members.iter().rev().find(|member| member.disk == disk)
+    }
+
+    /// How many machines have a member that satisfies `wanted`.
+    pub fn machines(&self, wanted: impl Fn(&Member) -> bool) -> usize {
+        let members = self.members.iter().filter(|member| wanted(member));
+        members.map(|member| member.machine_id).collect::<BTreeSet<_>>().len()
+    }
+
+    /// On how many machines data that cannot be recomputed is kept: three, unless only two can
+    /// take it and the cluster has no more than three.
+    pub fn copies_wanted(&self) -> usize {
+        let staying = self.machines(|member| member.is_alive() && !member.draining);
+        if staying > 3 || self.machines(Member::works) >= 3 { 3 } else { 2 }
+    }
+
+    /// Refuses new work if two copies cannot be made.
+    pub fn check_durability(&self) -> Result<(), Error> {
+        if self.machines(Member::works) >= 2 {
+            return Ok(());
+        }
+        let troubled = self.members.iter().find(|m| m.presence == Presence::Late(Cause::Disk));
+        Err(Error::Unavailable(match troubled {
+            Some(member) => format!(
+                "two copies cannot be made, because the disk of {} on {} is full or failing; \
+                 free some space, delete a simulation or add a machine",
+                member.id, member.machine
+            ),
+            None => "two copies cannot be made, because fewer than two machines are working; \
+                     start a node on another machine"
+                .into(),
+        }))
+    }
+
+    /// Whether this incarnation's promises stand.
+    pub(crate) fn stands(&self, (node, incarnation): Witness) -> bool {
+        let member = self.members.get(node.0 as usize);
+        member.is_some_and(|member| member.incarnation == incarnation && member.is_alive())
+    }
+
+    /// Those of `witnesses` whose promises stand, one from each machine.
+    pub(crate) fn vouch(&self, witnesses: &[Witness]) -> Holders {
+        let mut holders = Holders::new();
+        for &(node, _) in witnesses.iter().filter(|&&witness| self.stands(witness)) {
+            if !self.shares_machine(node, &holders) {
+                holders.push(node);
+            }
+        }
+        holders
+    }
+
+    /// Whether `node` is on the same machine as any of `others`.
+    pub(crate) fn shares_machine(&self, node: NodeId, others: &[NodeId]) -> bool {
+        others.iter().any(|&other| self.member(other).machine_id == self.member(node).machine_id)
+    }
+
+    /// Those of `holders` that are staying, one from each machine.
+    pub(crate) fn lasting(&self, holders: &[NodeId]) -> Holders {
+        let mut lasting = Holders::new();
+        for &node in holders.iter().filter(|&&node| !self.member(node).draining) {
+            if !self.shares_machine(node, &lasting) {
+                lasting.push(node);
+            }
+        }
+        lasting
+    }
+
+    pub(super) fn join(&mut self, join: Join) {
+        let old = self.member_with(join.disk).cloned();
+        if old.as_ref().map(|member| member.incarnation) != join.replaces {
+            return;
+        }
+        // Plans keep copies apart by their nodes' machines, so a disk that moved is a new node.
+        let same = old.filter(|member| member.machine == join.machine);
+        let id = same.as_ref().map_or(NodeId(self.members.len() as u32), |member| member.id);
+        let ousted = |m: &&Member| m.id != id && (m.address == join.address || m.disk == join.disk);
+        for other in self.members.iter().filter(ousted).map(|m| m.id).collect::<Vec<_>>() {
+            self.set_presence(other, Presence::Gone);
+        }
+        let neighbour = self.members.iter().find(|member| member.machine == join.machine);
+        self.last_incarnation.0 += 1;
+        let member = Member {
+            id,
+            disk: join.disk,
+            address: join.address,
+            url: join.url,
+            machine_id: neighbour.map_or(MachineId(id.0), |member| member.machine_id),
+            machine: join.machine,
+            memory_bytes: join.memory_bytes,
+            disk_bytes: join.disk_bytes,
+            incarnation: self.last_incarnation,
+            presence: Presence::Up,
+            draining: same.as_ref().is_some_and(|m| m.draining && m.attempt.0 == join.attempt.0),
+            times_late: same.as_ref().map_or(0, |member| member.times_late),
+            times_down: same.as_ref().map_or(0, |member| member.times_down),
+            attempt: join.attempt,
+            since: self.index,
+            uploads_from: 0,
+        };
+        match self.members.get_mut(id.0 as usize) {
+            Some(place) => *place = member,
+            None => self.members.push(member),
+        }
+        self.void(id);
+        self.claim(id, join.holdings);
+    }
+
+    pub(super) fn set_presence(&mut self, node: NodeId, presence: Presence) {
+        let member = &mut self.members[node.0 as usize];
+        let was = std::mem::replace(&mut member.presence, presence);
+        member.times_late +=
+            u32::from(was == Presence::Up && matches!(presence, Presence::Late(_)));
+        member.times_down += u32::from(was < Presence::Down && presence == Presence::Down);
+        if presence != Presence::Up {
+            for placement in self.runs.values_mut().flat_map(|run| &mut run.open) {
+                placement.absent.insert(node);
+            }
+        }
+        if was < Presence::Down && presence >= Presence::Down {
+            self.void(node);
+        }
+    }
+
+    /// Lists `node` as a holder of whatever it holds that is still kept.
+    pub(super) fn claim(&mut self, node: NodeId, holdings: Holdings) {
+        for (state, blocks) in holdings.blocks {
+            let checkpoint = self.checkpoints.get_mut(&state);
+            if let Some(checkpoint) = checkpoint.filter(|kept| kept.since <= holdings.as_of) {
+                blocks.into_iter().for_each(|block| checkpoint.add(block, node));
+            }
+        }
+        for id in holdings.parcels {
+            if let Some(parcel) = self.parcels.get_mut(&id).filter(|p| !p.holders.contains(&node)) {
+                parcel.holders.push(node);
+            }
+        }
+    }
+
+    fn void(&mut self, node: NodeId) {
+        self.checkpoints.values_mut().for_each(|checkpoint| checkpoint.void(node));
+        self.parcels.values_mut().for_each(|parcel| parcel.holders.retain(|&mut n| n != node));
+    }
+}

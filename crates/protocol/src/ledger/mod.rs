@@ -1,0 +1,80 @@
+//! What the cluster has agreed on.
+//!
+//! The ledger is a pure state machine. The voters replicate its entries, and every node applies
+//! the same entries to a replica of its own, from which it derives its work. A replica can be
+//! behind, but it is never wrong.
+
+mod checkpoint;
+mod command;
+mod decision;
+mod log;
+mod member;
+mod parcel;
+mod retention;
+mod run;
+mod simulation;
+mod token;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+
+pub use checkpoint::{Checkpoint, Holders};
+pub(crate) use command::Command;
+pub(crate) use decision::{Commit, Decision};
+pub use log::Log;
+pub(crate) use log::{Entry, Feed};
+pub use member::{Cause, Member, Presence};
+pub(crate) use member::{Holdings, Join, Witness};
+pub use parcel::{Ack, Parcel};
+pub(crate) use parcel::{Manifest, Portion};
+pub use retention::ANCHOR_INTERVAL;
+pub use run::{Placement, Run};
+pub use simulation::{Definition, Fork, Halt, Simulation, Summary};
+pub use token::{Role, Token};
+
+use crate::{Error, Incarnation, Index, ParcelId, Response, RunId, SimId, StateId};
+
+/// What applying a command gave.
+pub(crate) type Outcome = Result<Response, Error>;
+
+/// The cluster's metadata. Only entries of the log change it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// How many entries have been applied.
+    pub index: Index,
+    /// Every node that ever joined, at the position of its id.
+    pub members: Vec<Member>,
+    /// The voters, as the leader last reported them.
+    pub voters: Vec<SocketAddr>,
+    /// The simulations.
+    pub simulations: BTreeMap<SimId, Simulation>,
+    /// What is being computed.
+    pub runs: BTreeMap<RunId, Run>,
+    /// The commits that are kept on disk, and where.
+    pub checkpoints: BTreeMap<StateId, Checkpoint>,
+    /// The observations that are kept on disk, and where.
+    pub parcels: BTreeMap<ParcelId, Parcel>,
+    /// The tokens that clients may use, by name.
+    pub tokens: BTreeMap<String, Token>,
+    last_incarnation: Incarnation,
+    last_sim: SimId,
+    last_run: RunId,
+}
+
+impl Ledger {
+    /// Applies the next entry, and returns the outcome of each of its commands.
+    pub(crate) fn apply(&mut self, entry: Entry) -> Vec<Outcome> {
+        // A leader decides by looking at one ledger. If another entry got in first, the
+        // decisions are dropped and made again, so none of them needs a guard of its own.
+        let current = entry.basis == self.index;
+        self.index.0 += 1;
+        if current {
+            entry.decisions.into_iter().for_each(|decision| self.decide(decision));
+        }
+        let outcomes = entry.commands.into_iter().map(|command| self.obey(command)).collect();
+        self.settle();
+        outcomes
+    }
+}

@@ -1,0 +1,158 @@
+//! What is kept, and for how long.
+//!
+//! On disk: the newest commit, each run's starting point, and the commits that are anchors,
+//! tagged or pinned; and every batch that takes part after the oldest anchor or a tag. Any other
+//! commit since the oldest anchor is recomputed when it is wanted. Older ones have expired.
+
+use std::collections::BTreeSet;
+
+use super::{Definition, Ledger, Member, Outcome, Simulation};
+use crate::{Error, Iteration, ParcelId, Response, SimId, StateId};
+
+/// Every iteration that is a multiple of this becomes an anchor.
+pub const ANCHOR_INTERVAL: Iteration = 50;
+
+/// The digests of this many expired commits stay in a simulation's history.
+const EXPIRED_HISTORY: Iteration = 10_000;
+
+/// The least that a simulation needs, in copies of its state: on disk, three of an anchor and two
+/// each of the newest commit and the next; in memory, the old state and the new, with slack.
+const LEAST_DISK_STATES: u64 = 7;
+const LEAST_MEMORY_STATES: u64 = 3;
+
+impl Simulation {
+    /// The commits that must last for their own sake.
+    pub fn lasting(&self) -> impl Iterator<Item = Iteration> {
+        self.anchors.iter().chain(self.tags.values()).copied()
+    }
+}
+
+impl Ledger {
+    /// An error unless `iteration` is committed and is on disk or can be recomputed.
+    pub fn check_kept(&self, sim: &Simulation, iteration: Iteration) -> Result<(), Error> {
+        let name = &sim.name;
+        let Some(newest) = sim.committed else {
+            return Err(Error::NotFound(format!(
+                "the initial state of {name:?} is not all loaded"
+            )));
+        };
+        if iteration > newest {
+            return Err(Error::NotFound(format!(
+                "iteration {iteration} of {name:?} is not committed; the newest is {newest}"
+            )));
+        }
+        let stored = iteration >= sim.base.iteration
+            && self.checkpoints.contains_key(&sim.state(iteration))
+            && sim.history.contains_key(&iteration);
+        match &sim.halt {
+            _ if stored => Ok(()),
+            _ if iteration < sim.oldest() => Err(Error::Expired(format!(
+                "iteration {iteration} of {name:?} has expired; the oldest kept is {}. \
+                 To keep a commit, tag it, or choose a longer retention",
+                sim.oldest()
+            ))),
+            Some(halt) if halt.iteration <= iteration => sim.check_running(),
+            _ => Ok(()),
+        }
+    }
+
+    /// Refuses a simulation that cannot fit beside the others.
+    pub(super) fn check_room(&self, definition: &Definition) -> Result<(), Error> {
+        let total = |of: fn(&Member) -> u64| -> u64 {
+            let alive = self.members.iter().filter(|member| member.is_alive());
+            alive.fold(0, |sum, member| sum.saturating_add(of(member)))
+        };
+        let others = self.simulations.values().map(|sim| sim.definition.state_bytes());
+        let (own, others) = (definition.state_bytes(), others.sum::<u64>());
+        let needs = [
+            ("memory", own.saturating_mul(LEAST_MEMORY_STATES), total(|m| m.memory_bytes)),
+            ("disk", (own + others).saturating_mul(LEAST_DISK_STATES), total(|m| m.disk_bytes)),
+        ];
+        let Some((what, needed, there)) = needs.into_iter().find(|(_, needed, has)| needed > has)
+        else {
+            return Ok(());
+        };
+        Err(Error::TooLarge(format!(
+            "with this simulation the cluster would need at least {:.3} GB of {what}, and it has \
+             {:.3} GB; use a smaller grid, delete a simulation or add machines",
+            needed as f64 / 1e9,
+            there as f64 / 1e9
+        )))
+    }
+
+    pub(super) fn pin(&mut self, id: SimId, iteration: Option<Iteration>) -> Outcome {
+        let (sim, index) = (self.simulation(id)?, self.index);
+        let iteration = iteration.or(sim.committed).unwrap_or(0);
+        self.check_kept(sim, iteration)?;
+        self.simulation_mut(id)?.pins.insert(iteration, index);
+        Ok(Response::Iteration(iteration))
+    }
+
+    pub(super) fn tag(
+        &mut self,
+        id: SimId,
+        tag: String,
+        iteration: Iteration,
+    ) -> Result<(), Error> {
+        self.check_kept(self.simulation(id)?, iteration)?;
+        match *self.simulation_mut(id)?.tags.entry(tag.clone()).or_insert(iteration) {
+            tagged if tagged == iteration => Ok(()),
+            tagged => Err(Error::Conflict(format!(
+                "the tag {tag:?} names iteration {tagged}; untag it first"
+            ))),
+        }
+    }
+
+    pub(super) fn delete(&mut self, sim: SimId) {
+        self.simulations.remove(&sim);
+        self.runs.retain(|_, run| run.sim != sim);
+        self.drop_unused_parcels();
+    }
+
+    /// Draws the consequences of an entry.
+    pub(super) fn settle(&mut self) {
+        self.runs.retain(|_, run| run.replay_to != Some(run.done));
+        let mut kept = BTreeSet::<StateId>::new();
+        for id in self.simulations.keys().copied().collect::<Vec<_>>() {
+            self.finish_loading(id);
+            self.expire(id);
+            let sim = &self.simulations[&id];
+            let passing = sim.pins.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
+            kept.extend(sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)));
+        }
+        self.checkpoints.retain(|state, _| kept.contains(state));
+    }
+
+    /// Drops the oldest anchor if it is past the retention and nothing depends on it.
+    fn expire(&mut self, id: SimId) {
+        let sim = &self.simulations[&id];
+        let Some(&next) = sim.anchors.iter().nth(1) else { return };
+        let waiting = |&k: &Iteration| k < next && !self.checkpoints.contains_key(&sim.state(k));
+        let due = sim.committed >= Some(next.saturating_add(sim.definition.retention))
+            && self.runs_of(id).all(|(_, run)| run.done >= next)
+            && !sim.pins.keys().any(waiting)
+            && sim.lasting().filter(|&k| sim.oldest() <= k && k <= next).all(|k| {
+                let stays = k == next || sim.tags.values().any(|&tagged| tagged == k);
+                !stays || self.has_copies(sim.state(k), self.copies_wanted())
+            });
+        if !due {
+            return;
+        }
+        let sim = self.simulations.get_mut(&id).expect("it was just read");
+        sim.anchors.pop_first();
+        // A tagged commit can be forked, so it keeps the batches that were live just after it.
+        let tags: BTreeSet<Iteration> = sim.tags.values().copied().collect();
+        sim.cohorts.retain(|&first, _| {
+            let last = sim.definition.last_iteration(first);
+            last > next || tags.range(first - 1..last).next().is_some()
+        });
+        sim.history.retain(|k, _| k + EXPIRED_HISTORY >= next || tags.contains(k));
+        self.drop_unused_parcels();
+    }
+
+    fn drop_unused_parcels(&mut self) {
+        let portions = self.simulations.values().flat_map(|sim| sim.cohorts.values()).flatten();
+        let used: BTreeSet<ParcelId> = portions.map(|portion| portion.parcel).collect();
+        self.parcels.retain(|id, _| used.contains(id));
+    }
+}

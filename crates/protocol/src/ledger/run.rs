@@ -1,0 +1,117 @@
+//! Runs: a simulation being computed forwards from a checkpoint.
+//!
+//! Each simulation has one head run, which makes new commits. A replay computes commits again,
+//! for a reader or because their copies were lost. Both make the same named values in the same
+//! way, and differ only in where they stop.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::Block;
+use stratus_planner::{NodeId, Plan};
+
+use super::Ledger;
+use crate::{Iteration, RunId, SimId};
+
+/// A simulation being computed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// The simulation.
+    pub sim: SimId,
+    /// Where a replay stops; `None` for the head.
+    pub replay_to: Option<Iteration>,
+    /// Its newest commit, whose checkpoint is kept.
+    pub done: Iteration,
+    /// The iterations after `done` that nodes may work on.
+    pub open: VecDeque<Placement>,
+    /// The plan for the iterations that it opens next.
+    pub plan: Option<Arc<Plan>>,
+}
+
+/// Who works on one open iteration.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placement {
+    /// The blocks, and the nodes ranked for each.
+    pub plan: Arc<Plan>,
+    /// The nodes to pass over. It only grows, so a node's duties under one plan only grow.
+    pub absent: BTreeSet<NodeId>,
+    /// How large a block's chain of differences may grow on disk, in raw blocks.
+    pub chain_blocks: u8,
+}
+
+impl Run {
+    /// The newest iteration that is open or done.
+    pub fn opened(&self) -> Iteration {
+        self.done + self.open.len() as u64
+    }
+
+    /// The placement of `iteration`, if it is open.
+    pub fn placement(&self, iteration: Iteration) -> Option<&Placement> {
+        self.open.get(iteration.checked_sub(self.done + 1)? as usize)
+    }
+}
+
+impl Placement {
+    /// Where `block` stands in the plan.
+    pub fn position(&self, block: Block) -> Option<usize> {
+        self.plan.assignments.binary_search_by_key(&block, |assignment| assignment.block).ok()
+    }
+
+    /// The node that runs the block at `position`, then the one that holds its copy.
+    pub fn acting(&self, position: usize) -> impl Iterator<Item = NodeId> {
+        let ranked = self.plan.assignments[position].nodes.iter().copied();
+        ranked.filter(|node| !self.absent.contains(node)).take(2)
+    }
+
+    /// The node that triggers one share of the observations of the block at `position`.
+    pub fn shard_runner(&self, position: usize, shard: usize) -> Option<NodeId> {
+        let planned = *self.plan.assignments[position].shards.get(shard)?;
+        if self.absent.contains(&planned) { self.acting(position).next() } else { Some(planned) }
+    }
+
+    /// Whether every block has two nodes left.
+    pub fn is_staffed(&self) -> bool {
+        (0..self.plan.assignments.len()).all(|position| self.acting(position).count() == 2)
+    }
+}
+
+impl Ledger {
+    /// The run that makes a simulation's new commits.
+    pub fn head(&self, sim: SimId) -> Option<(RunId, &Run)> {
+        self.runs_of(sim).find(|(_, run)| run.replay_to.is_none())
+    }
+
+    /// A simulation's head run and its replays.
+    pub fn runs_of(&self, sim: SimId) -> impl Iterator<Item = (RunId, &Run)> {
+        self.runs.iter().filter(move |(_, run)| run.sim == sim).map(|(&id, run)| (id, run))
+    }
+
+    /// The last iteration that `run` has to compute.
+    pub fn goal(&self, run: &Run) -> Iteration {
+        let sim = &self.simulations[&run.sim];
+        let last_good = sim.halt.as_ref().map_or(Iteration::MAX, |halt| halt.iteration - 1);
+        run.replay_to.unwrap_or(sim.until).min(last_good)
+    }
+
+    /// Whether some run has `iteration` of `sim` open.
+    pub(crate) fn is_open(&self, sim: SimId, iteration: Iteration) -> bool {
+        self.runs_of(sim).any(|(_, run)| run.placement(iteration).is_some())
+    }
+
+    /// The placement that an iteration would get if it were opened now under `plan`.
+    pub(crate) fn place(&self, plan: Arc<Plan>, chain_blocks: u8) -> Placement {
+        let absent = self.members.iter().filter(|member| !member.works());
+        Placement { plan, absent: absent.map(|member| member.id).collect(), chain_blocks }
+    }
+
+    pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {
+        // Starting from the checkpoint's own plan leaves the blocks where they are.
+        let state = self.simulations[&sim].state(from);
+        let plan =
+            self.checkpoints.get(&state).filter(|_| from > 0).map(|kept| kept.plan().clone());
+        self.last_run.0 += 1;
+        let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan };
+        self.runs.insert(self.last_run, run);
+    }
+}

@@ -1,0 +1,334 @@
+//! Simulations: how they are defined, loaded and forked.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Digest, Grid, Region, RowFormat};
+use stratus_kernel::Model;
+use stratus_planner::{Assignment, Plan};
+
+use super::{Ack, Checkpoint, Ledger, Outcome, Portion, Witness};
+use crate::{Error, Index, Iteration, Response, SimId, StateId};
+
+/// The initial state is loaded in pieces no larger than this, unless that makes too many.
+const PIECE_BYTES: usize = 4 << 20;
+const MOST_PIECES: usize = 4096;
+
+/// What a simulation is, for all its life.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    /// Its grid.
+    pub grid: Grid,
+    /// Its model.
+    pub model: Model,
+    /// At least this many iterations before the newest stay readable.
+    pub retention: u64,
+    /// A simulation of higher priority computes first.
+    pub priority: i32,
+    /// The name of the token that made it.
+    pub owner: String,
+    /// Whatever clients want to record about it.
+    pub attributes: String,
+}
+
+/// A new simulation that goes on from a commit of another, with the batches that follow it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    /// The simulation to go on from.
+    pub parent: SimId,
+    /// Its commit.
+    pub iteration: Iteration,
+    /// The new simulation's name.
+    pub name: String,
+    /// The ids of batches to leave out.
+    pub without: Vec<String>,
+    /// The new simulation, whose grid and fields are the parent's.
+    pub definition: Definition,
+}
+
+/// What is recorded of a commit, or of one of its blocks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    /// The digest of the cells.
+    pub digest: Digest,
+    /// The model's statistics, in quanta. The first commit has none.
+    pub statistics: Vec<i128>,
+}
+
+/// Why a simulation goes no further.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Halt {
+    /// The iteration that cannot be computed.
+    pub iteration: Iteration,
+    /// What went wrong.
+    pub message: String,
+}
+
+/// A simulation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Simulation {
+    /// Its id.
+    pub id: SimId,
+    /// Its name.
+    pub name: String,
+    /// What it is.
+    pub definition: Arc<Definition>,
+    /// Its first commit: its own iteration 0, or the commit that it was forked from.
+    pub base: StateId,
+    /// Its newest commit; `None` while the initial state is being loaded.
+    pub committed: Option<Iteration>,
+    /// The newest iteration that was ever opened. Its batches, and all earlier ones', are fixed.
+    pub opened: Iteration,
+    /// How far it has been asked to run. Never below `opened`.
+    pub until: Iteration,
+    /// Why it goes no further, if its model failed.
+    pub halt: Option<Halt>,
+    /// Its commits. Those long expired are left out.
+    pub history: BTreeMap<Iteration, Summary>,
+    /// Every batch that it ever took, by id.
+    pub batches: BTreeMap<String, Ack>,
+    /// Commits with a third copy, from which those that follow can be recomputed.
+    pub anchors: BTreeSet<Iteration>,
+    /// Commits that are kept by name.
+    pub tags: BTreeMap<String, Iteration>,
+    /// Commits that readers have leased, with the entry that last renewed each lease.
+    pub pins: BTreeMap<Iteration, Index>,
+    /// The kept batches, by their first iteration.
+    pub(crate) cohorts: BTreeMap<Iteration, Vec<Portion>>,
+    pub(crate) next_sequence: u64,
+    /// While loading: what each piece must hash to. It is logged before the piece is stored, so
+    /// that two clients cannot store different cells under one name.
+    pub(crate) declared: BTreeMap<usize, Digest>,
+}
+
+impl Definition {
+    /// How its observations are laid out.
+    pub fn row_format(&self) -> RowFormat {
+        RowFormat::new(self.grid, &self.model.observation)
+    }
+
+    /// The size of one copy of its state.
+    pub fn state_bytes(&self) -> u64 {
+        self.grid.whole().volume() as u64 * self.model.state.bytes() as u64
+    }
+
+    /// The last iteration of a batch whose first is `first`.
+    pub fn last_iteration(&self, first: Iteration) -> Iteration {
+        self.model.lifetime.map_or(Iteration::MAX, |lifetime| (first - 1).saturating_add(lifetime))
+    }
+}
+
+impl Summary {
+    /// Adds the summary of other cells of the same iteration.
+    pub(crate) fn add(&mut self, other: &Summary) {
+        self.digest = self.digest + other.digest;
+        self.statistics.resize(other.statistics.len(), 0);
+        for (total, part) in self.statistics.iter_mut().zip(&other.statistics) {
+            *total = total.wrapping_add(*part);
+        }
+    }
+}
+
+impl Simulation {
+    fn new(id: SimId, name: String, definition: Definition, base: StateId) -> Simulation {
+        Simulation {
+            id,
+            name,
+            definition: Arc::new(definition),
+            base,
+            committed: None,
+            opened: base.iteration,
+            until: base.iteration,
+            halt: None,
+            history: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            anchors: BTreeSet::from([base.iteration]),
+            tags: BTreeMap::new(),
+            pins: BTreeMap::new(),
+            cohorts: BTreeMap::new(),
+            next_sequence: 0,
+            declared: BTreeMap::new(),
+        }
+    }
+
+    /// The name under which the blocks of `iteration` are stored.
+    pub fn state(&self, iteration: Iteration) -> StateId {
+        if iteration == self.base.iteration {
+            self.base
+        } else {
+            StateId { sim: self.id, iteration }
+        }
+    }
+
+    /// The oldest commit from which every later one can be recomputed.
+    pub fn oldest(&self) -> Iteration {
+        *self.anchors.first().expect("the last anchor is never dropped")
+    }
+
+    /// The first iterations of the batches that take part in `iteration`, with those batches.
+    pub(crate) fn live(
+        &self,
+        iteration: Iteration,
+    ) -> impl Iterator<Item = (Iteration, &[Portion])> {
+        let expired =
+            self.definition.model.lifetime.map_or(0, |life| iteration.saturating_sub(life));
+        let cohorts = self.cohorts.range(expired..=iteration).filter(move |c| *c.0 > expired);
+        cohorts.map(|(&first, portions)| (first, portions.as_slice()))
+    }
+
+    /// An error if the model has failed.
+    pub fn check_running(&self) -> Result<(), Error> {
+        let Some(Halt { iteration, message }) = &self.halt else { return Ok(()) };
+        Err(Error::Failed(format!(
+            "simulation {:?} stopped at iteration {iteration}: {message}\nIts earlier commits can \
+             still be read. To go on, fork it with a mended model or without the bad batches.",
+            self.name
+        )))
+    }
+}
+
+impl Ledger {
+    /// The simulation with this id.
+    pub fn simulation(&self, sim: SimId) -> Result<&Simulation, Error> {
+        self.simulations.get(&sim).ok_or_else(|| deleted(sim))
+    }
+
+    /// The simulation with this name.
+    pub fn named(&self, name: &str) -> Option<&Simulation> {
+        self.simulations.values().find(|sim| sim.name == name)
+    }
+
+    /// While a simulation is loading: each piece of its initial state, and whether it is in.
+    pub fn pieces(&self, sim: &Simulation) -> Vec<(Region, bool)> {
+        let Some(initial) = self.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none())
+        else {
+            return Vec::new();
+        };
+        let regions =
+            initial.plan().assignments.iter().map(|a| sim.definition.grid.region(a.block));
+        regions
+            .zip(initial.all_holders().map(|holders| self.lasting(&holders).len() >= 2))
+            .collect()
+    }
+
+    pub(super) fn simulation_mut(&mut self, sim: SimId) -> Result<&mut Simulation, Error> {
+        self.simulations.get_mut(&sim).ok_or_else(|| deleted(sim))
+    }
+
+    pub(super) fn create(&mut self, name: String, definition: Definition) -> Outcome {
+        if let Some(existing) = self.named(&name) {
+            return resume(existing, &definition);
+        }
+        self.check_durability()?;
+        self.check_room(&definition)?;
+        let (grid, cell_bytes) = (definition.grid, definition.model.state.bytes());
+        let most_cells = (PIECE_BYTES / cell_bytes).max(grid.whole().volume() / MOST_PIECES * 2);
+        let unplaced = |block| Assignment { block, nodes: Vec::new(), shards: Vec::new() };
+        let plan = Plan { assignments: grid.tiles(most_cells).into_iter().map(unplaced).collect() };
+        self.last_sim.0 += 1;
+        let (id, base) = (self.last_sim, StateId { sim: self.last_sim, iteration: 0 });
+        let initial = Checkpoint::new(self.place(Arc::new(plan), 0), Vec::new(), self.index);
+        self.checkpoints.insert(base, initial);
+        self.simulations.insert(id, Simulation::new(id, name, definition, base));
+        Ok(Response::Simulation(id))
+    }
+
+    pub(super) fn declare(&mut self, sim: SimId, piece: usize, digest: Digest) -> Outcome {
+        let sim = self.simulation_mut(sim)?;
+        if sim.committed.is_none() && *sim.declared.entry(piece).or_insert(digest) != digest {
+            return Err(Error::Conflict(format!(
+                "piece {piece} of the initial state of {:?} was first sent with other values; \
+                 send the same values, or delete the simulation and start again",
+                sim.name
+            )));
+        }
+        Ok(Response::Done)
+    }
+
+    pub(super) fn load(&mut self, sim: SimId, piece: usize, witnesses: &[Witness]) -> Outcome {
+        let (base, holders) = (self.simulation(sim)?.base, self.vouch(witnesses));
+        self.check_copies(&holders)?;
+        if let Some(initial) = self.checkpoints.get_mut(&base) {
+            let block = initial.plan().assignments[piece].block;
+            holders.into_iter().for_each(|node| initial.add(block, node));
+        }
+        Ok(Response::Done)
+    }
+
+    /// Commits iteration 0 if its last piece has come in.
+    pub(super) fn finish_loading(&mut self, id: SimId) {
+        let sim = &self.simulations[&id];
+        let pieces = || self.checkpoints[&sim.base].plan().assignments.len();
+        if sim.committed.is_none() && sim.declared.len() == pieces() && self.has_copies(sim.base, 2)
+        {
+            let sim = self.simulations.get_mut(&id).expect("it was just read");
+            let digest = std::mem::take(&mut sim.declared).into_values().sum();
+            sim.history.insert(0, Summary { digest, statistics: Vec::new() });
+            sim.committed = Some(0);
+            self.start_run(id, 0, None);
+        }
+    }
+
+    pub(super) fn fork(&mut self, fork: Fork) -> Outcome {
+        let parent = self.simulation(fork.parent)?;
+        let (base, from) = (parent.state(fork.iteration), fork.iteration);
+        if let Some(existing) = self.named(&fork.name) {
+            let kept = |id: &String| existing.batches.contains_key(id);
+            return match existing.base == base && !fork.without.iter().any(kept) {
+                true => resume(existing, &fork.definition),
+                false => Err(taken(&fork.name, "starting point")),
+            };
+        }
+        self.check_fork(parent, &fork)?;
+        let id = SimId(self.last_sim.0 + 1);
+        let mut child = Simulation::new(id, fork.name, fork.definition, base);
+        child.committed = Some(from);
+        child.history.insert(from, Summary { statistics: Vec::new(), ..parent.history[&from] });
+        child.inherit(parent, &fork.without);
+        self.last_sim = id;
+        self.simulations.insert(id, child);
+        self.start_run(id, from, None);
+        Ok(Response::Simulation(id))
+    }
+
+    fn check_fork(&self, parent: &Simulation, fork: &Fork) -> Result<(), Error> {
+        let (old, new) = (&*parent.definition, &fork.definition);
+        self.check_kept(parent, fork.iteration)?;
+        if (old.grid, &old.model.state) != (new.grid, &new.model.state)
+            || old.model.observation != new.model.observation
+        {
+            let message = "a fork's model must have the same state and observation fields";
+            return Err(Error::Invalid(message.into()));
+        }
+        if let Some(id) = fork.without.iter().find(|&id| !parent.batches.contains_key(id)) {
+            return Err(Error::NotFound(format!("{:?} has no batch {id:?}", parent.name)));
+        }
+        if !self.is_readable(parent.state(fork.iteration)) {
+            return Err(Error::Unavailable("the commit is being recomputed; try again".into()));
+        }
+        self.check_room(new)
+    }
+}
+
+fn resume(existing: &Simulation, definition: &Definition) -> Outcome {
+    let (old, name) = (&*existing.definition, &existing.name);
+    match () {
+        () if old.owner != definition.owner => Err(taken(name, "owner")),
+        () if old.grid != definition.grid => Err(taken(name, "grid")),
+        () if old.model != definition.model => Err(taken(name, "model")),
+        () if old != definition => Err(taken(name, "retention, priority or description")),
+        () => Ok(Response::Simulation(existing.id)),
+    }
+}
+
+fn taken(name: &str, difference: &str) -> Error {
+    Error::Conflict(format!(
+        "a simulation named {name:?} exists with another {difference}; \
+         choose another name, or delete it first"
+    ))
+}
+
+fn deleted(sim: SimId) -> Error {
+    Error::NotFound(format!("there is no simulation {sim}; it may have been deleted"))
+}

@@ -1,0 +1,49 @@
+//! Who may use the cluster.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, Outcome};
+use crate::{Error, Response};
+
+/// What a token allows. Each role includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    /// Reading commits and status.
+    Read,
+    /// Making simulations, and changing its own.
+    Write,
+    /// Everything.
+    Admin,
+}
+
+/// A token. The secret itself is never stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    /// What it allows.
+    pub role: Role,
+    /// The SHA-256 of the secret.
+    pub hash: [u8; 32],
+    /// A revoked token is remembered, so that a grant that was delayed cannot bring it back.
+    pub revoked: bool,
+}
+
+impl Ledger {
+    pub(super) fn grant(&mut self, name: String, token: Token) -> Outcome {
+        match self.tokens.get(&name) {
+            Some(old) if *old == token => {}
+            Some(old) if !old.revoked || old.hash == token.hash => {
+                let message = format!("there is a token named {name:?}; revoke it first");
+                return Err(Error::Conflict(message));
+            }
+            _ => drop(self.tokens.insert(name, token)),
+        }
+        Ok(Response::Done)
+    }
+
+    pub(super) fn revoke(&mut self, name: &str) -> Outcome {
+        let unknown = || Error::NotFound(format!("there is no token named {name:?}"));
+        self.tokens.get_mut(name).ok_or_else(unknown)?.revoked = true;
+        Ok(Response::Done)
+    }
+}

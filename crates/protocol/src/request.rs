@@ -1,0 +1,99 @@
+//! What clients can ask of any node. Every request is safe to repeat.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::Region;
+use stratus_planner::NodeId;
+
+use crate::ledger::{Ack, Definition, Fork, Token};
+use crate::{Iteration, SimId, Status};
+
+/// A client's request. When it has succeeded, the node's own ledger shows its effect.
+#[derive(Clone, Debug)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Request {
+    /// Bring this node's ledger up to everything that was logged before now.
+    Sync,
+    /// Make a simulation, or find the same one again: [`Response::Simulation`].
+    Create { name: String, definition: Definition },
+    /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
+    Load { sim: SimId, piece: usize, cells: Bytes },
+    /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
+    Observe { sim: SimId, id: String, rows: Bytes },
+    /// Start to run up to this iteration.
+    Run { sim: SimId, until: Iteration },
+    /// Open no more iterations.
+    Cancel { sim: SimId },
+    /// Wait, for as long as it takes, until this iteration is committed: [`Response::Iteration`]
+    /// with the newest commit that this node knows.
+    Wait { sim: SimId, iteration: Iteration },
+    /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
+    Pin { sim: SimId, iteration: Option<Iteration> },
+    /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
+    /// waits for as long as it takes to recompute the commit.
+    Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+    /// Keep a commit until it is untagged.
+    Tag { sim: SimId, tag: String, iteration: Iteration },
+    /// Remove a tag.
+    Untag { sim: SimId, tag: String },
+    /// Start a new simulation from a commit: [`Response::Simulation`].
+    Fork(Fork),
+    /// Remove a simulation and its data.
+    Delete { sim: SimId },
+    /// Have a node hand over its work and data, and stop.
+    Drain { node: NodeId },
+    /// Forget a node that is down.
+    Remove { node: NodeId },
+    /// Accept a token.
+    Grant { name: String, token: Token },
+    /// Stop accepting a token.
+    Revoke { name: String },
+    /// What the coordinator sees: [`Response::Status`].
+    Status,
+}
+
+/// What a request gave. Those that name no other response give `Done`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    /// It was done.
+    Done,
+    /// A simulation.
+    Simulation(SimId),
+    /// A committed iteration.
+    Iteration(Iteration),
+    /// A batch is durable.
+    Ack(Ack),
+    /// Cells in C order.
+    Cells(Bytes),
+    /// The coordinator's view.
+    Status(Box<Status>),
+}
+
+/// Why a request failed. Each message says what was wrong and what to do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request makes no sense.
+    #[error("{0}")]
+    Invalid(String),
+    /// There is no such simulation, commit or node.
+    #[error("{0}")]
+    NotFound(String),
+    /// It contradicts what was done before.
+    #[error("{0}")]
+    Conflict(String),
+    /// The commit is past its retention.
+    #[error("{0}")]
+    Expired(String),
+    /// The simulation's model failed.
+    #[error("{0}")]
+    Failed(String),
+    /// The simulation would not fit in the cluster.
+    #[error("{0}")]
+    TooLarge(String),
+    /// This node has too much to do. Nothing was done; try again.
+    #[error("{0}")]
+    Busy(String),
+    /// The cluster cannot do it now. It may yet take effect; try again, here or at another node.
+    #[error("{0}")]
+    Unavailable(String),
+}
