@@ -1,0 +1,262 @@
+"""Weather radar volumes as observations. xradar reads the files: `pip install stratus[radar]`.
+
+    gates = stratus.radar.read("KTLX20130520_201643_V06", grid)
+    sim.observe(gates.table, id="KTLX20130520_201643")
+    print(gates.dropped)        # {'no_echo': 5218034, 'off_grid': 912330}
+
+The columns are those of `stratus.models.storm`. A gate with reflectivity but no velocity is kept,
+with a zero beam vector and a zero `vr`, so it says nothing about the wind. Velocities are taken as
+they are: unfold them first, with Py-ART for example, and pass the DataTree.
+"""
+
+import bz2
+import gzip
+import os
+import shutil
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+import pyarrow as pa
+import pyproj
+import xarray as xr
+
+from stratus.errors import InvalidError
+from stratus.grid import Grid
+
+_SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr", "dbz")])
+# In order of preference: xradar's names, then the CF standard names of CfRadial.
+_REFLECTIVITY = ("DBZH", "DBZ", "DBZV", "equivalent_reflectivity_factor", "DBTH", "TH")
+_VELOCITY = (
+    "VRADDH",
+    "VRADH",
+    "VRAD",
+    "VEL",
+    "corrected_radial_velocity_of_scatterers_away_from_instrument",
+    "radial_velocity_of_scatterers_away_from_instrument",
+)
+_UNPACKERS: dict[bytes, Any] = {b"BZ": bz2.open, b"\x1f\x8b": gzip.open}
+_UNUSABLE = ("velocity_only", "range_folded", "no_echo")
+_NEXRAD = "nexradlevel2"
+# Refraction bends a beam as if it ran straight over an earth a third larger.
+_EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
+_EARTH = pyproj.Geod(ellps="WGS84")
+
+
+class Site(NamedTuple):
+    """Where an antenna is: degrees north, degrees east, and metres above sea level."""
+
+    latitude: float
+    longitude: float
+    altitude: float
+
+
+@dataclass(frozen=True)
+class Gates:
+    """The usable gates of one volume, and a count of the others by reason."""
+
+    table: pa.Table
+    dropped: dict[str, int]
+    without_velocity: int
+    site: Site
+
+    def __repr__(self) -> str:
+        dropped = ", ".join(f"{count:,} {reason}" for reason, count in self.dropped.items())
+        return (
+            f"<Gates: {len(self.table):,} kept, {self.without_velocity:,} of them without "
+            f"velocity; dropped {dropped or 'none'}>"
+        )
+
+
+def read(
+    source: str | os.PathLike[str] | xr.DataTree,
+    grid: Grid,
+    *,
+    reflectivity: str | None = None,
+    velocity: str | None = None,
+    site: tuple[float, float, float] | None = None,
+) -> Gates:
+    """Places a radar volume's gates on a grid of three dimensions that has a projection.
+
+    Args:
+        source: A NEXRAD Level II, CfRadial or ODIM file, perhaps compressed by gzip or bzip2; or
+            the DataTree that xradar makes of any other format.
+        reflectivity: The variable that holds it, if it has no usual name.
+        velocity: Likewise.
+        site: The antenna's latitude, longitude and altitude, if the file lacks them.
+
+    Gates are dropped as `no_echo`, `range_folded`, `velocity_only`, `no_direction` or `off_grid`.
+    """
+    if grid.crs is None or len(grid.shape) != 3:
+        raise InvalidError("Radar gates need a projected grid of z, y and x: see `Grid.around`.")
+    dropped: Counter[str] = Counter()
+    tables, without_velocity = [], 0
+    with _volume(source) as (volume, is_nexrad):
+        antenna = _site(volume) if site is None else Site(*site)
+        sweeps = [node.to_dataset() for node in volume.subtree if "range" in node.dims]
+        if not any(_moment(sweep, reflectivity, _REFLECTIVITY) for sweep in sweeps):
+            found = sorted({str(name) for sweep in sweeps for name in _moments(sweep)})
+            raise InvalidError(f"Found no reflectivity. Give `reflectivity=`, one of {found}.")
+        if velocity and not any(velocity in sweep for sweep in sweeps):
+            raise InvalidError(f"No sweep has a variable {velocity!r}.")
+        for sweep in sweeps:
+            dbz, folded = _values(sweep, _moment(sweep, reflectivity, _REFLECTIVITY), is_nexrad)
+            vr, _ = _values(sweep, _moment(sweep, velocity, _VELOCITY), is_nexrad)
+            reasons = np.select([np.isfinite(dbz), np.isfinite(vr), folded], [0, 1, 2], default=3)
+            counts = np.bincount(reasons.ravel(), minlength=4).tolist()
+            dropped.update(dict(zip(_UNUSABLE, counts[1:], strict=True)))
+            columns = _place(_rays(sweep, is_nexrad), dbz, vr, antenna, grid, dropped)
+            without_velocity += int(np.count_nonzero(~np.isfinite(columns["vr"])))
+            columns["vr"] = np.nan_to_num(columns["vr"], posinf=0, neginf=0)
+            tables.append(pa.table({n: columns[n].astype("f4") for n in _SCHEMA.names}, _SCHEMA))
+    return Gates(pa.concat_tables(tables), dict(+dropped), without_velocity, antenna)
+
+
+@contextmanager
+def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[tuple[xr.DataTree, bool]]:
+    """The volume, and whether it is in NEXRAD's coding."""
+    if isinstance(source, xr.DataTree):
+        yield source, any(node.encoding.get("engine") == _NEXRAD for node in source.subtree)
+        return
+    try:
+        import xradar
+    except ImportError as error:
+        raise InvalidError("Radar files need xradar: `pip install stratus[radar]`.") from error
+    with tempfile.TemporaryDirectory() as scratch:
+        try:
+            path = _unpacked(Path(source), Path(scratch))
+            kind = _format(path)
+            options = {"incomplete_sweep": "pad"} if kind == _NEXRAD else {}
+            volume = getattr(xradar.io, f"open_{kind}_datatree")(str(path), **options)
+        except Exception as error:  # Each format's reader fails in its own ways.
+            raise InvalidError(
+                f"Cannot read {source} as NEXRAD Level II, CfRadial or ODIM ({error!r}). For "
+                "another format, open it with xradar and pass the DataTree."
+            ) from error
+        with volume:
+            yield volume, kind == _NEXRAD
+
+
+def _unpacked(path: Path, scratch: Path) -> Path:
+    with path.open("rb") as file:
+        unpacker = _UNPACKERS.get(file.read(2))
+    if unpacker is None:
+        return path
+    with unpacker(path) as packed, (scratch / path.stem).open("wb") as plain:
+        shutil.copyfileobj(packed, plain)
+    return scratch / path.stem
+
+
+def _format(path: Path) -> str:
+    with path.open("rb") as file:
+        if file.read(8).startswith((b"AR2V", b"ARCHIVE2")):
+            return _NEXRAD
+    with xr.open_dataset(path, decode_cf=False) as root:
+        if "ODIM" in str(root.attrs.get("Conventions", "")):
+            return "odim"
+        return "cfradial1" if "range" in root.dims else "cfradial2"
+
+
+def _site(volume: xr.DataTree) -> Site:
+    place = [np.ravel(volume.to_dataset().get(name, np.nan)) for name in Site._fields]
+    if any(np.ptp(values) > 0 for values in place[:2]):
+        raise InvalidError("This radar moves. Only a fixed site is supported.")
+    site = Site(*(float(values[0]) for values in place))
+    if not np.isfinite(site).all() or not any(site):
+        raise InvalidError(
+            "The file does not say where the radar is. Give `site=(latitude, longitude, altitude)`."
+        )
+    return site
+
+
+def _moments(sweep: xr.Dataset) -> list[Any]:
+    return [name for name, values in sweep.items() if values.ndim == 2 and "range" in values.dims]
+
+
+def _moment(sweep: xr.Dataset, chosen: str | None, usual: tuple[str, ...]) -> str | None:
+    for wanted in (chosen,) if chosen else usual:
+        for name in _moments(sweep):
+            if wanted in (name, sweep[name].attrs.get("standard_name")):
+                return name
+    return None
+
+
+def _values(sweep: xr.Dataset, name: str | None, is_nexrad: bool) -> tuple[np.ndarray, Any]:
+    """A moment by (ray, gate), NaN where nothing was measured; and where it was range folded."""
+    if name is None:
+        return np.full((sweep["azimuth"].size, sweep.sizes["range"]), np.nan), False
+    moment = sweep[name]
+    values = moment.transpose(..., "range").to_numpy().astype("f8")
+    scale, offset = moment.encoding.get("scale_factor", 1), moment.encoding.get("add_offset", 0)
+    # xradar scales these formats' codes for "no echo" as if they were measurements.
+    codes = np.rint((values - offset) / scale)
+    if is_nexrad:
+        values[codes <= 1] = np.nan
+        return values, codes == 1
+    if "_Undetect" in moment.attrs and "scale_factor" in moment.encoding:
+        values[codes == moment.attrs["_Undetect"]] = np.nan
+    return values, False
+
+
+def _rays(sweep: xr.Dataset, is_nexrad: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
+    """Each ray's azimuth and elevation in degrees, and each gate's range in metres."""
+    range_m = sweep["range"].to_numpy().astype("f8")
+    if is_nexrad and range_m[0] >= 2**15:
+        # Before 2008 the first gate could lie behind the antenna; xradar reads that as unsigned.
+        range_m -= 2**16
+    azimuth, elevation = (sweep[name].to_numpy().astype("f8") for name in ("azimuth", "elevation"))
+    return azimuth, elevation, range_m
+
+
+def _place(
+    rays: tuple[np.ndarray, np.ndarray, np.ndarray],
+    dbz: np.ndarray,
+    vr: np.ndarray,
+    site: Site,
+    grid: Grid,
+    dropped: Counter[str],
+) -> dict[str, np.ndarray]:
+    """The columns of a sweep's gates that have reflectivity and lie on the grid."""
+    measured = np.isfinite(dbz)
+    aimed = np.isfinite(rays[0] + rays[1])[:, None]
+    dropped["no_direction"] += int(np.count_nonzero(measured & ~aimed))
+    ray, gate = np.nonzero(measured & aimed)
+    azimuth, elevation, range_m = rays[0][ray], np.radians(rays[1])[ray], rays[2][gate]
+
+    out_m, up_m = range_m * np.cos(elevation), range_m * np.sin(elevation)
+    arc = np.arctan2(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m)
+    height = np.hypot(out_m, _EFFECTIVE_EARTH_RADIUS_M + up_m) - _EFFECTIVE_EARTH_RADIUS_M
+    start = np.full_like(arc, site.longitude), np.full_like(arc, site.latitude)
+    longitude, latitude, back = _EARTH.fwd(*start, azimuth, arc * _EFFECTIVE_EARTH_RADIUS_M)
+    cells = grid.cells(latitude, longitude, height + site.altitude)
+    inside = grid.contains(cells)
+    dropped["off_grid"] += int(np.count_nonzero(~inside))
+
+    columns = {**cells, "dbz": dbz[ray, gate], "vr": vr[ray, gate]}
+    columns |= {name: np.zeros_like(arc) for name in ("ez", "ey", "ex")}
+    doppler = inside & np.isfinite(columns["vr"])
+    along_y, along_x = _heading(grid, latitude[doppler], longitude[doppler], back[doppler] + 180)
+    slope = (elevation + arc)[doppler]
+    columns["ez"][doppler] = np.sin(slope)
+    columns["ey"][doppler] = np.cos(slope) * along_y
+    columns["ex"][doppler] = np.cos(slope) * along_x
+    return {name: values[inside] for name, values in columns.items()}
+
+
+def _heading(
+    grid: Grid, latitude: np.ndarray, longitude: np.ndarray, bearing: np.ndarray
+) -> tuple[np.ndarray, np.ndarray]:
+    """Compass bearings as unit vectors in the grid's y and x, which need not point north."""
+    if grid.crs is not None and grid.crs.is_geographic:
+        return np.cos(np.radians(bearing)), np.sin(np.radians(bearing))
+    ahead_longitude, ahead_latitude, _ = _EARTH.fwd(
+        longitude, latitude, bearing, np.ones_like(bearing)
+    )
+    here, ahead = grid.cells(latitude, longitude, 0), grid.cells(ahead_latitude, ahead_longitude, 0)
+    dy, dx = ((ahead[a] - here[a]) * step for a, step in zip("yx", grid.spacing[1:], strict=True))
+    return dy / np.hypot(dy, dx), dx / np.hypot(dy, dx)

@@ -1,0 +1,97 @@
+"""Radar files become observations. Py-ART ships the files, and is the independent judge."""
+
+import bz2
+
+import numpy as np
+import pyart
+import pytest
+import xradar
+
+import stratus
+from stratus import Grid, radar
+
+pytestmark = pytest.mark.filterwarnings("ignore")
+
+OKLAHOMA = Grid.around(36.49083, -97.59417, shape=(5, 101, 101), spacing=1000)
+# Old NEXRAD files do not say where they are.
+CHICAGO = (41.604, -88.085, 231.0)
+
+
+def columns(gates):
+    return {name: gates.table[name].to_numpy() for name in gates.table.column_names}
+
+
+def test_cfradial_gates_lie_where_pyart_puts_them():
+    theirs = pyart.io.read(pyart.testing.CFRADIAL_PPI_FILE)
+    dbz = theirs.fields["reflectivity_horizontal"]["data"]
+    gates = radar.read(pyart.testing.CFRADIAL_PPI_FILE, OKLAHOMA)
+    assert gates.dropped == {"no_echo": np.ma.count_masked(dbz)}
+
+    order = np.argsort(theirs.azimuth["data"])
+    kept, ours = ~dbz.mask[order], columns(gates)
+    assert np.array_equal(ours["dbz"], dbz.data[order][kept])
+    for axis, metres in {"z": theirs.gate_altitude, "y": theirs.gate_y, "x": theirs.gate_x}.items():
+        first = OKLAHOMA.coordinates()[axis][0]
+        # Py-ART works in float32, beside an earth's radius.
+        assert first + 1000 * ours[axis] == pytest.approx(metres["data"][order][kept], abs=2)
+
+
+def test_a_gate_without_velocity_is_kept_and_moves_no_wind():
+    gates = radar.read(pyart.testing.CFRADIAL_PPI_FILE, OKLAHOMA)
+    assert gates.without_velocity == len(gates.table) > 0
+    initial = {name: np.full(OKLAHOMA.shape, 3, "f4") for name in ("u", "v", "w", "dbz")}
+    state = stratus.reference(stratus.models.storm, initial, [(1, gates.table)], until=3)
+    assert all((np.asarray(state[name]) == 3).all() for name in "uvw")
+    assert np.asarray(state["dbz"]).max() > 10
+
+
+def test_odim_and_both_cfradials_give_the_same_observations(tmp_path):
+    volume = xradar.io.open_cfradial1_datatree(pyart.testing.CFRADIAL_PPI_FILE)
+    volume["sweep_0"] = volume["sweep_0"].to_dataset().rename(reflectivity_horizontal="DBZH")
+    expected = columns(radar.read(volume, OKLAHOMA))
+    xradar.io.to_odim(volume.copy(), tmp_path / "odim.h5", source="NOD:usxsa", optional_how=True)
+    xradar.io.to_cfradial2(volume.copy(), tmp_path / "cfradial2.nc")
+    for name in ("odim.h5", "cfradial2.nc"):
+        found = columns(radar.read(tmp_path / name, OKLAHOMA))
+        assert np.sort(found["dbz"]) == pytest.approx(np.sort(expected["dbz"]), abs=0.01)
+        assert np.sort(found["x"]) == pytest.approx(np.sort(expected["x"]), abs=0.01)
+
+
+def test_nexrad_codes_for_no_echo_are_dropped_and_every_gate_is_counted():
+    path = pyart.testing.NEXRAD_ARCHIVE_MSG31_COMPRESSED_FILE
+    theirs = pyart.io.read(path).fields["reflectivity"]["data"]
+    wide = radar.read(path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e4))
+    assert np.array_equal(np.sort(columns(wide)["dbz"]), np.sort(theirs.compressed()))
+
+    narrow = radar.read(path, Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e3))
+    assert narrow.dropped["off_grid"] == len(wide.table) - len(narrow.table) > 0
+    assert narrow.dropped["no_echo"] == wide.dropped["no_echo"]
+
+
+def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
+    turned = "+proj=stere +lat_0=90 +lon_0=-140 +lat_ts=42"
+    site = Grid((1, 1), projection=turned).cells(*CHICAGO[:2])
+    origin = (0, site["y"] - 60e3, site["x"] - 60e3)
+    grid = Grid((12, 121, 121), origin=origin, spacing=1000, projection=turned)
+    gates = radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, grid, site=CHICAGO)
+    ours = columns(gates)
+    ours = {name: values[ours["ez"] > 0] for name, values in ours.items()}
+    assert len(ours["vr"]) == len(gates.table) - gates.without_velocity > 500
+    assert ours["ez"] ** 2 + ours["ey"] ** 2 + ours["ex"] ** 2 == pytest.approx(1, abs=1e-6)
+    dy, dx = ours["y"] - 60, ours["x"] - 60
+    far = np.hypot(dy, dx) > 1
+    assert np.hypot(dy, dx).min() < 10
+    assert ((dy * ours["ey"] + dx * ours["ex"]) / np.hypot(dy, dx))[far].min() > 0.99
+
+
+def test_what_cannot_be_read_or_placed_is_explained(tmp_path):
+    (tmp_path / "noise").write_bytes(bz2.compress(b"not a radar volume"))
+    cfradial = pyart.testing.CFRADIAL_PPI_FILE
+    for advice, call in {
+        "open it with xradar": lambda: radar.read(tmp_path / "noise", OKLAHOMA),
+        "site=": lambda: radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, OKLAHOMA),
+        "Grid.around": lambda: radar.read(cfradial, Grid((4, 4, 4))),
+        "reflectivity_horizontal": lambda: radar.read(cfradial, OKLAHOMA, reflectivity="Z"),
+    }.items():
+        with pytest.raises(stratus.InvalidError, match=advice):
+            call()
