@@ -1,0 +1,101 @@
+"""`stratus demo`: one storm cycle on a small local cluster, checked bit for bit, and drawn."""
+
+import argparse
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import matplotlib.pyplot as plt
+import numpy as np
+import xarray as xr
+from matplotlib.axes import Axes
+
+import stratus
+from stratus import plot
+from stratus.synthetic import FIELDS, Columns, SyntheticStorm
+
+ITERATIONS = 50
+SHAPE = (12, 270, 420)
+OBSERVATIONS = 200_000
+BATCH_ROWS = 25_000
+
+_LEVEL = 2
+_ECHO: dict[str, Any] = {"cmap": "turbo", "vmin": 0, "vmax": 60}
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser("stratus demo", description=__doc__)
+    parser.add_argument("--nodes", type=int, default=4)
+    parser.add_argument("--seed", type=int, default=7, help="another seed gives another storm")
+    parser.add_argument("--picture", type=Path, default=Path("storm.png"))
+    args = parser.parse_args(argv)
+
+    storm = SyntheticStorm(SHAPE, OBSERVATIONS, args.seed, batch_rows=BATCH_ROWS)
+    initial = storm.initial(slice(None), slice(None), slice(None))
+    batches = [storm.batch(0, index) for index in range(storm.batches)]
+    print(f"Starting {args.nodes} nodes, each a process that plays a machine.")
+    with stratus.LocalCluster(args.nodes) as cluster, ThreadPoolExecutor(1) as pool:
+        sim = cluster.simulation("storm", stratus.models.storm, initial=initial)
+        print(f"Analysing {OBSERVATIONS:,} observations from four synthetic radars.")
+        start = time.monotonic()
+        acks = sim.ingest((f"scan-{index}", batch) for index, batch in enumerate(batches))
+        sim.run(until=ITERATIONS, progress=True)
+        print(f"{ITERATIONS} iterations, each on two disks, in {time.monotonic() - start:.1f} s.")
+        state = sim.read(ITERATIONS).load()
+
+        print("Computing it again in one process, with no blocks and no network.")
+        sent = sorted(zip(acks, batches, strict=True), key=lambda pair: pair[0].sequence)
+        inputs = [(ack.first_iteration, batch) for ack, batch in sent]
+        same = pool.submit(stratus.reference, stratus.models.storm, initial, inputs, ITERATIONS)
+        _draw(sim, state, storm, batches, args.picture)
+
+    for name in FIELDS:
+        if np.asarray(same.result()[name]).tobytes() != state[name].to_numpy().tobytes():
+            raise stratus.Error(f"`{name}` differs from the reference. Please report this bug.")
+    print(f"Every bit is the same: digest {state.attrs['stratus_digest']}.")
+    print(f"The picture is {args.picture.resolve()}")
+
+
+def _draw(
+    sim: stratus.Simulation,
+    state: xr.Dataset,
+    storm: SyntheticStorm,
+    batches: Sequence[Columns],
+    path: Path,
+) -> None:
+    figure, axes = plt.subplot_mosaic(
+        [["seen", "found"], ["misses", "blocks"]],
+        figsize=(12, 9),
+        height_ratios=(3, 2),
+        layout="constrained",
+    )
+    _draw_observations(axes["seen"], batches)
+    _draw_analysis(axes["found"], state)
+    for ax in axes["seen"], axes["found"]:
+        half = 1.4 * storm.radius
+        y, x = np.clip(storm.centre(0), half, np.array(SHAPE[1:]) - 1 - half)
+        ax.set(xlim=(x - half, x + half), ylim=(y - half, y + half), aspect="equal")
+        ax.set(xlabel="x (cells)", ylabel="y (cells)", facecolor="#14101f")
+    plot.convergence(sim, ax=axes["misses"])
+    plot.blocks(sim, ax=axes["blocks"])
+    figure.savefig(path, dpi=100)
+    plt.close(figure)
+
+
+def _draw_observations(ax: Axes, batches: Sequence[Columns]) -> None:
+    z, y, x, dbz = (np.concatenate([b[name] for b in batches]) for name in ("z", "y", "x", "dbz"))
+    near = np.abs(z - _LEVEL) < 0.25
+    ax.scatter(x[near], y[near], c=dbz[near], s=5, linewidths=0, **_ECHO)
+    ax.set_title("In: noisy radar gates, each seeing only the wind along its beam", loc="left")
+
+
+def _draw_analysis(ax: Axes, state: xr.Dataset) -> None:
+    u, v, dbz = (state[name][_LEVEL].to_numpy() for name in ("u", "v", "dbz"))
+    image = ax.imshow(dbz, origin="lower", interpolation="bicubic", **_ECHO)
+    ax.figure.colorbar(image, ax=ax, label="reflectivity (dBZ)", shrink=0.85)
+    y, x = (np.arange(cells) for cells in dbz.shape)
+    width = 0.2 + np.hypot(u, v) / 30
+    ax.streamplot(x, y, u, v, density=7, color="white", linewidth=width, arrowsize=0.7)
+    ax.set_title(f"Out: wind and reflectivity after {ITERATIONS} iterations", loc="left")
