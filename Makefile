@@ -26,6 +26,7 @@ demo: setup
 	$(BIN)/stratus demo $(ARGS)
 
 ## Time the main job: make bench ARGS="--nodes 16 --size stand-in --scenario calm"
+bench: EXTRA_GROUPS = $(if $(findstring --peers,$(ARGS)),--group peers)
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
@@ -35,7 +36,7 @@ soak: setup
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: $(BIN)/uv
-	MATURIN_PEP517_ARGS="--compression-method stored" $(BIN)/uv sync --frozen --inexact
+	MATURIN_PEP517_ARGS="--compression-method stored" $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv

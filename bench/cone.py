@@ -1,7 +1,6 @@
 """The job's answer in one box, computed by the peers' kernel on the box's dependency cone.
 
-It shares no code with the engine. A cell hears observations up to 2 cells away, and those read 1
-cell further, so each iteration back in time widens the cone by 3.
+It shares no code with the engine.
 """
 
 from collections.abc import Iterator, Mapping
@@ -15,26 +14,21 @@ from bench.peers import kernel
 from bench.peers.layout import to_columns, to_fields, to_rows
 from stratus.synthetic import SyntheticStorm
 
-_EMIT = 2
-_WIDENING = 3
 # Tiles with another between them never emit to the same cell, so they can share the totals.
-_TILE = 2 * _EMIT
-
-
-def start_of(box: Box, iterations: int, shape: tuple[int, int, int]) -> Box:
-    """The columns that `advance` needs: the cone, and room for what its outermost rows emit."""
-    return box.grown(_WIDENING * (iterations - 1) + 2 * _EMIT, shape)
+_TILE = 2 * job.EMIT_REACH
 
 
 def advance(
     storm: SyntheticStorm, cycle: int, state: Mapping[str, np.ndarray], box: Box, iterations: int
 ) -> dict[str, np.ndarray]:
-    """The state in `box`, `iterations` after `state`, which covers `start_of` it."""
-    window = start_of(box, iterations, storm.shape)
+    """The state in `box`, `iterations` after `state`, which covers the box's `cone`."""
+    window = box.cone(iterations, storm.shape)
     columns = to_columns(state)
     flat = columns.reshape(-1, storm.shape[0], 4)
     totals = np.zeros((*flat.shape[:2], 5), np.int64)
-    heard = [box.grown(_WIDENING * left + _EMIT, storm.shape) for left in range(iterations)]
+    heard = [
+        box.grown(job.WIDENING * left + job.EMIT_REACH, storm.shape) for left in range(iterations)
+    ]
     rows, starts = _by_tile(to_rows(storm.region(cycle, *heard[-1].slices)), storm.shape)
     threads = job.cores()
     stripes = np.array_split(np.arange(len(flat)), threads)

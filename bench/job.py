@@ -3,6 +3,8 @@
 import hashlib
 import math
 import os
+import sys
+import time
 from collections.abc import Iterable, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
@@ -12,6 +14,9 @@ import numpy as np
 from stratus.synthetic import FIELDS, SyntheticStorm
 
 ITERATIONS = 50
+EMIT_REACH = 2
+# An observation reads one cell further than its nearest, so the past widens by this an iteration.
+WIDENING = EMIT_REACH + 1
 CELL_BYTES = 16
 OBSERVATION_BYTES = 32
 # What shuffling every transition would move: 125 of them, each as large as its observation.
@@ -42,6 +47,10 @@ class Box(NamedTuple):
         y0, y1, x0, x1 = self
         return Box(max(y0 - by, 0), min(y1 + by, shape[1]), max(x0 - by, 0), min(x1 + by, shape[2]))
 
+    def cone(self, iterations: int, shape: tuple[int, int, int]) -> "Box":
+        """What this box depends on, with room for what the outermost observations emit."""
+        return self.grown(WIDENING * (iterations - 1) + 2 * EMIT_REACH, shape)
+
     def within(self, outer: "Box") -> tuple[slice, slice]:
         """Where this box lies in an array that covers `outer`."""
         y0, y1, x0, x1 = self
@@ -60,6 +69,11 @@ def workload(size: str, nodes: int, seed: int, *, even: bool = False) -> Synthet
 
 def state_bytes(storm: SyntheticStorm) -> int:
     return math.prod(storm.shape) * CELL_BYTES
+
+
+def say(news: str) -> None:
+    """Standard output is kept for the result line."""
+    print(time.strftime("%H:%M:%S"), news, file=sys.stderr, flush=True)
 
 
 def cores() -> int:

@@ -1,0 +1,113 @@
+"""One run of the benchmark: the limit, the cycles, the check, the peers and the result line."""
+
+import json
+import os
+import signal
+import sys
+import tempfile
+import time
+from argparse import Namespace
+from contextlib import closing
+from pathlib import Path
+
+from bench import arguments, check, figures, job, limit, site
+from bench.crew import Crew
+from bench.cycles import Day, Record
+from bench.scenarios import SCENARIOS
+from stratus.folder import ClusterFolder
+from stratus.synthetic import SyntheticStorm
+
+_EACH_CYCLE = (
+    "cycle_s",
+    "slowest_iteration_s",
+    "migrated_share",
+    "cluster_memory_bytes",
+    "cluster_disk_bytes",
+)
+
+
+def run(args: Namespace, crew: Crew) -> dict | None:
+    """The result, on rank 0."""
+    ips = crew.addresses(args.hosts) if args.hosts else []
+    args.seed = crew.broadcast(args.seed)
+    storm = job.workload(args.size, args.nodes, args.seed, even=args.even)
+    job.say(f"seed {args.seed}: {storm.observations:,} observations a cycle on {storm.shape}")
+    result = {name: getattr(args, name) for name in ("size", "scenario", "nodes", "seed")}
+    result |= {"machines": crew.size, "load_average_before": os.getloadavg()[0]}
+    bound = limit.find(args, storm, crew, ips)
+
+    crew.barrier()
+    job.say(f"starting {args.nodes} nodes")
+    start = time.monotonic()
+    with site.on_this_host(args, crew, ips) if args.hosts else site.on_one_box(args) as nodes:
+        result["ready_s"] = time.monotonic() - start
+        record = Day(args, storm, crew, nodes).run()
+    if not crew.leads:
+        return None
+
+    result |= record.start_up | _verdict(args, storm, record)
+    if not args.hosts:
+        check.settle(result)
+    if args.peers:
+        result["peers"] = limit.peers(args, record.digests[0])
+    return figures.rounded(result | _summary(args, storm, record, bound))
+
+
+def _verdict(args: Namespace, storm: SyntheticStorm, record: Record) -> dict:
+    job.say("checking the answer")
+    checks = {"batches_on_time": all(cycle["batches_on_time"] for cycle in record.cycles)}
+    if args.check == "whole":
+        right = list(check.whole_digests(storm, len(record.cycles)))
+        checks["whole_state"] = record.digests == right
+        return {"checks": checks, "correct": all(checks.values())}
+    checks["single_iterations"] = all(step.is_right(storm) for step in record.steps)
+    later = record.first_cycle_window
+    return {"checks": checks, "correct": all(checks.values()), "unchecked": later}
+
+
+def _summary(args: Namespace, storm: SyntheticStorm, record: Record, bound: dict) -> dict:
+    """The slowest cycle's figures, and a few of every cycle's."""
+    scenario = SCENARIOS[args.scenario]
+    cycles = record.cycles[scenario.calm_first :]
+    slowest = max(cycles, key=lambda cycle: cycle["cycle_s"])
+    summary = {"input_bytes": storm.observations * job.OBSERVATION_BYTES, **slowest, **bound}
+    del summary["batches_on_time"]
+    summary["peak_memory_bytes"] = max(cycle["peak_memory_bytes"] for cycle in record.cycles)
+    if len(cycles) > 1:
+        summary["each_cycle"] = {name: [cycle[name] for cycle in cycles] for name in _EACH_CYCLE}
+    if scenario.readers:
+        summary["reads"] = figures.reads(record.reads)
+    if scenario.calm_first:
+        summary["calm_cycle_s"] = record.cycles[0]["cycle_s"]
+    if bound["limit_s"]:
+        summary["cycle_over_limit"] = slowest["cycle_s"] / bound["limit_s"]
+    return summary
+
+
+def _crew(args: Namespace) -> Crew:
+    if not args.hosts:
+        return Crew()
+    return Crew(args.hosts, args.rank, args.port + 2, ClusterFolder(args.cluster).token())
+
+
+def main() -> None:
+    args = arguments.parse()
+    # Unwinding stops the nodes and frees their disks.
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
+    if args.cores:
+        os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
+    if args.dir:
+        args.dir.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix="stratus-bench-", dir=args.dir) as scratch:
+        args.dir = Path(scratch).resolve()
+        args.logs = args.logs or args.dir / "logs"
+        args.logs.mkdir(parents=True, exist_ok=True)
+        with closing(_crew(args)) as crew:
+            result = run(args, crew)
+    if result is not None:
+        print(json.dumps(result), flush=True)
+        sys.exit(not result["correct"])
+
+
+if __name__ == "__main__":
+    main()

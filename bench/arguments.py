@@ -1,0 +1,78 @@
+"""The benchmark's command line."""
+
+import argparse
+import secrets
+from collections.abc import Sequence
+from pathlib import Path
+
+from bench import job, limit
+from bench.scenarios import SCENARIOS
+
+_DESCRIPTION = """Times storm cycles on a real cluster, checks the answer, and prints a JSON line.
+
+scenarios:
+""" + "\n".join(f"  {name:<16}{scenario.summary}" for name, scenario in SCENARIOS.items())
+
+
+def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        "python -m bench",
+        description=_DESCRIPTION,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+    )
+    _describe_job(parser.add_argument_group("the job").add_argument)
+    _describe_measuring(parser.add_argument_group("measuring").add_argument)
+    _describe_machines(parser.add_argument_group("on many machines, once on each").add_argument)
+    args = parser.parse_args(argv)
+
+    scenario = SCENARIOS[args.scenario]
+    args.even = scenario.even
+    args.cycles = args.cycles or scenario.cycles
+    args.nodes = len(args.hosts) or args.nodes
+    small = args.size in ("tiny", "stand-in")
+    args.check = args.check or ("whole" if small and not args.hosts else "windows")
+    if args.nodes < (3 if scenario.fault or scenario.small_batches else 2):
+        parser.error("a commit needs two nodes, and a fault needs one to spare")
+    if args.hosts and (args.cluster is None or not 0 <= args.rank < len(args.hosts)):
+        parser.error("--hosts needs --cluster, and this machine's --rank among them")
+    if args.peers and (args.hosts or args.check != "whole"):
+        parser.error("the peers run on one box, and need --check whole")
+    return args
+
+
+def _describe_job(add) -> None:
+    add("--nodes", type=int, default=16)
+    add("--size", choices=job.SIZES, default="stand-in")
+    add("--scenario", choices=SCENARIOS, default="calm")
+    add("--cycles", type=int, help="default: the scenario's own")
+    add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
+    add("--retention", type=int, help="iterations that stay readable; default: Stratus's own")
+
+
+def _describe_measuring(add) -> None:
+    add("--dir", type=Path, help="a folder on the disk to use; default: the temporary folder")
+    add("--logs", type=Path, help="a folder in which to keep the nodes' logs")
+    add("--cores", type=int, help="confine everything to this many cores")
+    add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
+    add("--limit", choices=("measure", "reuse", "skip"), default="measure")
+    add(
+        "--floor-iterations",
+        type=int,
+        default=job.ITERATIONS,
+        help="time fewer than 50 iterations of the floor, and scale them up",
+    )
+    add(
+        "--peers",
+        type=limit.peer_names,
+        nargs="?",
+        const="all",
+        help="time these too: mpi,ray,dask,spark; default: all four",
+    )
+    add("--timeout-s", type=float, default=900, help="give up if ten iterations take this long")
+
+
+def _describe_machines(add) -> None:
+    add("--hosts", type=lambda text: text.split(","), default=[], help="a,b,c: the same on each")
+    add("--rank", type=int, default=-1, help="this machine's place in --hosts, from 0")
+    add("--cluster", type=Path, help="a copy of one folder made by `stratus-node init`")
+    add("--port", type=int, default=7900, help="the first of four")

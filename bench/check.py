@@ -1,0 +1,136 @@
+"""Checks a run's answers against the peers' kernel, which shares no code with the engine.
+
+The whole state is checked after every cycle where that is affordable. Otherwise windows are: single
+iterations from the commit before, and one window through the first 50 iterations. That one takes
+minutes of arithmetic at real load, so a run on many machines leaves it in its result line:
+
+    python -m bench.check result.json
+"""
+
+import argparse
+import json
+import sys
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+import numpy as np
+
+from bench import job
+from bench.job import Box
+from stratus.synthetic import FIELDS, SyntheticStorm
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+    from stratus import Simulation
+
+_SIDE = 32
+_SAMPLE_FROM = 30
+_ALL = slice(None)
+
+
+@dataclass(frozen=True)
+class Step:
+    """One window of a commit, and its surroundings in the commit before."""
+
+    iteration: int
+    box: Box
+    before: Mapping[str, np.ndarray]
+    digest: str
+
+    def is_right(self, storm: SyntheticStorm) -> bool:
+        from bench import cone
+
+        cycle = (self.iteration - 1) // job.ITERATIONS
+        return job.digest(cone.advance(storm, cycle, self.before, self.box, 1)) == self.digest
+
+
+def windows(storm: SyntheticStorm, cycle: int) -> dict[str, Box]:
+    """The storm is cut into the smallest blocks, and the first cuts cross the grid's middle."""
+    _, ny, nx = storm.shape
+    y, x = storm.centre(cycle)
+    inwards = storm.radius if y < ny / 2 else -storm.radius
+    anywhere = np.random.default_rng([storm.seed, cycle]).random(2) * (ny, nx)
+    centres = {
+        "storm": (y, x),
+        "edge": (y + inwards, x),
+        "middle": (ny / 2, nx / 2),
+        "corner": (ny - 1, nx - 1),
+        "anywhere": anywhere,
+    }
+    points = {name: Box(int(j), int(j), int(i), int(i)) for name, (j, i) in centres.items()}
+    return {name: point.grown(_SIDE // 2, storm.shape) for name, point in points.items()}
+
+
+def read(state: "xr.Dataset", box: Box) -> dict[str, np.ndarray]:
+    return {name: state[name][(_ALL, *box.slices)].to_numpy() for name in FIELDS}
+
+
+def sample(sim: "Simulation", storm: SyntheticStorm, cycle: int) -> list[Step] | None:
+    """Catches two consecutive commits of the running cycle, after its fault.
+
+    Asking for the newest never makes the cluster recompute, which would slow the timed run.
+    """
+    start, end = cycle * job.ITERATIONS, (cycle + 1) * job.ITERATIONS
+    sim.wait(start + _SAMPLE_FROM)
+    before = sim.read()
+    while (seen := before.attrs["stratus_iteration"]) < end:
+        sim.wait(seen + 1)
+        after = sim.read()
+        if after.attrs["stratus_iteration"] == seen + 1:
+            return steps(storm, cycle, before, after)
+        before = after
+    return None
+
+
+def steps(
+    storm: SyntheticStorm, cycle: int, before: "xr.Dataset", after: "xr.Dataset"
+) -> list[Step]:
+    iteration = after.attrs["stratus_iteration"]
+    return [
+        Step(iteration, box, read(before, box.cone(1, storm.shape)), job.digest(read(after, box)))
+        for box in windows(storm, cycle).values()
+    ]
+
+
+def whole_digests(storm: SyntheticStorm, cycles: int) -> Iterator[str]:
+    """The digest of the right state after each cycle."""
+    from bench import cone
+
+    state = storm.initial(_ALL, _ALL, _ALL)
+    for cycle in range(cycles):
+        state = cone.advance(storm, cycle, state, Box.whole(storm.shape), job.ITERATIONS)
+        yield job.digest(state)
+
+
+def first_cycle_digest(storm: SyntheticStorm, box: Box) -> str:
+    from bench import cone
+
+    initial = storm.initial(_ALL, *box.cone(job.ITERATIONS, storm.shape).slices)
+    return job.digest(cone.advance(storm, 0, initial, box, job.ITERATIONS))
+
+
+def settle(result: dict) -> None:
+    """Checks the window that a result left for later."""
+    if claim := result.pop("unchecked", None):
+        storm = job.workload(result["size"], result["nodes"], result["seed"], even=claim["even"])
+        right = first_cycle_digest(storm, Box(*claim["box"])) == claim["digest"]
+        result["checks"]["first_cycle_window"] = right
+        result["correct"] = result["correct"] and right
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("result", type=Path, help="a file that ends with a run's result line")
+    result = json.loads(parser.parse_args().result.read_text().splitlines()[-1])
+    settle(result)
+    print(json.dumps(result))
+    sys.exit(not result["correct"])
+
+
+if __name__ == "__main__":
+    main()

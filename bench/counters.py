@@ -1,0 +1,58 @@
+"""What the cluster says that it did during one cycle."""
+
+import time
+from collections import Counter
+from collections.abc import Collection
+
+from bench.site import Site
+
+_TOTALS = ("planning_s", "declared_late", "declared_dead")
+# An idle node reports at least this often.
+_REPORT_S = 1.0
+
+
+class Tally:
+    """The growth of each node's counters. A node that dies keeps what was last seen of it."""
+
+    def __init__(self, site: Site, restarted: Collection[int]) -> None:
+        self._cluster = site.cluster
+        self._index = {address: index for index, address in enumerate(site.addresses)}
+        self.nodes = len(site.addresses)
+        self.leader = 0
+        self.totals: Counter[str] = Counter()
+        self._last_totals: dict[str, float] = {}
+        self._latest: list[Counter[str]] = [Counter() for _ in site.addresses]
+        self.refresh()
+        self.totals = Counter(dict.fromkeys(self.totals, 0))
+        for index in restarted:
+            self._latest[index] = Counter()
+        self._start = [counters.copy() for counters in self._latest]
+
+    def refresh(self) -> None:
+        status = self._cluster.status()
+        # A node that returned with an empty disk has its old address and a higher id.
+        newest = {n["address"]: n for n in sorted(status["nodes"], key=lambda n: n["id"])}
+        for address, node in newest.items():
+            self._latest[self._index[address]] |= Counter(node["counters"])
+            if node["leader"]:
+                self.leader = self._index[address]
+        for name in status.keys() & _TOTALS:
+            # A new leader counts from 0.
+            last = self._last_totals.get(name, 0)
+            self.totals[name] += status[name] - last if status[name] >= last else status[name]
+            self._last_totals[name] = status[name]
+
+    def finish(self) -> None:
+        time.sleep(_REPORT_S)
+        self.refresh()
+
+    def names(self) -> list[str]:
+        return sorted({name for counters in self._latest for name in counters})
+
+    def each(self, name: str) -> list[float]:
+        pairs = zip(self._start, self._latest, strict=True)
+        return [latest[name] - start[name] for start, latest in pairs]
+
+    def busiest(self) -> int:
+        work = self.each("step_s")
+        return work.index(max(work))

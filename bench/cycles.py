@@ -1,0 +1,171 @@
+"""The timed part: load the initial state, then run each cycle under its scenario.
+
+Every rank runs all of this, and rank 0 holds the clock.
+"""
+
+import time
+from argparse import Namespace
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, field
+
+import numpy as np
+
+import stratus
+from bench import check, faults, figures, job
+from bench.counters import Tally
+from bench.crew import Crew
+from bench.faults import Fault, Saboteur
+from bench.job import Box
+from bench.readers import Readers
+from bench.scenarios import SCENARIOS, Scenario
+from bench.senders import Senders
+from bench.site import Site
+from stratus.synthetic import SyntheticStorm
+
+_NAME = "storm"
+_MOST_LOADERS = 16
+
+
+@dataclass
+class Record:
+    """What rank 0 has seen by the end."""
+
+    start_up: dict = field(default_factory=dict)
+    cycles: list[dict] = field(default_factory=list)
+    reads: list = field(default_factory=list)
+    #: For the check: the whole state after each cycle, or else windows.
+    digests: list[str] = field(default_factory=list)
+    steps: list[check.Step] = field(default_factory=list)
+    first_cycle_window: dict | None = None
+
+
+class Day:
+    """Cycles that follow each other on one state."""
+
+    def __init__(self, args: Namespace, storm: SyntheticStorm, crew: Crew, site: Site) -> None:
+        self._args, self._storm, self._crew, self._site = args, storm, crew, site
+        self._saboteur = Saboteur(site, crew)
+        self._clocks: list[tuple[float, float]] = []
+        self._slow_node, self._unlucky_node = map(
+            int, np.random.default_rng(storm.seed).integers(args.nodes, size=2)
+        )
+        self.record = Record()
+
+    def run(self) -> Record:
+        scenario = SCENARIOS[self._args.scenario]
+        idle = self._crew.gather_lists(self._site.usage())
+        start = time.monotonic()
+        self._sim = self._load()
+        if self._crew.leads:
+            self.record.start_up = figures.start_up(idle, time.monotonic() - start)
+        readers = Readers(self._sim, len(self._crew.share(scenario.readers)))
+        plan = [SCENARIOS["calm"]] * scenario.calm_first + [scenario] * self._args.cycles
+        try:
+            for cycle, conditions in enumerate(plan):
+                self._cycle(cycle, conditions)
+            self.record.reads = self._crew.gather_lists(readers.stop(self._clocks))
+        finally:
+            self._saboteur.close()
+        return self.record
+
+    def _load(self) -> stratus.Simulation:
+        job.say("loading the initial state")
+        loaders = min(self._crew.size, _MOST_LOADERS)
+        for part in self._crew.share(loaders):
+            self._site.cluster.simulation(
+                _NAME,
+                stratus.models.storm,
+                initial=self._storm.initial,
+                shape=self._storm.shape,
+                retention=self._args.retention,
+                part=(part, loaders),
+            )
+        self._crew.barrier()
+        sim = self._site.cluster.open(_NAME)
+        sim.wait(0, timeout_s=self._args.timeout_s)
+        return sim
+
+    def _cycle(self, cycle: int, scenario: Scenario) -> None:
+        crew, site = self._crew, self._site
+        senders = Senders(self._sim, self._storm, cycle, crew, scenario.small_batches)
+        # A wiped node returns at the last moment, so that the cycle bears the cost of refilling it.
+        crew.barrier()
+        restarted = self._saboteur.revive()
+        if scenario.slow_node:
+            self._saboteur.slow(self._slow_node)
+        usage = crew.gather_lists(site.usage())
+        tally = Tally(site, restarted) if crew.leads else None
+
+        crew.barrier()
+        timing = figures.Timing(start=time.monotonic())
+        self._ingest(senders, scenario, timing)
+        if tally is None:
+            self._saboteur.inflict(())
+        else:
+            self._iterate(cycle, scenario, tally, timing)
+        crew.broadcast()
+        self._clocks.append((timing.start, time.monotonic()))
+
+        usages = usage, crew.gather_lists(site.usage())
+        self._saboteur.resume()
+        if tally is not None:
+            tally.finish()
+            timing.commits_s = _commit_times_s(self._sim, cycle)
+            self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
+            job.say(f"cycle {cycle + 1}: {figures.one_line(self.record.cycles[-1])}")
+            self._keep_answer(cycle)
+        crew.barrier()
+
+    def _ingest(self, senders: Senders, scenario: Scenario, timing: figures.Timing) -> None:
+        senders.go()
+        senders.wait_half()
+        if scenario.small_batches:
+            self._crew.gather()
+            timing.killed_s = timing.elapsed_s()
+            timing.faults += self._saboteur.inflict([Fault(self._unlucky_node)])
+        timing.receipts = self._crew.gather_lists(senders.receipts())
+        timing.ingested_s = timing.elapsed_s()
+
+    def _iterate(
+        self, cycle: int, scenario: Scenario, tally: Tally, timing: figures.Timing
+    ) -> None:
+        sim, before = self._sim, cycle * job.ITERATIONS
+        until = max(first for first, _, _ in timing.receipts) + job.ITERATIONS - 1
+        sim.run(until, wait=False)
+
+        def follow() -> None:
+            sim.wait(before + 1, timeout_s=self._args.timeout_s)
+            timing.first_commit_s = timing.elapsed_s()
+            for iteration in (*range(before + 10, until, 10), until):
+                sim.wait(iteration, timeout_s=self._args.timeout_s)
+                timing.cycle_s = timing.elapsed_s()
+                job.say(f"iteration {iteration} at {timing.cycle_s:.1f} s")
+
+        calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0
+        # Not a `with` block: if the cycle stalls, it would wait for the other threads for ever.
+        pool = ThreadPoolExecutor()
+        schedule = faults.schedule(scenario, sim, before, tally, calm_s)
+        inflicted = pool.submit(self._saboteur.inflict, schedule)
+        windowed = self._args.check == "windows"
+        sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
+        pool.shutdown(wait=False)
+        follow()
+        timing.faults += inflicted.result()
+        if sampled is not None:
+            self.record.steps += sampled.result() or check.steps(
+                self._storm, cycle, sim.read(until - 1), sim.read(until)
+            )
+
+    def _keep_answer(self, cycle: int) -> None:
+        state = self._sim.read((cycle + 1) * job.ITERATIONS)
+        if self._args.check == "whole":
+            self.record.digests.append(job.digest(check.read(state, Box.whole(self._storm.shape))))
+        elif cycle == 0:
+            box = check.windows(self._storm, 0)["edge"]
+            digest = job.digest(check.read(state, box))
+            self.record.first_cycle_window = {"box": box, "digest": digest, "even": self._args.even}
+
+
+def _commit_times_s(sim: stratus.Simulation, cycle: int) -> list[float]:
+    first = cycle * job.ITERATIONS + 1
+    return [c.time.timestamp() for c in sim.history().commits if c.iteration >= first]

@@ -1,0 +1,95 @@
+"""Faults: rank 0 decides them, and each machine does them to its own nodes."""
+
+import subprocess
+import sys
+import threading
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from bench import job, throttle
+from bench.counters import Tally
+from bench.crew import Crew
+from bench.scenarios import FAULT_ITERATION, LONG_PAUSE_S, Scenario
+from bench.site import Site
+from stratus import Simulation
+
+
+class Fault(NamedTuple):
+    node: int
+    #: With none, the node is killed and its disk is wiped.
+    pause_s: float | None = None
+
+
+def schedule(
+    scenario: Scenario, sim: Simulation, before: int, tally: Tally, calm_iteration_s: float
+) -> Iterator[Fault]:
+    """Yields each fault of the cycle that follows iteration `before`, when its moment has come."""
+    if scenario.fault == "pause-each":
+        order = np.random.default_rng(before).permutation(tally.nodes)
+        for done in range(job.ITERATIONS):
+            sim.wait(before + done)
+            yield Fault(int(order[done % len(order)]), 2 * calm_iteration_s)
+    elif scenario.fault is not None:
+        sim.wait(before + FAULT_ITERATION)
+        tally.refresh()
+        node = tally.leader if scenario.fault == "kill-leader" else tally.busiest()
+        yield Fault(node, LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
+
+
+class Saboteur:
+    """Harms this machine's nodes, and undoes the harm."""
+
+    def __init__(self, site: Site, crew: Crew) -> None:
+        self._nodes, self._crew = site.nodes, crew
+        self._pauses: dict[int, threading.Timer] = {}
+        self._throttle: subprocess.Popen | None = None
+        self._wiped: set[int] = set()
+
+    def inflict(self, faults: Iterable[Fault]) -> list[Fault]:
+        """Every rank calls this together, and only rank 0's `faults` count."""
+        source, done = iter(faults if self._crew.leads else ()), []
+        while announced := self._crew.broadcast(next(source, None)):
+            done.append(fault := Fault(*announced))
+            if fault.pause_s is None:
+                self._wiped.add(fault.node)
+            if fault.node in self._nodes:
+                self._do(fault)
+        return done
+
+    def slow(self, node: int) -> None:
+        """Keeps a node at a tenth of its speed until it dies, or until `close`."""
+        if node in self._nodes and (self._throttle is None or self._throttle.poll() is not None):
+            command = [sys.executable, "-I", throttle.__file__, str(self._nodes[node].pid)]
+            self._throttle = subprocess.Popen(command, stdin=subprocess.PIPE)
+
+    def resume(self) -> None:
+        for node, timer in self._pauses.items():
+            timer.cancel()
+            self._nodes[node].resume()
+        self._pauses.clear()
+
+    def revive(self) -> set[int]:
+        """Brings back the wiped nodes, empty, and says which they were."""
+        wiped, self._wiped = self._wiped, set()
+        for node in wiped & self._nodes.keys():
+            self._nodes[node].start()
+            self._nodes[node].wait()
+        return wiped
+
+    def close(self) -> None:
+        self.resume()
+        if self._throttle is not None:
+            self._throttle.communicate()
+
+    def _do(self, fault: Fault) -> None:
+        node = self._nodes[fault.node]
+        if fault.pause_s is None:
+            node.wipe()
+            return
+        if earlier := self._pauses.get(fault.node):
+            earlier.cancel()
+        node.pause()
+        self._pauses[fault.node] = threading.Timer(fault.pause_s, node.resume)
+        self._pauses[fault.node].start()

@@ -1,0 +1,150 @@
+"""From what was seen to the figures of the result line. bench/README.md defines each."""
+
+import math
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from bench import job
+from bench.counters import Tally
+from stratus.synthetic import SyntheticStorm
+
+# It says how much is there now, so its growth is not a flow.
+_LEVELS = ("stored_bytes",)
+
+
+@dataclass
+class Timing:
+    """One cycle's moments, in seconds from its first observation byte."""
+
+    start: float
+    ingested_s: float = 0
+    first_commit_s: float = 0
+    cycle_s: float = 0
+    killed_s: float | None = None
+    #: By the coordinator's clock, so only their differences mean anything here.
+    commits_s: list[float] = field(default_factory=list)
+    receipts: list = field(default_factory=list)
+    faults: list = field(default_factory=list)
+
+    def elapsed_s(self) -> float:
+        return time.monotonic() - self.start
+
+
+def start_up(idle: Sequence[dict], load_s: float) -> dict:
+    return {"idle_memory_bytes": max(node["memory_bytes"] for node in idle), "load_s": load_s}
+
+
+def cycle(
+    storm: SyntheticStorm, number: int, timing: Timing, tally: Tally, usages: tuple[list, list]
+) -> dict:
+    iterations_s = np.diff(timing.commits_s)
+    firsts = {first for first, _, _ in timing.receipts}
+    found = {
+        "cycle_s": timing.cycle_s,
+        "median_iteration_s": float(np.median(iterations_s)),
+        "slowest_iteration_s": float(iterations_s.max()),
+        "batches_on_time": firsts == {number * job.ITERATIONS + 1},
+        "faults": len(timing.faults),
+        "time_s": _time(timing, tally),
+        **_traffic(storm, tally),
+        **_balance(storm, tally),
+        **_resources(*usages, tally.leader, timing.cycle_s),
+    }
+    if timing.killed_s is not None:
+        found["acknowledgments"] = _acknowledgments(timing.receipts, timing.killed_s)
+    return found
+
+
+def reads(seen: Sequence[Sequence]) -> dict:
+    errors = [error for _, error in seen if error]
+    latency = _latency([taken_s for taken_s, _ in seen])
+    return {"count": len(seen), "failed": len(errors), "errors": errors[:3], **latency}
+
+
+def one_line(figures: dict) -> str:
+    return (
+        f"{figures['cycle_s']:.2f} s, of which ingest {figures['time_s']['ingest']:.2f} s; "
+        f"median iteration {figures['median_iteration_s']:.3f} s, "
+        f"slowest {figures['slowest_iteration_s']:.3f} s"
+    )
+
+
+def rounded(value):
+    if isinstance(value, dict):
+        return {name: rounded(inner) for name, inner in value.items()}
+    if isinstance(value, list):
+        return [rounded(inner) for inner in value]
+    return round(value, 4) if isinstance(value, float) else value
+
+
+def _time(timing: Timing, tally: Tally) -> dict:
+    """The first three follow each other and make up the cycle. The rest overlap them."""
+    spent = {name[:-2]: tally.each(name) for name in tally.names() if name.endswith("_s")}
+    return {
+        "ingest": timing.ingested_s,
+        "first_iteration": timing.first_commit_s - timing.ingested_s,
+        "other_iterations": timing.cycle_s - timing.first_commit_s,
+        "planning": tally.totals.get("planning_s"),
+        "mean_node": {name: float(np.mean(each)) for name, each in spent.items()},
+        "worst_node": {name: max(each) for name, each in spent.items()},
+    }
+
+
+def _traffic(storm: SyntheticStorm, tally: Tally) -> dict:
+    flows = [name for name in tally.names() if name.endswith("_bytes") and name not in _LEVELS]
+    return {
+        "halo_bytes_per_iteration": sum(tally.each("halo_bytes")) // job.ITERATIONS,
+        "naive_shuffle_bytes_per_iteration": storm.observations * job.NAIVE_SHUFFLE_BYTES,
+        "bytes": {name.removesuffix("_bytes"): sum(tally.each(name)) for name in flows},
+        "migrated_share": sum(tally.each("migrated_bytes")) / job.state_bytes(storm),
+    }
+
+
+def _balance(storm: SyntheticStorm, tally: Tally) -> dict:
+    def beyond(counter: str, needed: int) -> float:
+        return sum(tally.each(counter)) / (needed * job.ITERATIONS) - 1
+
+    return {
+        "work_max_over_mean": _max_over_mean(tally.each("step_s")),
+        "flushed_max_over_mean": _max_over_mean(tally.each("flushed_bytes")),
+        "repeated_cells_share": beyond("cells", math.prod(storm.shape)),
+        "repeated_observations_share": beyond("observations", storm.observations),
+        "declared_late": tally.totals.get("declared_late"),
+        "declared_dead": tally.totals.get("declared_dead"),
+    }
+
+
+def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: float) -> dict:
+    started_s = {node["node"]: node["cpu_s"] for node in before}
+    cores = {n["node"]: (n["cpu_s"] - started_s.get(n["node"], 0)) / cycle_s for n in after}
+    return {
+        "leader_cores": cores.get(leader),
+        "mean_node_cores": float(np.mean(list(cores.values()))),
+        "peak_memory_bytes": max(node["peak_memory_bytes"] for node in after),
+        "cluster_memory_bytes": sum(node["memory_bytes"] for node in after),
+        "cluster_disk_bytes": sum(node["disk_bytes"] for node in after),
+    }
+
+
+def _acknowledgments(receipts: Sequence[Sequence], killed_s: float) -> dict:
+    _, sent_s, acknowledged_s = np.array(receipts).T
+    calm, taken_s = acknowledged_s <= killed_s, acknowledged_s - sent_s
+    return {
+        "per_s": len(receipts) / float(acknowledged_s.max()),
+        "before_kill": {"per_s": int(calm.sum()) / killed_s, **_latency(taken_s[calm])},
+        "after_kill": _latency(taken_s[~calm]),
+    }
+
+
+def _latency(taken_s: Sequence[float] | np.ndarray) -> dict:
+    if not len(taken_s):
+        return {}
+    median, slow, slowest = np.quantile(taken_s, [0.5, 0.99, 1], method="higher").tolist()
+    return {"median_s": median, "slowest_1_percent_s": slow, "slowest_s": slowest}
+
+
+def _max_over_mean(values: Sequence[float]) -> float | None:
+    return max(values) * len(values) / sum(values) if sum(values) else None

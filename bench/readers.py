@@ -1,0 +1,88 @@
+"""Forecasters who each look at one window of the newest commit every second.
+
+A read starts on time even if the one before it is still waiting, and is timed from when it was
+due. Otherwise a stall would hide all but one of the reads that it delays.
+"""
+
+import itertools
+import math
+import multiprocessing
+import random
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+
+import stratus
+from stratus.client.transport import Request
+from stratus.synthetic import FIELDS
+
+_SIDE = 64
+_TIMEOUT_S = 30
+
+
+class Readers:
+    """This machine's readers, in a process of their own."""
+
+    def __init__(self, sim: stratus.Simulation, count: int) -> None:
+        self._pipe: Connection | None = None
+        if count:
+            context = multiprocessing.get_context("spawn")
+            self._pipe, theirs = context.Pipe()
+            context.Process(target=_read, args=(theirs, sim, count), daemon=True).start()
+            theirs.close()
+            self._pipe.recv()
+
+    def stop(self, clocks: Sequence[tuple[float, float]]) -> list[tuple[float, str | None]]:
+        """The seconds taken by each read that fell due while a clock ran, and any error."""
+        if self._pipe is None:
+            return []
+        self._pipe.send(None)
+        return [
+            (taken_s, error)
+            for due, taken_s, error in self._pipe.recv()
+            if error or any(start <= due <= end for start, end in clocks)
+        ]
+
+
+def _read(pipe: Connection, sim: stratus.Simulation, count: int) -> None:
+    reads = []
+
+    def timed(due: float) -> None:
+        error = None
+        try:
+            _read_window(sim)
+        except Exception as failure:
+            error = repr(failure)
+        reads.append((due, time.monotonic() - due, error))
+
+    pipe.send("ready")
+    start = time.monotonic() + random.random() / count
+    with ThreadPoolExecutor(count * _TIMEOUT_S) as pool:
+        for number in itertools.count():
+            due = start + number / count
+            if pipe.poll(max(due - time.monotonic(), 0)):
+                break
+            pool.submit(timed, due)
+    pipe.send(reads)
+
+
+def _read_window(sim: stratus.Simulation) -> None:
+    """The requests of `sim.read()[field][...]`, without xarray, which would take the nodes' CPU."""
+    transport, path = sim._transport, f"/v1/simulations/~{sim.id}/iterations"
+    sides = [sim.shape[0], *(min(_SIDE, cells) for cells in sim.shape[1:])]
+    low = [random.randint(0, cells - side) for cells, side in zip(sim.shape, sides, strict=True)]
+    high = [start + side for start, side in zip(low, sides, strict=True)]
+    query = f"low={_commas(low)}&high={_commas(high)}&field={random.choice(FIELDS)}"
+    size_bytes = 4 * math.prod(sides)
+
+    transport.timeout_s = _TIMEOUT_S
+    iteration = transport.json("POST", f"{path}/newest/pin")["iteration"]
+    cells = f"{path}/{iteration}/cells?{query}"
+    _, body = transport.send(Request("GET", cells, kind="cells", answer_bytes=size_bytes))
+    if len(body) != size_bytes:
+        raise ValueError(f"{cells} gave {len(body)} bytes, not {size_bytes}")
+
+
+def _commas(numbers: Sequence[int]) -> str:
+    return ",".join(map(str, numbers))

@@ -1,0 +1,93 @@
+"""The clients that send a cycle's observations. Each process makes and holds only its own."""
+
+import math
+import multiprocessing
+import time
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from typing import NamedTuple
+
+import pyarrow as pa
+
+from bench.crew import Crew
+from stratus import Simulation
+from stratus.synthetic import SyntheticStorm
+
+_LEAST_CLIENTS = 4
+# This makes 16 clients at full size.
+_MOST_ROWS_A_CLIENT = 18_750_000
+_SMALL_ROWS = 100
+# 40 senders, in enough processes that Python's own speed is not what gets measured.
+_SMALL_PROCESSES, _SMALL_THREADS = 10, 4
+
+
+class Receipt(NamedTuple):
+    first_iteration: int
+    #: Both since the clock started.
+    sent_s: float
+    acknowledged_s: float
+
+
+class Senders:
+    """This machine's clients, with their batches made, waiting for `go`."""
+
+    def __init__(
+        self, sim: Simulation, storm: SyntheticStorm, cycle: int, crew: Crew, small: bool
+    ) -> None:
+        count = max(_LEAST_CLIENTS, math.ceil(storm.observations / _MOST_ROWS_A_CLIENT))
+        count = _SMALL_PROCESSES if small else count
+        context = multiprocessing.get_context("spawn")
+        self._pipes: list[Connection] = []
+        for client in crew.share(count):
+            ours, theirs = context.Pipe()
+            work = (theirs, sim, storm, cycle, (client, count), small)
+            context.Process(target=_send, args=work, daemon=True).start()
+            theirs.close()
+            self._pipes.append(ours)
+        self._hear()
+
+    def go(self) -> None:
+        for pipe in self._pipes:
+            pipe.send(None)
+
+    def wait_half(self) -> None:
+        self._hear()
+
+    def receipts(self) -> list[Receipt]:
+        """Waits for the last acknowledgment. It follows `wait_half`."""
+        return [receipt for theirs in self._hear() for receipt in theirs]
+
+    def _hear(self) -> list:
+        return [pipe.recv() for pipe in self._pipes]
+
+
+def _tables(storm: SyntheticStorm, cycle: int, part: tuple[int, int], small: bool) -> dict:
+    client, count = part
+    tables = {}
+    for index in range(storm.batches) if small else range(client, storm.batches, count):
+        whole = pa.table(storm.batch(cycle, index))
+        if not small:
+            tables[f"{cycle}-{index}"] = whole
+            continue
+        for row in range(client * _SMALL_ROWS, len(whole), count * _SMALL_ROWS):
+            tables[f"{cycle}-{index}-{row}"] = whole.slice(row, _SMALL_ROWS)
+    return tables
+
+
+def _send(pipe, sim, storm, cycle, part, small) -> None:
+    tables = _tables(storm, cycle, part, small)
+    sim.status()
+    pipe.send("ready")
+    pipe.recv()
+    start = time.monotonic()
+
+    def observe(id: str) -> Receipt:
+        sent_s = time.monotonic() - start
+        ack = sim.observe(tables[id], id=id)
+        return Receipt(ack.first_iteration, sent_s, time.monotonic() - start)
+
+    with ThreadPoolExecutor(_SMALL_THREADS if small else 1) as pool:
+        answers = pool.map(observe, tables)
+        receipts = [next(answers) for _ in range(len(tables) // 2)]
+        pipe.send("half")
+        pipe.send([*receipts, *answers])

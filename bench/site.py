@@ -1,0 +1,153 @@
+"""The nodes that this machine runs: all of them on one box, or one of many."""
+
+import contextlib
+import ipaddress
+import shutil
+import signal
+import subprocess
+import time
+from argparse import Namespace
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+import stratus
+from bench.crew import Crew
+from stratus import binary
+from stratus.folder import ClusterFolder
+from stratus.local import LocalNode
+from stratus.local.warden import Warden
+
+_SEEDS = 7
+_JOIN_TIMEOUT_S = 600
+
+
+class HostNode:
+    """This machine's node, with the part of `LocalNode`'s interface that the faults need."""
+
+    def __init__(self, args: Namespace, ips: Sequence[str], group: int) -> None:
+        ip, self.dir = ips[args.rank], args.dir / "node"
+        scheme = "http" if ipaddress.ip_address(ip).is_loopback else "https"
+        self.url = f"{scheme}://{ip}:{args.port + 1}"
+        seeds = [f"{seed}:{args.port}" for seed in ips[:_SEEDS] if seed != ip]
+        self._command = [
+            *(binary.path(), "run", "--dir", self.dir, "--cluster", args.cluster),
+            *("--listen", f"{ip}:{args.port}", "--http", f"{ip}:{args.port + 1}"),
+            *("--machine", args.hosts[args.rank], "--join", ",".join(seeds)),
+        ]
+        self._log = args.logs / f"{args.rank}.log"
+        self._folder, self._group = ClusterFolder(args.cluster), group
+
+    @property
+    def pid(self) -> int:
+        return self._process.pid
+
+    @property
+    def running(self) -> bool:
+        return self._process.poll() is None
+
+    def start(self, *, found: bool = False) -> None:
+        self.dir.mkdir(exist_ok=True)
+        with self._log.open("ab") as log:
+            command = self._command + ["--found"] * found
+            self._process = subprocess.Popen(
+                command, stdout=log, stderr=log, process_group=self._group
+            )
+
+    def wait(self) -> None:
+        """Returns once it has joined and caught up."""
+        deadline = time.monotonic() + _JOIN_TIMEOUT_S
+        while self.running and time.monotonic() < deadline:
+            with contextlib.suppress(stratus.UnavailableError):
+                if self.connect(timeout_s=2, discover=False).url:
+                    return
+        raise stratus.LaunchError(f"The node did not join. See {self._log}.")
+
+    def connect(self, **options) -> stratus.Cluster:
+        return stratus.connect(self.url, self._folder.token(), ca=self._folder.ca, **options)
+
+    def pause(self) -> None:
+        self._process.send_signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._process.send_signal(signal.SIGCONT)
+
+    def kill(self) -> None:
+        self._process.kill()
+        self._process.wait()
+
+    def wipe(self) -> None:
+        self.kill()
+        shutil.rmtree(self.dir)
+
+
+@dataclass(frozen=True)
+class Site:
+    cluster: stratus.Cluster
+    #: This machine's nodes, by their place in `addresses`.
+    nodes: dict[int, LocalNode | HostNode]
+    addresses: list[str]
+
+    def usage(self) -> list[dict]:
+        """What the operating system says of each of this machine's running nodes."""
+        found = []
+        for index, node in self.nodes.items():
+            with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
+                if node.running:
+                    found.append({"node": index, **_usage(node.pid, node.dir)})
+        return found
+
+
+@contextlib.contextmanager
+def on_one_box(args: Namespace) -> Iterator[Site]:
+    with stratus.LocalCluster(args.nodes, args.dir / "cluster", timeout_s=args.timeout_s) as local:
+        try:
+            yield Site(local, dict(enumerate(local.nodes)), [n.address for n in local.nodes])
+        finally:
+            shutil.copytree(local.dir / "logs", args.logs, dirs_exist_ok=True)
+
+
+@contextlib.contextmanager
+def on_this_host(args: Namespace, crew: Crew, ips: Sequence[str]) -> Iterator[Site]:
+    with contextlib.ExitStack() as stack:
+        warden = Warden()
+        stack.callback(warden.end)
+        node = HostNode(args, ips, warden.group)
+        for turn in (crew.leads, not crew.leads):
+            if turn:
+                node.start(found=crew.leads)
+                stack.callback(node.kill)
+                node.wait()
+            crew.barrier()
+        cluster = stack.enter_context(node.connect(timeout_s=args.timeout_s))
+        while crew.leads and not _has_its_voters(cluster, crew.size):
+            time.sleep(0.1)
+        crew.barrier()
+        yield Site(cluster, {crew.rank: node}, [f"{ip}:{args.port}" for ip in ips])
+        crew.barrier()
+
+
+def _has_its_voters(cluster: stratus.Cluster, machines: int) -> bool:
+    wanted = 5 if machines >= 5 else 3 if machines >= 3 else 1
+    return sum(node["voter"] for node in cluster.status()["nodes"]) >= wanted
+
+
+def _usage(pid: int, folder: Path) -> dict:
+    process = psutil.Process(pid)
+    times = process.cpu_times()
+    status = Path(f"/proc/{pid}/status").read_text().split()
+    return {
+        "cpu_s": times.user + times.system,
+        "memory_bytes": process.memory_info().rss,
+        "peak_memory_bytes": 1024 * int(status[status.index("VmHWM:") + 1]),
+        "disk_bytes": sum(_allocated_bytes(file) for file in folder.rglob("*")),
+    }
+
+
+def _allocated_bytes(file: Path) -> int:
+    try:
+        return 512 * file.stat().st_blocks
+    except FileNotFoundError:
+        return 0

@@ -1,0 +1,83 @@
+"""The benchmark runs, at a tiny size, and its check notices a wrong answer."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stratus
+from bench import check, cone, job
+from bench.job import Box
+from stratus.folder import ClusterFolder
+from stratus.local import ports
+from stratus.synthetic import SyntheticStorm
+
+ROOT = Path(__file__).parents[1]
+ALL = slice(None)
+KEYS = ("cycle_s", "limit_s", "halo_bytes_per_iteration", "input_bytes", "work_max_over_mean")
+
+
+def start(*words):
+    command = [sys.executable, "-m", *map(str, words)]
+    return subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True)
+
+
+def result_of(process):
+    return json.loads(process.communicate()[0].splitlines()[-1])
+
+
+def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
+    assert result["correct"]
+    assert all(result[key] > 0 for key in KEYS)
+
+
+def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
+    options = ("--scenario", "forecast-day", "--cycles", 2, "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 5, *options))
+    assert result["correct"]
+    assert result["faults"] == 1
+    assert result["reads"]["failed"] == 0
+
+
+def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
+    ClusterFolder(tmp_path / "cluster").init()
+    # Each rank takes four ports, on an address that no other test uses.
+    options = ["--hosts", "127.0.9.1,127.0.9.2,127.0.9.3", "--cluster", tmp_path / "cluster"]
+    options += ["--size", "tiny", "--dir", tmp_path, "--port", ports.claim(tmp_path, 4, set())[0]]
+    ranks = [start("bench", *options, "--rank", rank) for rank in range(3)]
+    result = result_of(ranks[0])
+    assert [rank.wait() for rank in ranks] == [0, 0, 0]
+
+    saved = tmp_path / "result.json"
+    saved.write_text(json.dumps(result))
+    assert result_of(start("bench.check", saved))["checks"] == dict.fromkeys(
+        ("batches_on_time", "single_iterations", "first_cycle_window"), True
+    )
+    result["unchecked"]["digest"] = "0" * 64
+    check.settle(result)
+    assert not result["correct"]
+
+
+@pytest.mark.parametrize("iterations", [1, 4])
+def test_a_cone_gives_the_bits_of_the_whole_reference(iterations):
+    storm = SyntheticStorm((7, 61, 83), 8_000, seed=5)
+    batch, initial = storm.batch(0, 0), storm.initial(ALL, ALL, ALL)
+    whole = stratus.reference(stratus.models.storm, initial, [(1, batch)], until=iterations)
+    for box in [*check.windows(storm, 0).values(), Box(0, 1, 0, 1), Box(29, 30, 41, 44)]:
+        before = storm.initial(ALL, *box.cone(iterations, storm.shape).slices)
+        for name, field in cone.advance(storm, 0, before, box, iterations).items():
+            assert field.tobytes() == np.asarray(whole[name])[(ALL, *box.slices)].tobytes()
+
+
+def test_the_check_notices_one_wrong_bit():
+    storm = job.workload("tiny", 1, seed=5)
+    box = check.windows(storm, 0)["storm"]
+    before = storm.initial(ALL, *box.cone(1, storm.shape).slices)
+    after = cone.advance(storm, 0, before, box, 1)
+    assert check.Step(1, box, before, job.digest(after)).is_right(storm)
+    after["w"][3, 4, 5] = np.nextafter(after["w"][3, 4, 5], np.float32(np.inf))
+    assert not check.Step(1, box, before, job.digest(after)).is_right(storm)
