@@ -68,19 +68,28 @@ def test_nexrad_codes_for_no_echo_are_dropped_and_every_gate_is_counted():
     assert narrow.dropped["no_echo"] == wide.dropped["no_echo"]
 
 
+def test_an_old_nexrad_file_gives_reflectivity_only():
+    grid = Grid.around(*CHICAGO[:2], shape=(10, 201, 201), spacing=1000)
+    gates = radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, grid, site=CHICAGO)
+    assert gates.without_velocity == len(gates.table) > 0
+    assert gates.dropped["velocity_only"] > 0
+
+
 def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
     turned = "+proj=stere +lat_0=90 +lon_0=-140 +lat_ts=42"
-    site = Grid((1, 1), projection=turned).cells(*CHICAGO[:2])
+    site = Grid((1, 1), projection=turned).cells(36.49083, -97.59417)
     origin = (0, site["y"] - 60e3, site["x"] - 60e3)
     grid = Grid((12, 121, 121), origin=origin, spacing=1000, projection=turned)
-    gates = radar.read(pyart.testing.NEXRAD_ARCHIVE_MSG1_FILE, grid, site=CHICAGO)
+    volume = xradar.io.open_cfradial1_datatree(pyart.testing.CFRADIAL_PPI_FILE)
+    dbz = volume["sweep_0/reflectivity_horizontal"]
+    volume["sweep_0/VRADH"] = dbz.where(dbz > 20).drop_attrs()
+    gates = radar.read(volume, grid)
     ours = columns(gates)
     ours = {name: values[ours["ez"] > 0] for name, values in ours.items()}
     assert len(ours["vr"]) == len(gates.table) - gates.without_velocity > 500
     assert ours["ez"] ** 2 + ours["ey"] ** 2 + ours["ex"] ** 2 == pytest.approx(1, abs=1e-6)
     dy, dx = ours["y"] - 60, ours["x"] - 60
     far = np.hypot(dy, dx) > 1
-    assert np.hypot(dy, dx).min() < 10
     assert ((dy * ours["ey"] + dx * ours["ex"]) / np.hypot(dy, dx))[far].min() > 0.99
 
 

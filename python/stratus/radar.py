@@ -6,7 +6,8 @@
 
 The columns are those of `stratus.models.storm`. A gate with reflectivity but no velocity is kept,
 with a zero beam vector and a zero `vr`, so it says nothing about the wind. Velocities are taken as
-they are: unfold them first, with Py-ART for example, and pass the DataTree.
+they are: unfold them first, with Py-ART for example, and pass the DataTree. NEXRAD files from before
+2008 give reflectivity only.
 """
 
 import bz2
@@ -41,7 +42,6 @@ _VELOCITY = (
     "radial_velocity_of_scatterers_away_from_instrument",
 )
 _UNPACKERS: dict[bytes, Any] = {b"BZ": bz2.open, b"\x1f\x8b": gzip.open}
-_UNUSABLE = ("velocity_only", "range_folded", "no_echo")
 _NEXRAD = "nexradlevel2"
 # Refraction bends a beam as if it ran straight over an earth a third larger.
 _EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
@@ -96,7 +96,11 @@ def read(
         raise InvalidError("Radar gates need a projected grid of z, y and x: see `Grid.around`.")
     dropped: Counter[str] = Counter()
     tables, without_velocity = [], 0
-    with _volume(source) as (volume, is_nexrad):
+    with _volume(source) as volume:
+        is_nexrad = any(node.encoding.get("engine") == _NEXRAD for node in volume.subtree)
+        # Only the NEXRAD files from before 2008 lack a site. Their velocity gates are a quarter as
+        # long as the others, yet xradar gives them the same ranges.
+        misplaces_velocity = is_nexrad and not volume["latitude"].item()
         antenna = _site(volume) if site is None else Site(*site)
         sweeps = [node.to_dataset() for node in volume.subtree if "range" in node.dims]
         if not any(_moment(sweep, reflectivity, _REFLECTIVITY) for sweep in sweeps):
@@ -105,12 +109,12 @@ def read(
         if velocity and not any(velocity in sweep for sweep in sweeps):
             raise InvalidError(f"No sweep has a variable {velocity!r}.")
         for sweep in sweeps:
-            dbz, folded = _values(sweep, _moment(sweep, reflectivity, _REFLECTIVITY), is_nexrad)
-            vr, _ = _values(sweep, _moment(sweep, velocity, _VELOCITY), is_nexrad)
-            reasons = np.select([np.isfinite(dbz), np.isfinite(vr), folded], [0, 1, 2], default=3)
-            counts = np.bincount(reasons.ravel(), minlength=4).tolist()
-            dropped.update(dict(zip(_UNUSABLE, counts[1:], strict=True)))
-            columns = _place(_rays(sweep, is_nexrad), dbz, vr, antenna, grid, dropped)
+            names = _moment(sweep, reflectivity, _REFLECTIVITY), _moment(sweep, velocity, _VELOCITY)
+            (dbz, folded), (vr, _) = (_values(sweep, name, is_nexrad) for name in names)
+            dropped.update(_unusable(dbz, vr, folded))
+            if misplaces_velocity:
+                vr[:] = np.nan
+            columns = _place(sweep, dbz, vr, antenna, grid, dropped)
             without_velocity += int(np.count_nonzero(~np.isfinite(columns["vr"])))
             columns["vr"] = np.nan_to_num(columns["vr"], posinf=0, neginf=0)
             tables.append(pa.table({n: columns[n].astype("f4") for n in _SCHEMA.names}, _SCHEMA))
@@ -118,10 +122,9 @@ def read(
 
 
 @contextmanager
-def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[tuple[xr.DataTree, bool]]:
-    """The volume, and whether it is in NEXRAD's coding."""
+def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[xr.DataTree]:
     if isinstance(source, xr.DataTree):
-        yield source, any(node.encoding.get("engine") == _NEXRAD for node in source.subtree)
+        yield source
         return
     try:
         import xradar
@@ -139,7 +142,7 @@ def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[tuple[xr.D
                 "another format, open it with xradar and pass the DataTree."
             ) from error
         with volume:
-            yield volume, kind == _NEXRAD
+            yield volume
 
 
 def _unpacked(path: Path, scratch: Path) -> Path:
@@ -203,18 +206,14 @@ def _values(sweep: xr.Dataset, name: str | None, is_nexrad: bool) -> tuple[np.nd
     return values, False
 
 
-def _rays(sweep: xr.Dataset, is_nexrad: bool) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-    """Each ray's azimuth and elevation in degrees, and each gate's range in metres."""
-    range_m = sweep["range"].to_numpy().astype("f8")
-    if is_nexrad and range_m[0] >= 2**15:
-        # Before 2008 the first gate could lie behind the antenna; xradar reads that as unsigned.
-        range_m -= 2**16
-    azimuth, elevation = (sweep[name].to_numpy().astype("f8") for name in ("azimuth", "elevation"))
-    return azimuth, elevation, range_m
+def _unusable(dbz: np.ndarray, vr: np.ndarray, folded: Any) -> dict[str, int]:
+    reasons = np.select([np.isfinite(dbz), np.isfinite(vr), folded], [0, 1, 2], default=3)
+    _, *counts = np.bincount(reasons.ravel(), minlength=4).tolist()
+    return dict(zip(("velocity_only", "range_folded", "no_echo"), counts, strict=True))
 
 
 def _place(
-    rays: tuple[np.ndarray, np.ndarray, np.ndarray],
+    sweep: xr.Dataset,
     dbz: np.ndarray,
     vr: np.ndarray,
     site: Site,
@@ -222,6 +221,7 @@ def _place(
     dropped: Counter[str],
 ) -> dict[str, np.ndarray]:
     """The columns of a sweep's gates that have reflectivity and lie on the grid."""
+    rays = [sweep[name].to_numpy().astype("f8") for name in ("azimuth", "elevation", "range")]
     measured = np.isfinite(dbz)
     aimed = np.isfinite(rays[0] + rays[1])[:, None]
     dropped["no_direction"] += int(np.count_nonzero(measured & ~aimed))

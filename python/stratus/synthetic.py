@@ -225,7 +225,7 @@ def _scramble(counter: NDArray[np.uint64]) -> NDArray[np.uint64]:
 
 
 def _uniform_pair(bits: NDArray[np.uint64]) -> tuple[Floats, Floats]:
-    halves = bits.view(np.uint32)
+    halves = bits.view(np.uint32).astype(np.float64)
     return halves[0::2] * 2.0**-32, halves[1::2] * 2.0**-32
 
 
