@@ -65,6 +65,13 @@ pub struct Source {
     pub assignments: Vec<String>,
 }
 
+impl Source {
+    /// A site, on lines of its own, to end a message with.
+    pub fn cite(&self, site: u32) -> String {
+        self.sites.get(site as usize).map_or_else(String::new, |lines| format!("\n{lines}"))
+    }
+}
+
 /// A model, compiled.
 ///
 /// Equality leaves out `source`, so that moving a file or adding a comment makes no new model.

@@ -1,15 +1,75 @@
 //! The host for models that are compiled to WebAssembly.
+//!
+//! The module holds the user's arithmetic and nothing else. Its trigger writes what it emits to a
+//! log, and the host folds that log into totals. So exactness, overflow and the order of
+//! transitions are decided here, once, and the hottest loop uses the processor's widest vectors,
+//! which WebAssembly cannot.
 
-use std::sync::Arc;
+mod abi;
+mod arrivals;
+mod fold;
+mod math;
+mod sandbox;
+mod sweep;
+mod watchdog;
+mod window;
 
-use crate::{Failure, Kernel, Model};
+use std::sync::{Arc, Mutex, MutexGuard};
 
-/// Checks a model and compiles it for this processor.
+pub(crate) use abi::check_module;
+
+use crate::{Failure, Input, Kernel, Model, Outcome, Totals};
+use sweep::Workspace;
+
+/// A workspace that an unusual step made larger than this is not kept.
+const MOST_IDLE_BYTES: usize = 256 << 20;
+
+/// Checks a model and compiles it for this processor, which takes some tens of milliseconds.
 pub fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
     crate::check(model)?;
-    Err(Failure::uncertain("this build cannot run WebAssembly"))
+    let (model, module) = (Arc::new(model.clone()), sandbox::compile(&model.module)?);
+    let first = Workspace::new(&model, &module)?;
+    Ok(Arc::new(WasmKernel { model, module, idle: Mutex::new(vec![first]) }))
 }
 
-pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
-    wasmtime::wasmparser::validate(module).map(drop).map_err(|error| error.to_string())
+struct WasmKernel {
+    model: Arc<Model>,
+    module: wasmtime::Module,
+    /// At most one for each thread that has been in a step at the same time.
+    idle: Mutex<Vec<Workspace>>,
+}
+
+impl WasmKernel {
+    fn idle(&self) -> MutexGuard<'_, Vec<Workspace>> {
+        self.idle.lock().expect("nothing panics while it holds the list")
+    }
+
+    /// A workspace is kept only after a success, which leaves its totals cleared.
+    fn with_workspace<T>(
+        &self,
+        iteration: u64,
+        work: impl FnOnce(&mut Workspace) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let idle = self.idle().pop();
+        let mut workspace = idle.map_or_else(|| Workspace::new(&self.model, &self.module), Ok)?;
+        let _watched = watchdog::watch();
+        let result = work(&mut workspace).map_err(|Failure { message, certain }| Failure {
+            message: format!("in iteration {iteration}, {message}"),
+            certain,
+        })?;
+        if workspace.bytes() <= MOST_IDLE_BYTES {
+            self.idle().push(workspace);
+        }
+        Ok(result)
+    }
+}
+
+impl Kernel for WasmKernel {
+    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+        self.with_workspace(input.iteration, |workspace| workspace.step(input, shards))
+    }
+
+    fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
+        self.with_workspace(input.iteration, |workspace| workspace.totals(input))
+    }
 }

@@ -1,0 +1,115 @@
+//! The contract between the host and a module. `python/stratus/model/compiler/abi.py` is the
+//! other half.
+//!
+//! A module is an unlinked object file. It imports its memory, and exports two functions that
+//! take the address of a [frame](slot):
+//!
+//! - `trigger` runs `COUNT` items of one plane. An item is a row whose origin is replaced by the
+//!   y and x (two i32) at which this region sees its nearest cell. It appends [records](record)
+//!   to the log at `OUTPUT`, calls `flush(end)` and starts again whenever it has passed
+//!   `LOG_LIMIT`, and returns the log's end.
+//! - `aggregate` runs the cells from `FIRST` to `END` and packs them at `OUTPUT`. `ITEMS` holds
+//!   each cell's totals as f64; for an ordered model, the address where each cell's transitions
+//!   start, and where the last end, as i64.
+//!
+//! Either may call `fail(fault, site, z, y, x)`, which does not return.
+
+use wasmtime::wasmparser::{Parser, Payload, TypeRef};
+
+use super::{math, sandbox};
+use crate::check::MOST_REACH;
+
+/// The frame is an array of i64. A slot that names a cell is the first of three.
+pub(super) mod slot {
+    /// The item or cell that the module is at, so that a trap can be traced to it.
+    pub const PROGRESS: usize = 0;
+    pub const ITERATION: usize = 1;
+    pub const SHAPE: usize = 2;
+    pub const PERIODIC: usize = 5;
+    pub const REGION_LOW: usize = 8;
+    pub const REGION_HIGH: usize = 11;
+    /// A trigger uses only the z of this.
+    pub const FIRST: usize = 14;
+    pub const END: usize = 17;
+    pub const COUNT: usize = 20;
+    pub const ITEMS: usize = 21;
+    pub const OUTPUT: usize = 22;
+    pub const LOG_LIMIT: usize = 23;
+    /// The start and end of the space for the arrays that one observation or cell makes.
+    pub const ARENA: usize = 24;
+    pub const WINDOW_ROW_BYTES: usize = 26;
+    /// The middle of a table that gives, for each plane near the current one, the address that
+    /// its cell at y = x = 0 would have, modulo 2^32.
+    pub const PLANES: usize = 27 + super::MOST_REACH as usize;
+    pub const SLOTS: usize = PLANES + super::MOST_REACH as usize + 1;
+}
+
+/// A record is some 64-bit words. The first is `kind | site << 8 | item << 32`.
+pub(super) mod record {
+    /// Then the offset from the nearest cell as three i16, and a value for each field.
+    pub const POINT: u8 = 0;
+    /// Then a value for each field, and the weights along z, y and x across the whole reach.
+    pub const SPREAD: u8 = 1;
+    /// Then a value for each statistic.
+    pub const STATISTICS: u8 = 2;
+    /// Stands for a field that was left out, where zero would not do. No arithmetic makes it.
+    pub const ABSENT: u64 = 0x7ff8_5354_5241_5455;
+}
+
+/// What `fail` reports.
+pub(super) mod fault {
+    pub const RAISED: u32 = 0;
+    pub const EMITTED_TOO_FAR: u32 = 1;
+    pub const READ_TOO_FAR: u32 = 2;
+    pub const ARENA_FULL: u32 = 3;
+}
+
+pub(super) const PAGE_BYTES: usize = 1 << 16;
+const MOST_DATA_PAGES: u64 = 256;
+pub(super) const MOST_TABLE_ENTRIES: u64 = 1024;
+/// Bounds the time that compiling takes.
+const MOST_CODE_BYTES: u32 = 1 << 20;
+
+/// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.
+pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
+    wasmtime::Module::validate(sandbox::engine(), module).map_err(|error| format!("{error:#}"))?;
+    let mut exported = Vec::new();
+    for payload in Parser::new(0).parse_all(module) {
+        match payload.map_err(|error| error.to_string())? {
+            Payload::ImportSection(imports) => {
+                for import in imports.into_imports().flatten() {
+                    if import.module != "env" || !is_offered(import.name, import.ty) {
+                        return Err(format!("it calls {}, which nodes do not offer", import.name));
+                    }
+                }
+            }
+            Payload::ExportSection(exports) => {
+                exported.extend(exports.into_iter().flatten().map(|export| export.name));
+            }
+            Payload::MemorySection(_)
+            | Payload::TableSection(_)
+            | Payload::GlobalSection(_)
+            | Payload::StartSection { .. } => {
+                return Err("it has a memory, table, global or start function of its own".into());
+            }
+            Payload::CodeSectionStart { size, .. } if size > MOST_CODE_BYTES => {
+                return Err("its code takes over 1 MiB".into());
+            }
+            _ => {}
+        }
+    }
+    match ["trigger", "aggregate"].iter().find(|name| !exported.contains(name)) {
+        Some(name) => Err(format!("it has no {name}")),
+        None => Ok(()),
+    }
+}
+
+fn is_offered(name: &str, kind: TypeRef) -> bool {
+    match (name, kind) {
+        ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MOST_DATA_PAGES,
+        ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MOST_TABLE_ENTRIES,
+        ("__stack_pointer", TypeRef::Global(_)) | ("flush" | "fail", TypeRef::Func(_)) => true,
+        (name, TypeRef::Func(_)) => math::NAMES.contains(&name),
+        _ => false,
+    }
+}

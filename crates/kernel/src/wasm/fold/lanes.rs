@@ -1,0 +1,232 @@
+//! Totals that do not depend on order: one i64, a lane, for each field of each cell.
+//!
+//! Zero means that nothing has arrived. A sum's lane holds its exact value modulo 2^64, and the
+//! rare carries out of it are counted aside. So a total overflows if its *final* value does not
+//! fit, whatever the order and however the observations were divided.
+
+use std::collections::BTreeMap;
+
+use stratus_grid::{Cell, Region};
+
+use super::spread::{LINE_LANES, Spreader, Target};
+use super::{MOST_PATCH_CELLS, MOST_TOTALS_BYTES, Refusal, Shard, ShardWriter, Word};
+use crate::wasm::abi::record::ABSENT;
+use crate::{Failure, Fold, Model};
+
+/// Adding this rounds a number below [`SMALL`] to an integer, ties to even, and leaves that
+/// integer in the low bits. Unlike a conversion, it vectorises on every processor.
+pub(super) const ROUNDER: f64 = (3_u64 << 51) as f64;
+pub(super) const SMALL: f64 = (1_u64 << 51) as f64;
+
+/// The integer nearest to `scaled`, if it is finite and fits.
+#[inline(always)]
+pub(super) fn quanta(scaled: f64) -> Option<i64> {
+    if scaled.abs() < SMALL {
+        return Some((scaled + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64);
+    }
+    (scaled.abs() < i64::MAX as f64).then(|| scaled.round_ties_even() as i64)
+}
+
+pub(super) struct Lanes {
+    folds: Vec<Fold>,
+    /// The quantum of each lane of a patch, if every field is a sum.
+    patch_quanta: Option<Vec<f64>>,
+    spreader: Option<Spreader>,
+    region: Region,
+    /// The open planes, up to `depth` of them. Every row starts a cache line. All zero between
+    /// steps.
+    ring: Vec<i64>,
+    depth: usize,
+    row_lanes: usize,
+    /// Where each of the region's planes starts in the ring.
+    planes: Vec<usize>,
+    /// While this is positive no lane can have overflowed, so a spread need not check.
+    headroom: f64,
+    carries: BTreeMap<(Cell, usize), i64>,
+}
+
+impl Lanes {
+    pub fn new(model: &Model) -> Lanes {
+        let folds: Vec<Fold> = model.transition.iter().map(|field| field.fold).collect();
+        let quantum =
+            |fold: &Fold| if let Fold::Sum(quantum) = *fold { Some(quantum) } else { None };
+        let quanta: Option<Vec<f64>> = folds.iter().map(quantum).collect();
+        Lanes {
+            folds,
+            spreader: quanta.as_ref().and_then(|quanta| Spreader::new(quanta, model.reach.emit)),
+            patch_quanta: quanta.map(|quanta| quanta.repeat(MOST_PATCH_CELLS)),
+            region: Region { low: [0; 3], high: [0; 3] },
+            ring: Vec::new(),
+            depth: 2 * model.reach.emit[0] as usize + 1,
+            row_lanes: 0,
+            planes: Vec::new(),
+            headroom: 0.0,
+            carries: BTreeMap::new(),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&*self.ring)
+    }
+
+    pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
+        let [nz, ny, nx] = region.extent().map(|length| length as usize);
+        // An odd number of lines in a row, and in a plane, spreads them over the cache's sets.
+        let row_lines = (nx * self.folds.len()).div_ceil(LINE_LANES) | 1;
+        let (plane_lanes, depth) = (((ny * row_lines) | 1) * LINE_LANES, self.depth.min(nz));
+        let lanes = depth * plane_lanes + LINE_LANES;
+        if lanes > MOST_TOTALS_BYTES / 8 {
+            return Err(super::too_many_totals());
+        }
+        if self.ring.len() < lanes {
+            self.ring = vec![0; lanes];
+        }
+        let start = self.ring.as_ptr().addr().wrapping_neg() / 8 % LINE_LANES;
+        self.planes.clear();
+        self.planes.extend((0..nz).map(|z| start + z % depth * plane_lanes));
+        (self.region, self.row_lanes) = (region, row_lines * LINE_LANES);
+        self.headroom = (1_u64 << 62) as f64;
+        self.carries.clear();
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn first_lane(&self, cell: Cell) -> usize {
+        let [z, y, x] = std::array::from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize);
+        self.planes[z] + y * self.row_lanes + x * self.folds.len()
+    }
+
+    /// Folds one transition into a cell of the region.
+    #[inline(always)]
+    pub fn add(&mut self, cell: Cell, values: impl Iterator<Item = f64>) -> Result<(), Refusal> {
+        let (first, mut largest) = (self.first_lane(cell), 0);
+        let lanes = self.ring[first..].iter_mut().zip(&self.folds).zip(values);
+        for (field, ((lane, &fold), value)) in lanes.enumerate() {
+            let addend = match fold {
+                Fold::Sum(quantum) => quanta(value / quantum),
+                _ if value.to_bits() == ABSENT => continue,
+                Fold::Min => value.is_finite().then(|| rank(-value)),
+                _ => value.is_finite().then(|| rank(value)),
+            };
+            let addend = addend.ok_or(Refusal::Value(field, value))?;
+            largest |= addend.unsigned_abs();
+            if combine(fold, lane, addend) {
+                *self.carries.entry((cell, field)).or_default() += addend.signum();
+            }
+        }
+        self.headroom -= (largest >> 1) as i64 as f64 * 2.0 + 1.0;
+        Ok(())
+    }
+
+    /// Folds a whole spread around `cell`, unless its values need to be checked one by one.
+    pub fn spread(&mut self, cell: [i64; 3], values: &[Word], weights: [&[Word]; 3]) -> bool {
+        let Some(spreader) = &mut self.spreader else { return false };
+        let target = Target {
+            ring: &mut self.ring,
+            planes: &self.planes,
+            row_lanes: self.row_lanes,
+            extent: self.region.extent().map(i64::from),
+            headroom: &mut self.headroom,
+        };
+        let centre = std::array::from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
+        spreader.add(target, centre, values, weights)
+    }
+
+    fn plane(&self, z: u32) -> Region {
+        let Region { low, high } = self.region;
+        Region { low: [z, low[1], low[2]], high: [z + 1, high[1], high[2]] }
+    }
+
+    /// Adds a shard's totals for plane `z`.
+    pub fn import(&mut self, z: u32, shard: &Shard<'_>) {
+        let fields = self.folds.len();
+        for row in self.plane(z).rows() {
+            let first = self.first_lane(row);
+            let lanes = self.ring[first..].iter_mut().zip(self.folds.iter().cycle());
+            for (index, ((lane, &fold), addend)) in lanes.zip(shard.row(row)).enumerate() {
+                if combine(fold, lane, addend) {
+                    let cell = [z, row[1], row[2] + (index / fields) as u32];
+                    *self.carries.entry((cell, index % fields)).or_default() += addend.signum();
+                }
+            }
+        }
+        for (place, carry) in shard.carries().filter(|((cell, _), _)| cell[0] == z) {
+            *self.carries.entry(place).or_default() += carry;
+        }
+    }
+
+    /// The first cell and field of plane `z` whose total does not fit.
+    pub fn first_overflow(&self, z: u32) -> Option<(Cell, usize)> {
+        let mut carries = self.carries.range(([z, 0, 0], 0)..([z + 1, 0, 0], 0));
+        carries.find(|(_, carry)| **carry != 0).map(|(&place, _)| place)
+    }
+
+    /// Moves plane `z` into a shard's totals.
+    pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
+        let used = self.region.extent()[2] as usize * self.folds.len();
+        for row in self.plane(z).rows() {
+            let first = self.first_lane(row);
+            writer.add_row(&self.ring[first..][..used]);
+            self.ring[first..][..self.row_lanes].fill(0);
+        }
+        let carries = self.carries.range(([z, 0, 0], 0)..([z + 1, 0, 0], 0));
+        carries.for_each(|(&place, &carry)| writer.add_carry(place, carry));
+    }
+
+    /// Writes the totals of `patch` as f64, and clears them.
+    pub fn deliver(&mut self, patch: &Region, out: &mut [Word]) {
+        let used = patch.extent()[2] as usize * self.folds.len();
+        for (index, row) in patch.rows().enumerate() {
+            let first = self.first_lane(row);
+            let (lanes, out) = (&mut self.ring[first..][..used], &mut out[index * used..][..used]);
+            match &self.patch_quanta {
+                Some(quanta) => deliver_sums(lanes, quanta, out),
+                None => deliver_any(lanes, &self.folds, out),
+            }
+        }
+    }
+}
+
+/// Folds `addend` into `lane`, and says whether a sum wrapped round.
+#[inline(always)]
+fn combine(fold: Fold, lane: &mut i64, addend: i64) -> bool {
+    let wrapped;
+    (*lane, wrapped) = match fold {
+        Fold::Sum(_) => lane.overflowing_add(addend),
+        _ => ((*lane as u64).max(addend as u64) as i64, false),
+    };
+    wrapped
+}
+
+/// Read as unsigned, rises with `value`, from above zero. It puts -0.0 below 0.0, so that the
+/// order of arrival cannot choose between them.
+fn rank(value: f64) -> i64 {
+    let bits = value.to_bits() as i64;
+    if bits < 0 { !bits } else { bits | i64::MIN }
+}
+
+fn unrank(rank: i64) -> f64 {
+    match rank {
+        0 => f64::NEG_INFINITY,
+        ..0 => f64::from_bits((rank & i64::MAX) as u64),
+        _ => f64::from_bits(!rank as u64),
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn deliver_sums(lanes: &mut [i64], quanta: &[f64], out: &mut [Word]) {
+    for ((lane, quantum), word) in lanes.iter_mut().zip(quanta).zip(out) {
+        *word = (std::mem::take(lane) as f64 * quantum).to_le_bytes();
+    }
+}
+
+fn deliver_any(lanes: &mut [i64], folds: &[Fold], out: &mut [Word]) {
+    for ((lane, fold), word) in lanes.iter_mut().zip(folds.iter().cycle()).zip(out) {
+        let total = match (fold, std::mem::take(lane)) {
+            (Fold::Sum(quantum), lane) => lane as f64 * quantum,
+            (Fold::Min, lane) => -unrank(lane),
+            (_, lane) => unrank(lane),
+        };
+        *word = total.to_le_bytes();
+    }
+}

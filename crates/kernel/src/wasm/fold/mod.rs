@@ -1,0 +1,309 @@
+//! Folds a trigger's log into totals, for the planes that the sweep has open.
+
+mod lanes;
+mod lists;
+mod shard;
+mod spread;
+
+use std::array::from_fn;
+use std::sync::Arc;
+
+use stratus_grid::{Cell, Origin, Region};
+
+use super::abi::record;
+use crate::{Failure, Model};
+use lanes::{Lanes, quanta};
+use lists::Lists;
+pub(super) use shard::{Shard, ShardWriter};
+
+/// Cells are aggregated in patches whose totals fit the first-level cache.
+pub(super) const MOST_PATCH_CELLS: usize = 256;
+const MOST_TOTALS_BYTES: usize = 2 << 30;
+
+/// Eight bytes of a module's memory.
+type Word = [u8; 8];
+
+/// An observation that is being triggered.
+#[derive(Clone, Copy)]
+pub(super) struct Item {
+    pub origin: Origin,
+    /// Where the region sees its nearest cell.
+    pub cell: [i64; 3],
+}
+
+/// Why a record was not folded.
+enum Refusal {
+    /// This field's value is not finite, or is too large to count in its quanta.
+    Value(usize, f64),
+    /// Likewise, for a statistic.
+    Statistic(usize, f64),
+    /// No compiled Python writes such a record.
+    Malformed,
+    OutOfMemory,
+}
+
+enum Keep {
+    Combined(Lanes),
+    Ordered(Lists),
+}
+
+pub(super) struct Collector {
+    model: Arc<Model>,
+    region: Region,
+    items: Vec<Item>,
+    /// How many transitions each item has emitted, to any region. It numbers them the same way
+    /// in every layout.
+    emitted: Vec<u64>,
+    keep: Keep,
+    statistics: Vec<i128>,
+}
+
+/// The size of the largest record that a model writes.
+pub(super) fn most_record_bytes(model: &Model) -> usize {
+    8 * record_words(model).into_iter().max().unwrap_or(0)
+}
+
+/// For each kind of record.
+fn record_words(model: &Model) -> [usize; 3] {
+    let weights: usize = model.reach.emit.iter().map(|&reach| 2 * reach as usize + 1).sum();
+    let fields = model.transition.len();
+    [2 + fields, 1 + fields + weights, 1 + model.statistics.len()]
+}
+
+impl Collector {
+    pub fn new(model: &Arc<Model>) -> Collector {
+        Collector {
+            model: model.clone(),
+            region: Region { low: [0; 3], high: [0; 3] },
+            items: Vec::new(),
+            emitted: Vec::new(),
+            keep: match model.ordered {
+                true => Keep::Ordered(Lists::new(model)),
+                false => Keep::Combined(Lanes::new(model)),
+            },
+            statistics: vec![0; model.statistics.len()],
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.keep {
+            Keep::Combined(lanes) => lanes.bytes(),
+            Keep::Ordered(lists) => lists.bytes(),
+        }
+    }
+
+    /// Starts a step.
+    pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
+        self.region = region;
+        self.statistics.fill(0);
+        match &mut self.keep {
+            Keep::Combined(lanes) => lanes.begin(region),
+            Keep::Ordered(lists) => {
+                lists.begin(region);
+                Ok(())
+            }
+        }
+    }
+
+    /// Says which observations the next call triggers.
+    pub fn expect(&mut self, items: impl Iterator<Item = Item>) {
+        self.items.clear();
+        self.items.extend(items);
+        self.emitted.clear();
+        self.emitted.resize(self.items.len(), 0);
+    }
+
+    /// Folds a log, which is `None` if the module gave an impossible end for it.
+    pub fn read(&mut self, log: Option<&[u8]>) -> Result<(), Failure> {
+        let (mut log, sizes) =
+            (log.ok_or_else(malformed)?.as_chunks().0, record_words(&self.model));
+        while let Some(&header) = log.first() {
+            let header = u64::from_le_bytes(header);
+            let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
+            let size = sizes.get(usize::from(kind)).filter(|_| item < self.items.len());
+            let (words, rest) =
+                size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
+            let folded = match kind {
+                record::POINT => self.point(item, &words[1..]),
+                record::SPREAD => self.spread(item, &words[1..]),
+                record::STATISTICS => self.count(item, &words[1..]),
+                _ => Err(Refusal::Malformed),
+            };
+            folded.map_err(|refusal| self.explain(refusal, item, site))?;
+            log = rest;
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn point(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+        let packed = i64::from_le_bytes(words[0]);
+        let offset: [i64; 3] = from_fn(|axis| ((packed >> (16 * axis)) as i16).into());
+        if (0..3).any(|axis| offset[axis].abs() > self.model.reach.emit[axis].into()) {
+            return Err(Refusal::Malformed);
+        }
+        self.fold(item, offset, words[1..].iter().map(|&word| f64::from_le_bytes(word)))
+    }
+
+    fn spread(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+        let reach = self.model.reach.emit.map(|cells| cells as usize);
+        let (values, weights) = words.split_at(self.model.transition.len());
+        let (along_z, weights) = weights.split_at(2 * reach[0] + 1);
+        let (along_y, along_x) = weights.split_at(2 * reach[1] + 1);
+        let weights = [along_z, along_y, along_x];
+        if let Keep::Combined(lanes) = &mut self.keep
+            && lanes.spread(self.items[item].cell, values, weights)
+        {
+            return Ok(());
+        }
+        self.spread_one_by_one(item, values, weights)
+    }
+
+    #[inline(never)]
+    fn spread_one_by_one(
+        &mut self,
+        item: usize,
+        values: &[Word],
+        weights: [&[Word]; 3],
+    ) -> Result<(), Refusal> {
+        let along = |axis: usize| {
+            let first = -(weights[axis].len() as i64 / 2);
+            (first..).zip(weights[axis].iter().map(|&word| f64::from_le_bytes(word)))
+        };
+        for (z, gz) in along(0) {
+            for (y, gy) in along(1) {
+                for (x, gx) in along(2) {
+                    let weighted = values.iter().map(|&word| match u64::from_le_bytes(word) {
+                        record::ABSENT => f64::from_bits(record::ABSENT),
+                        bits => ((gz * gy) * gx) * f64::from_bits(bits),
+                    });
+                    self.fold(item, [z, y, x], weighted)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A value is judged only by the region that holds its cell, so in every layout by one.
+    #[inline(always)]
+    fn fold(
+        &mut self,
+        item: usize,
+        offset: [i64; 3],
+        values: impl Iterator<Item = f64>,
+    ) -> Result<(), Refusal> {
+        let Item { origin, cell } = self.items[item];
+        let target = self.inside(from_fn(|axis| cell[axis] + offset[axis]));
+        match &mut self.keep {
+            Keep::Combined(lanes) => target.map_or(Ok(()), |cell| lanes.add(cell, values)),
+            Keep::Ordered(lists) => {
+                self.emitted[item] += 1;
+                target.map_or(Ok(()), |cell| lists.add(cell, (origin, self.emitted[item]), values))
+            }
+        }
+    }
+
+    fn count(&mut self, item: usize, values: &[Word]) -> Result<(), Refusal> {
+        if self.inside(self.items[item].cell).is_none() {
+            return Ok(());
+        }
+        for (index, (&word, statistic)) in values.iter().zip(&self.model.statistics).enumerate() {
+            let value = f64::from_le_bytes(word);
+            let quanta = quanta(value / statistic.quantum).ok_or(Refusal::Statistic(index, value));
+            self.statistics[index] += i128::from(quanta?);
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn inside(&self, cell: [i64; 3]) -> Option<Cell> {
+        // A negative index becomes larger than any axis is long.
+        Some(cell.map(|index| index as u32)).filter(|&cell| self.region.contains(cell))
+    }
+
+    #[cold]
+    fn explain(&self, refusal: Refusal, item: usize, site: u32) -> Failure {
+        let (name, value) = match refusal {
+            Refusal::Value(field, value) => (&self.model.transition[field].name, value),
+            Refusal::Statistic(index, value) => (&self.model.statistics[index].name, value),
+            Refusal::Malformed => return malformed(),
+            Refusal::OutOfMemory => return too_many_totals(),
+        };
+        let why = match value.is_finite() {
+            true => "overflows its sum. Give that `Sum` a larger quantum",
+            false => "is not finite",
+        };
+        Failure::certain(format!(
+            "the trigger of {} emitted {name}={value:e}, which {why}{}",
+            name_observation(self.items[item].origin),
+            self.model.source.cite(site)
+        ))
+    }
+
+    /// Closes plane `z`, to which nothing more will be emitted.
+    pub fn complete(&mut self, z: u32, shards: &[Shard<'_>]) -> Result<(), Failure> {
+        match &mut self.keep {
+            Keep::Combined(lanes) => {
+                shards.iter().for_each(|shard| lanes.import(z, shard));
+                let Some((cell, field)) = lanes.first_overflow(z) else { return Ok(()) };
+                Err(Failure::certain(format!(
+                    "the total of `{}` at {} overflowed. Give that `Sum` a larger quantum",
+                    self.model.transition[field].name,
+                    name_cell(cell)
+                )))
+            }
+            Keep::Ordered(lists) => {
+                lists.complete(z);
+                Ok(())
+            }
+        }
+    }
+
+    /// Moves plane `z` into a shard's totals.
+    pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
+        if let Keep::Combined(lanes) = &mut self.keep {
+            lanes.export(z, writer);
+        }
+    }
+
+    /// How much space `deliver` needs at `lists`.
+    pub fn list_bytes(&self, patch: &Region) -> usize {
+        match &self.keep {
+            Keep::Combined(_) => 0,
+            Keep::Ordered(lists) => lists.patch_bytes(patch),
+        }
+    }
+
+    /// Moves the totals of a patch of a closed plane into a module's memory.
+    pub fn deliver(&mut self, patch: &Region, memory: &mut [u8], items: usize, lists: usize) {
+        match &mut self.keep {
+            Keep::Combined(lanes) => lanes.deliver(patch, memory[items..].as_chunks_mut().0),
+            Keep::Ordered(kept) => kept.deliver(patch, memory, items, lists),
+        }
+    }
+
+    /// This step's statistics, with those of `shards`.
+    pub fn statistics(&self, shards: &[Shard<'_>]) -> Vec<i128> {
+        let of_shards = |index| shards.iter().map(|shard| shard.statistic(index)).sum::<i128>();
+        self.statistics.iter().enumerate().map(|(index, own)| own + of_shards(index)).collect()
+    }
+}
+
+pub(super) fn name_observation(origin: Origin) -> String {
+    format!("the observation in row {} of batch {}", origin.row(), origin.sequence())
+}
+
+pub(super) fn name_cell([z, y, x]: Cell) -> String {
+    format!("cell (z={z}, y={y}, x={x})")
+}
+
+fn malformed() -> Failure {
+    Failure::certain("the model wrote a malformed transition")
+}
+
+fn too_many_totals() -> Failure {
+    Failure::uncertain(format!(
+        "the model ran out of memory: a few planes of one block's transitions take over {} GiB",
+        MOST_TOTALS_BYTES >> 30
+    ))
+}

@@ -1,0 +1,243 @@
+//! One instance of a module, with its memory and its limits.
+
+use std::sync::{Arc, LazyLock};
+
+use wasmtime::{
+    Caller, Config, Engine, Extern, ExternType, Func, Global, Instance, Memory, MemoryType, Module,
+    Ref, ResourceLimiter, Store, Table, Trap, TypedFunc, UpdateDeadline, Val,
+};
+
+use super::abi::{PAGE_BYTES, fault, slot};
+use super::fold::{self, Collector};
+use super::math;
+use super::watchdog::{MOST_CALL_TIME, Stopwatch};
+use crate::{Failure, Model};
+
+const STACK_BYTES: usize = 256 << 10;
+const ARENA_BYTES: usize = 32 << 20;
+/// Small enough to be read back from the first-level cache.
+const LOG_BYTES: usize = 12 << 10;
+const MOST_MEMORY_BYTES: usize = 2 << 30;
+
+pub(super) fn engine() -> &'static Engine {
+    static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
+        let mut config = Config::new();
+        config.epoch_interruption(true).memory_init_cow(false).wasm_backtrace_max_frames(None);
+        config.wasm_relaxed_simd(false).wasm_multi_memory(false).wasm_memory64(false);
+        Engine::new(&config).expect("the configuration is valid")
+    });
+    &ENGINE
+}
+
+pub(super) fn compile(module: &[u8]) -> Result<Module, Failure> {
+    Module::from_binary(engine(), module)
+        .map_err(|error| Failure::certain(format!("the model cannot be compiled: {error:#}")))
+}
+
+/// Why a call did not return.
+pub(super) enum Stop {
+    /// What the module emitted was refused. The failure names the observation.
+    Refused(Failure),
+    /// The module stopped while at this item of the call. The message continues a sentence that
+    /// starts with the function's name.
+    At(usize, Failure),
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the module stopped")]
+enum Interruption {
+    Fault { fault: u32, site: u32, offset: [i64; 3] },
+    Overdue,
+}
+
+struct Host {
+    collector: Collector,
+    stopwatch: Stopwatch,
+    /// The memory may grow to this, which only the host changes.
+    allowed_bytes: usize,
+}
+
+/// The memory holds, in order: the module's constants, its stack, its arena, the frame, the log,
+/// and from `free` onwards whatever a step needs.
+pub(super) struct Sandbox {
+    model: Arc<Model>,
+    store: Store<Host>,
+    memory: Memory,
+    trigger: TypedFunc<u32, u32>,
+    aggregate: TypedFunc<u32, ()>,
+    frame: usize,
+    log: usize,
+    pub free: usize,
+}
+
+impl Sandbox {
+    pub fn new(model: &Arc<Model>, module: &Module) -> Result<Sandbox, Failure> {
+        let data_pages = module.imports().find_map(|i| i.ty().memory().map(MemoryType::minimum));
+        let arena = data_pages.unwrap_or(0) as usize * PAGE_BYTES + STACK_BYTES;
+        let frame = arena + ARENA_BYTES;
+        let log = (frame + slot::SLOTS * 8).next_multiple_of(64);
+        let free = (log + LOG_BYTES + fold::most_record_bytes(model)).next_multiple_of(64);
+
+        let (collector, stopwatch) = (Collector::new(model), Stopwatch::default());
+        let allowed_bytes = free.next_multiple_of(PAGE_BYTES);
+        let mut store = Store::new(engine(), Host { collector, stopwatch, allowed_bytes });
+        store.limiter(|host| host);
+        store.epoch_deadline_callback(|mut store| match store.data_mut().stopwatch.is_overdue() {
+            true => Err(Interruption::Overdue.into()),
+            false => Ok(UpdateDeadline::Continue(1)),
+        });
+        let pages = MemoryType::new((allowed_bytes / PAGE_BYTES) as u32, None);
+        let memory = Memory::new(&mut store, pages).map_err(no_memory)?;
+        let (trigger, aggregate) = instantiate(&mut store, module, memory, arena, log)
+            .map_err(|error| Failure::certain(format!("the model is not valid: {error:#}")))?;
+        let model = model.clone();
+        let mut sandbox = Sandbox { model, store, memory, trigger, aggregate, frame, log, free };
+        sandbox.set(slot::ARENA, [arena as i64, frame as i64]);
+        sandbox.set(slot::LOG_LIMIT, [(log + LOG_BYTES) as i64]);
+        Ok(sandbox)
+    }
+
+    /// Makes the addresses below `end` valid.
+    pub fn reserve(&mut self, end: usize) -> Result<(), Failure> {
+        let (had, wanted) = (self.memory.data_size(&self.store), end.next_multiple_of(PAGE_BYTES));
+        if wanted > MOST_MEMORY_BYTES {
+            return Err(no_memory("a model has at most 2 GiB"));
+        }
+        if wanted > had {
+            self.store.data_mut().allowed_bytes = wanted;
+            let pages = ((wanted - had) / PAGE_BYTES) as u64;
+            self.memory.grow(&mut self.store, pages).map_err(no_memory)?;
+        }
+        Ok(())
+    }
+
+    /// How much memory steps have made it take.
+    pub fn bytes(&self) -> usize {
+        self.memory.data_size(&self.store) - self.free + self.store.data().collector.bytes()
+    }
+
+    pub fn parts(&mut self) -> (&mut [u8], &mut Collector) {
+        let (memory, host) = self.memory.data_and_store_mut(&mut self.store);
+        (memory, &mut host.collector)
+    }
+
+    /// Fills the frame from `first_slot` on.
+    pub fn set(&mut self, first_slot: usize, values: impl IntoIterator<Item = i64>) {
+        let frame = &mut self.memory.data_mut(&mut self.store)[self.frame..self.log];
+        for (word, value) in frame.as_chunks_mut().0[first_slot..].iter_mut().zip(values) {
+            *word = value.to_le_bytes();
+        }
+    }
+
+    /// Triggers the frame's items, and folds what they emit.
+    pub fn trigger(&mut self) -> Result<(), Stop> {
+        self.set(slot::OUTPUT, [self.log as i64]);
+        self.start_call();
+        let end = self.trigger.call(&mut self.store, self.frame as u32);
+        let (log, end) = (self.log, end.map_err(|error| self.explain(error))?);
+        let (memory, collector) = self.parts();
+        collector.read(memory.get(log..end as usize)).map_err(Stop::Refused)
+    }
+
+    /// Aggregates the frame's cells.
+    pub fn aggregate(&mut self) -> Result<(), Stop> {
+        self.start_call();
+        self.aggregate.call(&mut self.store, self.frame as u32).map_err(|error| self.explain(error))
+    }
+
+    fn start_call(&mut self) {
+        self.store.data_mut().stopwatch = Stopwatch::default();
+        self.store.set_epoch_deadline(1);
+    }
+
+    fn explain(&self, error: wasmtime::Error) -> Stop {
+        if let Some(failure) = error.downcast_ref::<Failure>() {
+            return Stop::Refused(failure.clone());
+        }
+        let failure = match (error.downcast_ref(), error.downcast_ref::<Trap>()) {
+            (Some(&Interruption::Fault { fault, site, offset }), _) => {
+                Failure::certain(describe(&self.model, fault, site, offset))
+            }
+            (Some(Interruption::Overdue), _) => Failure::uncertain(format!(
+                "did not return in {} s of processor time. Look for a loop that never ends",
+                MOST_CALL_TIME.as_secs()
+            )),
+            (_, Some(Trap::StackOverflow)) => Failure::certain("recursed too deeply"),
+            _ => Failure::certain(format!("crashed ({})", error.root_cause())),
+        };
+        let progress = self.memory.data(&self.store)[self.frame..].as_chunks().0[slot::PROGRESS];
+        Stop::At(u64::from_le_bytes(progress) as usize, failure)
+    }
+}
+
+fn describe(model: &Model, fault: u32, site: u32, offset: [i64; 3]) -> String {
+    let what = match fault {
+        fault::RAISED => "raised an error".to_owned(),
+        fault::EMITTED_TOO_FAR => format!(
+            "emitted to a cell {offset:?} away along z, y and x, beyond its reach of {:?}. \
+             Raise the model's `reach`, or emit nearer",
+            model.reach.emit
+        ),
+        fault::READ_TOO_FAR => format!(
+            "read a cell {offset:?} away along z, y and x, beyond its reach. A trigger may read \
+             {:?} away (the model's `read`) and an aggregate {:?} (its `neighbours`)",
+            model.reach.read, model.reach.neighbours
+        ),
+        fault::ARENA_FULL => format!("made over {} MiB of arrays", ARENA_BYTES >> 20),
+        _ => "failed".to_owned(),
+    };
+    what + &model.source.cite(site)
+}
+
+fn no_memory(reason: impl std::fmt::Display) -> Failure {
+    Failure::uncertain(format!("the model ran out of memory ({reason})"))
+}
+
+fn instantiate(
+    store: &mut Store<Host>,
+    module: &Module,
+    memory: Memory,
+    stack_top: usize,
+    log: usize,
+) -> wasmtime::Result<(TypedFunc<u32, u32>, TypedFunc<u32, ()>)> {
+    let flush = move |mut caller: Caller<'_, Host>, end: u32| -> wasmtime::Result<()> {
+        let (memory, host) = memory.data_and_store_mut(&mut caller);
+        Ok(host.collector.read(memory.get(log..end as usize))?)
+    };
+    let fail = |fault: u32, site: u32, z: i64, y: i64, x: i64| -> wasmtime::Result<()> {
+        Err(Interruption::Fault { fault, site, offset: [z, y, x] }.into())
+    };
+    let mut imports: Vec<Extern> = Vec::new();
+    for import in module.imports() {
+        let store = &mut *store;
+        imports.push(match (import.name(), import.ty()) {
+            (_, ExternType::Memory(_)) => memory.into(),
+            (_, ExternType::Table(kind)) => Table::new(store, kind, Ref::Func(None))?.into(),
+            (_, ExternType::Global(kind)) => {
+                Global::new(store, kind, Val::I32(stack_top as i32))?.into()
+            }
+            ("flush", _) => Func::wrap(store, flush).into(),
+            ("fail", _) => Func::wrap(store, fail).into(),
+            (name, _) => math::function(store, name).expect("the imports were checked").into(),
+        });
+    }
+    store.set_epoch_deadline(1);
+    let instance = Instance::new(&mut *store, module, &imports)?;
+    let trigger = instance.get_typed_func(&mut *store, "trigger")?;
+    Ok((trigger, instance.get_typed_func(store, "aggregate")?))
+}
+
+impl ResourceLimiter for Host {
+    fn memory_growing(&mut self, _: usize, to: usize, _: Option<usize>) -> wasmtime::Result<bool> {
+        Ok(to <= self.allowed_bytes)
+    }
+
+    fn table_growing(
+        &mut self,
+        from: usize,
+        to: usize,
+        _: Option<usize>,
+    ) -> wasmtime::Result<bool> {
+        Ok(from == 0 && to <= super::abi::MOST_TABLE_ENTRIES as usize)
+    }
+}
