@@ -31,7 +31,7 @@ if TYPE_CHECKING:
     from stratus.client.simulation import Simulation
     from stratus.grid import Grid
     from stratus.local import LocalCluster
-    from stratus.model import Max, Min, Model, Sum, nearby
+    from stratus.model import Max, Min, Model, Ordered, Sum, nearby
     from stratus.reference import reference
 
 __all__ = [
@@ -52,6 +52,7 @@ __all__ = [
     "Model",
     "ModelError",
     "NotFoundError",
+    "Ordered",
     "Simulation",
     "Sum",
     "UnavailableError",
@@ -69,7 +70,7 @@ _HOMES = {
     "client.simulation": ["Simulation"],
     "grid": ["Grid"],
     "local": ["LocalCluster"],
-    "model": ["Max", "Min", "Model", "Sum", "nearby"],
+    "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby"],
     "reference": ["reference"],
 }
 _SUBMODULES = ["models", "plot"]

@@ -1,6 +1,7 @@
 //! `stratus-node`: the program that every Stratus node runs.
 
 mod cluster_folder;
+mod reference;
 mod run;
 
 use std::path::PathBuf;
@@ -19,12 +20,15 @@ enum Command {
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
+    /// Run a model on the whole grid in this one process, as `stratus.reference` does.
+    Reference,
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
+        Command::Reference => reference::run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

@@ -1,0 +1,82 @@
+//! The run that every cluster must equal: one process, the whole grid, no blocks and no halos.
+//!
+//! Standard input has a [`Job`] as one line of JSON, then the packed cells, then each batch's
+//! rows. Standard output gets a [`Report`] line for each iteration, then the packed cells.
+
+use std::io::{self, BufRead, Read, Write};
+
+use anyhow::ensure;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Cells, Grid, Origin};
+use stratus_kernel::{Input, Model};
+
+#[derive(Deserialize)]
+struct Job {
+    model: Model,
+    grid: Grid,
+    /// The iteration that the given cells are.
+    start: u64,
+    until: u64,
+    batches: Vec<Batch>,
+}
+
+#[derive(Deserialize)]
+struct Batch {
+    first_iteration: u64,
+    rows: usize,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Report {
+    /// In quanta.
+    Statistics(Vec<i128>),
+    /// Nothing follows this.
+    Failure(String),
+}
+
+pub fn run() -> anyhow::Result<()> {
+    let (mut input, mut output) = (io::stdin().lock(), io::stdout().lock());
+    let mut line = String::new();
+    input.read_line(&mut line)?;
+    let Job { model, grid, start, until, batches } = serde_json::from_str(&line)?;
+    let region = grid.whole();
+    let mut cells = Cells::new(region, take(&mut input, region.volume() * model.state.bytes())?);
+    let row_bytes = Origin::BYTES + model.observation.bytes();
+    let rows = batches.iter().map(|batch| take(&mut input, batch.rows * row_bytes));
+    let rows = rows.collect::<anyhow::Result<Vec<Bytes>>>()?;
+
+    let kernel = match stratus_kernel::load(&model) {
+        Ok(kernel) => kernel,
+        Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
+    };
+    for iteration in start + 1..=until {
+        let live = batches.iter().zip(&rows).filter(|(batch, _)| {
+            let age = iteration.checked_sub(batch.first_iteration);
+            age.is_some_and(|age| model.lifetime.is_none_or(|lifetime| age < lifetime))
+        });
+        let observations = &Vec::from_iter(live.map(|(_, rows)| rows.clone()));
+        let step = Input { grid: &grid, region, iteration, state: &[cells], observations };
+        let outcome = match kernel.step(&step, &[]) {
+            Ok(outcome) => outcome,
+            Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
+        };
+        report(&mut output, &Report::Statistics(outcome.statistics))?;
+        cells = outcome.cells;
+    }
+    output.write_all(cells.bytes())?;
+    Ok(output.flush()?)
+}
+
+fn take(input: &mut impl Read, length: usize) -> anyhow::Result<Bytes> {
+    let mut bytes = Vec::new();
+    bytes.try_reserve_exact(length)?;
+    input.take(length as u64).read_to_end(&mut bytes)?;
+    ensure!(bytes.len() == length, "the input ended early");
+    Ok(bytes.into())
+}
+
+fn report(output: &mut impl Write, report: &Report) -> anyhow::Result<()> {
+    Ok(writeln!(output, "{}", serde_json::to_string(report)?)?)
+}

@@ -1,0 +1,8 @@
+"""Models: two plain Python functions, and a declaration of what they read and write."""
+
+from stratus.model.compiled import CompiledModel
+from stratus.model.definition import Model
+from stratus.model.folds import Max, Min, Ordered, Sum
+from stratus.model.plain import nearby
+
+__all__ = ["CompiledModel", "Max", "Min", "Model", "Ordered", "Sum", "nearby"]

@@ -1,0 +1,149 @@
+"""Freezes a model's functions, and all that they refer to, into bytes.
+
+The bytes are the compiler's whole input, so their hash names its output in the cache. They hold
+bytecode, not source, so it does not matter whether a function came from a file or a notebook.
+"""
+
+import dataclasses
+import dis
+import importlib
+import io
+import marshal
+import pickle
+from collections import namedtuple
+from collections.abc import Iterator
+from types import CodeType, FunctionType, ModuleType, SimpleNamespace
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stratus.errors import ModelError
+from stratus.model.layout import Layout
+from stratus.model.plain import nearby
+
+#: Numba has its own implementations of what these hold.
+LIBRARIES = {"builtins", "cmath", "math", "numba", "numpy", "operator", "_operator", "random"}
+
+#: Later versions mark which objects are shared, so equal code can give unequal bytes.
+MARSHAL_VERSION = 2
+
+
+@dataclasses.dataclass(eq=False)
+class Function:
+    """A Python function, and the values of the names that it does not define."""
+
+    code: bytes
+    defaults: tuple[Any, ...] = ()
+    globals: dict[str, Any] = dataclasses.field(default_factory=dict)
+    closure: list[Any] = dataclasses.field(default_factory=list)
+
+
+@dataclasses.dataclass(eq=False)
+class Namespace:
+    """An object of which only attributes are read, such as a module or a dataclass."""
+
+    name: str
+    attributes: dict[str, Any]
+
+
+class _Pickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        if isinstance(value, ModuleType):
+            return importlib.import_module, (value.__name__,)
+        if isinstance(value, type) and issubclass(value, tuple) and hasattr(value, "_fields"):
+            return namedtuple, (value.__name__, value._fields)
+        return NotImplemented
+
+
+def capture(layout: Layout, **roots: Any) -> bytes:
+    """A pickle of the layout and `roots`, with stand-ins for the user's own objects."""
+    freezer = _Freezer()
+    frozen = {name: freezer.freeze(value, name, set()) for name, value in roots.items()}
+    buffer = io.BytesIO()
+    _Pickler(buffer).dump((layout, frozen))
+    return buffer.getvalue()
+
+
+class _Place(NamedTuple):
+    """An object, and the attributes of it that some function may read."""
+
+    identity: int
+    names: frozenset[str]
+
+
+class _Freezer:
+    def __init__(self) -> None:
+        self.functions: dict[FunctionType, Function] = {}
+        self.namespaces: dict[_Place, Namespace] = {}
+
+    def freeze(self, value: Any, label: str, names: set[str]) -> Any:
+        """`names` are those that the function which refers to `value` mentions."""
+        value = getattr(value, "py_func", value)
+        if value is None or value is nearby or isinstance(value, int | float | complex | str):
+            return value
+        if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
+            return np.array(value, order="C") if isinstance(value, np.ndarray) else value
+        if isinstance(value, tuple):
+            items = [self.freeze(item, label, names) for item in value]
+            return getattr(value, "_make", tuple)(items)
+        if isinstance(value, list | dict | set | np.ndarray):
+            raise ModelError(
+                f"The model uses `{label}`, a {type(value).__name__}, which cannot be compiled in. "
+                "Make it a tuple, a NumPy array of numbers, a namedtuple or a dataclass."
+            )
+        if _is_library(value) or (isinstance(value, type) and issubclass(value, tuple)):
+            return value
+        if isinstance(value, FunctionType):
+            return self.function(value)
+        if isinstance(value, type) and issubclass(value, Exception):
+            return next(base for base in value.__mro__ if base.__module__ == "builtins")
+        return self.namespace(value, label, names)
+
+    def function(self, function: FunctionType) -> Function:
+        if function in self.functions:
+            return self.functions[function]
+        code = function.__code__
+        frozen = self.functions[function] = Function(marshal.dumps(code, MARSHAL_VERSION))
+        steps = [step for inner in _codes(code) for step in dis.get_instructions(inner)]
+        if any(step.opname == "PUSH_EXC_INFO" for step in steps):
+            raise ModelError(f"{code.co_name} uses `try` or `with`, which a model cannot.")
+        names = {name for inner in _codes(code) for name in inner.co_names}
+        used = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
+        for name in sorted(used & function.__globals__.keys()):
+            frozen.globals[name] = self.freeze(function.__globals__[name], name, names)
+        for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
+            try:
+                value = cell.cell_contents
+            except ValueError:
+                raise ModelError(f"{code.co_name} uses `{name}`, which has no value.") from None
+            frozen.closure.append(self.freeze(value, name, names))
+        frozen.defaults = self.freeze(function.__defaults__ or (), code.co_name, names)
+        return frozen
+
+    def namespace(self, value: Any, label: str, names: set[str]) -> Namespace:
+        place = _Place(id(value), frozenset(names))
+        if place not in self.namespaces:
+            frozen = self.namespaces[place] = Namespace(label, {})
+            # These can be handed to a helper, which may read any of their fields.
+            whole = isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(value)
+            for name in sorted(names.union(getattr(value, "__dict__", ())) if whole else names):
+                if not name.startswith("__") and hasattr(value, name):
+                    member = getattr(value, name)
+                    frozen.attributes[name] = self.freeze(member, f"{label}.{name}", names)
+        return self.namespaces[place]
+
+
+def _is_library(value: Any) -> bool:
+    if isinstance(value, np.ufunc):
+        return True
+    if isinstance(value, ModuleType):
+        return value.__name__.partition(".")[0] in LIBRARIES
+    home = getattr(value, "__module__", None) or ""
+    return callable(value) and home.partition(".")[0] in LIBRARIES
+
+
+def _codes(code: CodeType) -> Iterator[CodeType]:
+    yield code
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _codes(constant)

@@ -1,0 +1,147 @@
+"""A compiled model, and how one is had: from the cache, or from a compiler process.
+
+The compiler runs in a process of its own because it reconfigures Numba, which the user's program
+may also be using, and because a fresh process gives the same bytes whatever ran before.
+"""
+
+import base64
+import contextlib
+import functools
+import hashlib
+import importlib.metadata
+import json
+import linecache
+import os
+import subprocess
+import sys
+import tempfile
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from stratus.errors import ModelError
+from stratus.model.capture import capture
+from stratus.model.folds import Fold, Sum
+from stratus.model.layout import Layout, Margin
+
+if TYPE_CHECKING:
+    from stratus.model.definition import Model
+
+
+@dataclass(frozen=True)
+class CompiledModel:
+    """What nodes run: a WebAssembly module, and what they must know about it."""
+
+    layout: Layout
+    lifetime: int | None
+    #: How far the trigger's code can read, which may be less than was declared.
+    read: Margin
+    module: bytes = field(repr=False)
+    #: The lines that failures cite. They are no part of the model's identity.
+    source: dict[str, list[str]] = field(repr=False, compare=False)
+
+    def to_json(self) -> dict[str, Any]:
+        """The form that nodes take, ready for `json.dumps`."""
+        layout = self.layout
+        reach = {"emit": layout.emit, "read": self.read, "neighbours": layout.neighbours}
+        return {
+            "state": _schema(layout.state),
+            "observation": _schema(layout.observation),
+            "transition": [{"name": k, "fold": _fold(v)} for k, v in layout.transition.items()],
+            "reach": {name: list(cells) for name, cells in reach.items()},
+            "lifetime": None if self.lifetime is None else int(self.lifetime),
+            "ordered": layout.ordered,
+            "statistics": [
+                {"name": name, "quantum": float(fold.quantum)}
+                for name, fold in layout.statistics.items()
+            ],
+            "module": base64.b64encode(self.module).decode(),
+            "source": self.source,
+        }
+
+
+def _schema(fields: dict[str, str]) -> list[dict[str, str]]:
+    return [{"name": name, "dtype": dtype} for name, dtype in fields.items()]
+
+
+def _fold(fold: Fold) -> Any:
+    return {"sum": float(fold.quantum)} if isinstance(fold, Sum) else type(fold).__name__.lower()
+
+
+def compile_model(model: "Model", layout: Layout) -> CompiledModel:
+    """Compiles `model`, or raises a `ModelError` that cites the line at fault."""
+    request = capture(
+        layout,
+        trigger=model.trigger_function,
+        aggregate=model.aggregate_function,
+        parameters=model.parameters,
+    )
+    answer = _answer(request)
+    if "error" in answer:
+        place = f"\n{cite(answer['site'])}" if answer["site"] else ""
+        raise ModelError(f"The model does not compile: {answer['error']}{place}")
+    source = {
+        "sites": [cite(site) for site in answer["sites"]],
+        "assignments": ["\n".join(map(cite, sites)) for sites in answer["assignments"]],
+    }
+    module = base64.b64decode(answer["module"])
+    return CompiledModel(layout, model.lifetime, tuple(answer["read"]), module, source)
+
+
+def cite(site: dict[str, Any]) -> str:
+    """A place in the user's code, in the manner of a traceback."""
+    within = f", in {site['function']}" if site["function"] else ""
+    lines = [f'  File "{site["file"]}", line {site["line"]}{within}']
+    if text := linecache.getline(site["file"], site["line"]).strip():
+        lines.append(f"    {text}")
+    return "\n".join([*lines, site["note"]] if site["note"] else lines)
+
+
+def cache_folder() -> Path:
+    """Where compiled models are kept: `$STRATUS_CACHE`, or `~/.cache/stratus`."""
+    if chosen := os.environ.get("STRATUS_CACHE"):
+        return Path(chosen) / "models"
+    return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "stratus" / "models"
+
+
+@functools.lru_cache(maxsize=32)
+def _answer(request: bytes) -> dict[str, Any]:
+    path = cache_folder() / f"{hashlib.sha256(_compiler_identity() + request).hexdigest()}.json"
+    with contextlib.suppress(OSError, ValueError):
+        return json.loads(path.read_bytes())
+    text = run_compiler(request)
+    # A home that is read-only or full only costs the next run its few seconds.
+    with contextlib.suppress(OSError):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.NamedTemporaryFile(dir=path.parent, delete=False) as partial:
+            partial.write(text)
+        Path(partial.name).replace(path)
+    return json.loads(text)
+
+
+def run_compiler(request: bytes) -> bytes:
+    """The compiler's JSON answer to a captured model."""
+    environment = {k: v for k, v in os.environ.items() if not k.startswith("NUMBA_")}
+    environment |= {
+        "NUMBA_CPU_NAME": "generic",
+        "NUMBA_COLOR_SCHEME": "no_color",
+        "OPENBLAS_NUM_THREADS": "1",
+        "PYTHONHASHSEED": "0",
+        "PYTHONPATH": os.pathsep.join(path for path in sys.path if path),
+    }
+    command = [sys.executable, "-P", "-m", "stratus.model.compiler"]
+    done = subprocess.run(command, input=request, capture_output=True, env=environment)
+    if done.returncode != 0:
+        detail = done.stderr.decode(errors="replace")[-3000:]
+        raise ModelError(f"The model compiler crashed. Please report this:\n{detail}")
+    return done.stdout
+
+
+@functools.cache
+def _compiler_identity() -> bytes:
+    versions = [importlib.metadata.version(name) for name in ("numba", "llvmlite", "numpy")]
+    identity = hashlib.sha256(repr((sys.version, versions)).encode())
+    for path in sorted(Path(__file__).parent.rglob("*.*")):
+        if path.suffix in (".py", ".ll"):
+            identity.update(path.read_bytes())
+    return identity.digest()

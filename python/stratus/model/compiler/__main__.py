@@ -1,0 +1,96 @@
+"""Reads a captured model from standard input, and writes JSON: its module, or what is wrong."""
+
+import base64
+import json
+import pickle
+import re
+import sys
+from typing import Any
+
+from llvmlite import ir
+from numba.core import compiler_lock, errors, typed_passes
+from numba.extending import typeof_impl
+
+from stratus.model.compiler import backend, entries, harness
+from stratus.model.compiler.loops import MAY_CLIP
+from stratus.model.compiler.lowering import ModelLower
+from stratus.model.compiler.unit import Site, Unit
+from stratus.model.compiler.values import I64
+from stratus.model.compiler.views import Views
+from stratus.model.layout import Layout
+from stratus.model.plain import nearby
+
+
+class _NearbyFunction:
+    """What `nearby` is replaced by, since Numba gives types to classes and not to functions."""
+
+
+def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, Any]) -> Any:
+    trigger, aggregate, parameters = (
+        thawer.thaw(roots[name]) for name in ("trigger", "aggregate", "parameters")
+    )
+    unit = ModelLower.unit = Unit(layout, parameters, thawer.files)
+    views = ModelLower.views = Views(unit)
+    views.register()
+    typeof_impl.register(_NearbyFunction)(lambda *_: views.nearby)
+    typed_passes.NativeLowering.lowering_class = ModelLower
+
+    compiled_trigger = trigger and _compile(trigger, views.obs, views.trigger_state, views.emit)
+    compiled_aggregate = _compile(aggregate, views.cell, views.total, views.aggregate_state)
+    trigger_text = compiled_trigger.library.get_llvm_str() if trigger else ""
+    module = ir.Module("entries")
+    entries.add_trigger(unit, module, compiled_trigger)
+    entries.add_aggregate(unit, module, compiled_aggregate)
+    # A skipped turn of a loop would renumber ordered transitions, or leave an array unchanged.
+    may_clip = not layout.ordered and "NRT_MemInfo_" not in trigger_text
+    flag = ir.GlobalVariable(module, I64, MAY_CLIP)
+    flag.initializer, flag.global_constant = I64(int(may_clip)), True
+
+    parts = [str(module), trigger_text, compiled_aggregate.library.get_llvm_str()]
+    return {
+        "module": base64.b64encode(backend.to_webassembly(parts)).decode(),
+        "read": unit.read,
+        "sites": unit.sites,
+        "assignments": [unit.assignments.get(name, []) for name in layout.state],
+    }
+
+
+def _compile(dispatcher: Any, *kinds: Any) -> Any:
+    kinds = kinds[: dispatcher.py_func.__code__.co_argcount]
+    dispatcher.compile(kinds)
+    return dispatcher.overloads[kinds]
+
+
+def explain(error: Exception, files: set[str]) -> dict[str, Any]:
+    """The gist of one of Numba's errors, which can run to pages, and the innermost user's line."""
+    text = re.sub(r"\x1b\[[0-9;]*m", "", str(error))
+    if ours := re.search(r"<<(.*?)>>", text, flags=re.DOTALL):
+        gist = ours[1]
+    else:
+        noise = ("Failed in nopython", "During:", "Pass ", "File ", "Internal error at")
+        lines = [line.strip() for line in text.splitlines()]
+        lines = [line for line in lines if line and not line.startswith(noise)]
+        gist = " ".join(lines[:2]) if lines and lines[0].endswith(":") else "".join(lines[:1])
+    places = re.findall(r'File "(.+?)", line (\d+)|at (\S+) \((\d+)\)', text)
+    for shown, line in [(a or c, b or d) for a, b, c, d in places]:
+        for file in sorted(files):
+            if file.endswith(shown.lstrip("./")):
+                site: Site = {"file": file, "line": int(line), "function": "", "note": ""}
+                return {"error": gist, "site": site}
+    return {"error": gist or type(error).__name__, "site": None}
+
+
+def main() -> None:
+    layout, roots = pickle.load(sys.stdin.buffer)
+    harness.detach_from_this_machine()
+    thawer = harness.Thawer({id(nearby): _NearbyFunction()})
+    try:
+        with compiler_lock.global_compiler_lock:
+            answer = compile_captured(layout, thawer, roots)
+    except (errors.NumbaError, errors.UnsupportedBytecodeError, NotImplementedError) as error:
+        answer = explain(error, thawer.files)
+    json.dump(answer, sys.stdout)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,55 @@
+"""The contract with the host, which `crates/kernel/src/wasm/abi.rs` describes."""
+
+from enum import IntEnum
+
+
+class Slot(IntEnum):
+    """The frame's 64-bit words. One that names a cell is the first of three."""
+
+    PROGRESS = 0
+    ITERATION = 1
+    SHAPE = 2
+    PERIODIC = 5
+    REGION_LOW = 8
+    REGION_HIGH = 11
+    FIRST = 14
+    END = 17
+    COUNT = 20
+    ITEMS = 21
+    OUTPUT = 22
+    LOG_LIMIT = 23
+    ARENA = 24
+    ARENA_END = 25
+    WINDOW_ROW_BYTES = 26
+    PLANES = 27 + 128
+
+
+class Record(IntEnum):
+    """The kinds of record in a trigger's log."""
+
+    POINT = 0
+    SPREAD = 1
+    STATISTICS = 2
+
+
+class Fault(IntEnum):
+    """What `fail` reports."""
+
+    RAISED = 0
+    EMITTED_TOO_FAR = 1
+    READ_TOO_FAR = 2
+
+
+#: Stands for a field that was left out, where zero would not do.
+ABSENT = 0x7FF8_5354_5241_5455
+
+#: An item starts with the y and x at which the region sees its nearest cell.
+ITEM_HEADER_BYTES = 8
+
+_MATH = (
+    "acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 fmax fmin "
+    "fmod hypot ldexp lgamma log log10 log1p log2 nextafter pow round sin sinh tan tanh tgamma"
+)
+
+#: The functions that a module may import.
+OFFERED = {"fail", "flush", "fma"} | {name + end for name in _MATH.split() for end in ("", "f")}

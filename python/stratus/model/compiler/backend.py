@@ -1,0 +1,96 @@
+"""LLVM to one WebAssembly module. The object file needs no linker: a node loads it as it is."""
+
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+from llvmlite import binding as llvm
+
+from stratus.model.compiler.abi import OFFERED
+from stratus.model.compiler.views import Mistake
+
+TRIPLE = "wasm32-unknown-unknown"
+FEATURES = "+simd128,+nontrapping-fptoint,+bulk-memory,+sign-ext,+mutable-globals"
+EXPORTS = ("trigger", "aggregate")
+MOST_MODULE_BYTES = 8 << 20
+
+
+def to_webassembly(parts: list[str]) -> bytes:
+    """Links modules of unoptimised LLVM with the runtime, and compiles them."""
+    llvm.initialize_all_targets()
+    llvm.initialize_all_asmprinters()
+    # Enough to unroll a row of `nearby`.
+    llvm.set_option("stratus", "-unroll-threshold=1500")
+    target = llvm.Target.from_triple(TRIPLE)
+    machine = target.create_target_machine(
+        "mvp", FEATURES, opt=3, reloc="static", codemodel="default"
+    )
+    runtime = (Path(__file__).parent / "runtime.ll").read_text()
+    module, *others = [_parse(text, machine) for text in [runtime, *map(_adapt, parts)]]
+    for other in others:
+        module.link_in(other)
+    for symbol in [*module.functions, *module.global_variables]:
+        if not symbol.is_declaration and symbol.name not in EXPORTS:
+            symbol.linkage = "internal"
+    _optimise(module, machine)
+    needed = [s.name for s in [*module.functions, *module.global_variables] if s.is_declaration]
+    _require_offered([name for name in needed if not name.startswith("llvm.")])
+    code = _without_custom_sections(machine.emit_object(module))
+    if len(code) > MOST_MODULE_BYTES:
+        raise Mistake("its code and tables take over 8 MiB. Keep large arrays in the state.")
+    return code
+
+
+def _adapt(text: str) -> str:
+    text = re.sub(r"^target (triple|datalayout) = .*$", "", text, flags=re.MULTILINE)
+    text = re.sub(r"@llvm\.copysign\.(f32|f64)", r"@copysign_\1", text)
+    for name in EXPORTS:
+        definition = rf'^(define \S+ @"{name}"\(.*\))'
+        text = re.sub(definition, rf'\1 "wasm-export-name"="{name}"', text, flags=re.MULTILINE)
+    return text
+
+
+def _parse(text: str, machine: llvm.TargetMachine) -> llvm.ModuleRef:
+    target = f'target datalayout = "{machine.target_data}"\ntarget triple = "{TRIPLE}"\n'
+    return llvm.parse_assembly(target + text)
+
+
+def _optimise(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> None:
+    """With no fast-math flags, nothing here reorders or fuses arithmetic."""
+    module.verify()
+    tuning = llvm.create_pipeline_tuning_options(speed_level=3)
+    tuning.slp_vectorization, tuning.loop_vectorization = True, False
+    passes = llvm.create_pass_builder(machine, tuning)
+    passes.getModulePassManager().run(module, passes)
+
+
+def _require_offered(names: list[str]) -> None:
+    missing = sorted(set(names) - OFFERED)
+    if any("random" in name or "rnd" in name for name in missing):
+        raise Mistake(
+            "it draws random numbers, which would differ between machines. "
+            "Hash the cell's position and the iteration instead."
+        )
+    if missing:
+        raise Mistake(
+            f"it needs {', '.join(missing[:3])}, which nodes do not offer. A model may use "
+            "numbers, tuples, lists, arrays and `math`, but no strings, dicts or np.linalg."
+        )
+
+
+def _without_custom_sections(code: bytes) -> bytes:
+    """They hold the names of symbols, which should not make one model differ from another."""
+    return code[:8] + b"".join(section for section in _sections(code) if section[0] != 0)
+
+
+def _sections(code: bytes) -> Iterator[bytes]:
+    start = 8
+    while start < len(code):
+        size, end = 0, start + 1
+        for shift in range(0, 35, 7):
+            size |= (code[end] & 0x7F) << shift
+            end += 1
+            if code[end - 1] < 0x80:
+                break
+        yield code[start : end + size]
+        start = end + size

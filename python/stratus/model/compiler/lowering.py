@@ -1,0 +1,204 @@
+"""Numba's lowering, extended to the views and to failures that know their line."""
+
+from typing import Any, ClassVar
+
+from llvmlite import ir as llvm
+from numba import types
+from numba.core import cgutils, ir, lowering
+
+from stratus.model.compiler.abi import Fault, Slot
+from stratus.model.compiler.loops import RAISES, find_loops
+from stratus.model.compiler.scope import Scope
+from stratus.model.compiler.unit import Site, Unit, site_at
+from stratus.model.compiler.values import F64, I32, Value, call
+from stratus.model.compiler.views import Method, Mistake, View, Views
+from stratus.model.layout import AXES, Margin
+
+
+class ModelLower(lowering.Lower):
+    """Lowers every function, though only the user's own can hold a view."""
+
+    unit: ClassVar[Unit]
+    views: ClassVar[Views]
+
+    def pre_lower(self) -> None:
+        super().pre_lower()
+        self.is_users = self.func_ir.loc.filename in self.unit.files
+        self.loops = (
+            find_loops(self.blocks, self.fndesc.typemap, self.views) if self.is_users else {}
+        )
+        if self.is_users:
+            self.function.attributes.add("alwaysinline")
+
+    def lower_block(self, block: ir.Block) -> None:
+        self.label = next(label for label, other in self.blocks.items() if other is block)
+        super().lower_block(block)
+
+    def lower_inst(self, inst: ir.Inst) -> None:
+        if not self.is_users or isinstance(inst, ir.Return):
+            return super().lower_inst(inst)
+        if isinstance(inst, ir.Print):
+            raise Mistake("nodes cannot print. Use `stratus.step` to run it as Python.", self.loc)
+        if isinstance(inst, RAISES):
+            self._fail(self._site(_describe_raise(inst)))
+            return self.builder.unreachable()
+        if isinstance(inst, ir.SetAttr) and isinstance(self.typeof(inst.target.name), View):
+            return self._assign(inst)
+        loop = self.loops.get(inst.target) if isinstance(inst, ir.Jump) else None
+        if loop and self.label not in loop.body:
+            loop.enter(self._scope(loop.iterator))
+        started, count = self.builder.block, len(self.function.blocks)
+        super().lower_inst(inst)
+        # Whatever returns from here, other than a `return`, is an exception on its way up.
+        blocks = [started, *self.function.blocks[count:]]
+        if exits := [block for block in blocks if isinstance(block.terminator, llvm.Ret)]:
+            site = self._site(_describe_exception(inst))
+            for block in exits:
+                with self.builder.goto_block(block):
+                    self._fail(site)
+
+    def lower_expr(self, resty: Any, expr: ir.Expr) -> Any:
+        subject = {"call": "func", "getattr": "value", "iternext": "value", "getiter": "value"}
+        subject |= {"getitem": "value", "static_getitem": "value"}
+        var = getattr(expr, subject[expr.op]) if expr.op in subject else None
+        kind = self.typeof(var.name) if var else None
+        if not (isinstance(kind, View) or kind == self.views.cells):
+            return super().lower_expr(resty, expr)
+        if expr.op == "getiter":
+            return self.loadvar(var.name)
+        if expr.op == "iternext":
+            return self._next_cell(self._scope(var), resty)
+        if expr.op == "call":
+            result, result_type = self._call(kind, expr), self.fndesc.calltypes[expr].return_type
+        elif expr.op == "getattr":
+            result = self._attribute(self._scope(var), kind, expr.attr)
+            result_type = kind.attributes[expr.attr]
+        else:
+            index = expr.index if expr.op == "getitem" else expr.index_var
+            scope, index = self._scope(var), self._numbers([index], types.int64)
+            cell = scope.read(index, self._reach(kind), self._site())
+            result, result_type = self._tuple(self.views.stored, cell), self.views.stored
+        return self.context.cast(self.builder, result, result_type, resty)
+
+    def _scope(self, var: ir.Var) -> Scope:
+        return Scope(self.unit.layout, self.builder, self.loadvar(var.name))
+
+    def _here(self, note: str = "") -> Site:
+        return site_at(self.loc, self.func_ir.func_id.func_name, note)
+
+    def _site(self, note: str = "") -> int:
+        return self.unit.add_site(self._here(note))
+
+    def _fail(self, site: int) -> None:
+        numbers = [I32(int(Fault.RAISED)), I32(site), 0, 0, 0]
+        call(self.builder, "fail", *(Value(self.builder, number) for number in numbers))
+
+    def _tuple(self, kind: types.Type, values: list[Value]) -> Any:
+        return self.context.make_tuple(self.builder, kind, [value.raw for value in values])
+
+    def _numbers(self, variables: list[ir.Var], to: types.Type) -> list[Value]:
+        """The values of numbers and of tuples of numbers, in one list."""
+        found = []
+        for var in variables:
+            value, kind = self.loadvar(var.name), self.typeof(var.name)
+            if isinstance(kind, types.BaseTuple):
+                found += zip(
+                    cgutils.unpack_tuple(self.builder, value, len(kind)), kind, strict=True
+                )
+            else:
+                found.append((value, kind))
+        return [Value(self.builder, self.context.cast(self.builder, *pair, to)) for pair in found]
+
+    def _reach(self, state: View) -> Margin:
+        if "aggregate:" in state.name:
+            return self.unit.layout.neighbours
+        self.unit.note_read(self.unit.layout.read)
+        return self.unit.layout.read
+
+    def _attribute(self, scope: Scope, view: View, name: str) -> Any:
+        kind = view.attributes[name]
+        if isinstance(kind, Method | types.Module):
+            return scope.pointer
+        if f"{view.label}.{name}" in scope.numbers:
+            return scope[f"{view.label}.{name}"].raw
+        if name == "iteration":
+            return scope.frame(Slot.ITERATION).raw
+        if name == "shape":
+            return self._tuple(kind, [scope.frame(Slot.SHAPE + a) for a in scope.layout.axes])
+        return scope[f"centre.{AXES.index(name)}"].raw
+
+    def _assign(self, inst: ir.SetAttr) -> None:
+        view, given = self.typeof(inst.target.name), self.typeof(inst.value.name)
+        if view != self.views.cell or inst.attr not in self.unit.layout.state:
+            raise Mistake(f"`{view.label}.{inst.attr}` can only be read.", self.loc)
+        kind = view.attributes[inst.attr]
+        allowed = (types.Integer, types.Boolean, *[types.Float] * (kind == types.float64))
+        if not isinstance(given, allowed):
+            advice = " Use `round` or `int`." if isinstance(given, types.Float) else ""
+            raise Mistake(f"`cell.{inst.attr}` cannot hold a {given}.{advice}", self.loc)
+        self.unit.assignments.setdefault(inst.attr, []).append(self._here())
+        self._scope(inst.target)[f"cell.{inst.attr}"] = self._numbers([inst.value], kind)[0]
+
+    def _next_cell(self, scope: Scope, pair_type: Any) -> Any:
+        cell, more = self.loops[self.label].advance(scope, self.blkmap[self.label])
+        pair = self.context.make_helper(self.builder, pair_type)
+        pair.first = cell[0].raw if len(cell) == 1 else self._tuple(pair_type.first_type, cell)
+        pair.second = more.raw
+        return pair._getvalue()
+
+    def _call(self, method: Method, expr: ir.Expr) -> Any:
+        if method == self.views.nearby:
+            return self.loadvar(expr.args[0].name)
+        scope = self._scope(expr.func)
+        args = [*expr.args, expr.vararg] if expr.vararg else expr.args
+        values = {name: self._numbers([var], types.float64)[0] for name, var in expr.kws}
+        if method.label == "interpolate":
+            return self._tuple(self.views.interpolated, self._interpolate(scope, method, args))
+        if method.label == "emit":
+            scope.emit(self._numbers(args, types.int64), values, self._site())
+        elif method.label == "emit.spread":
+            scope.spread(self._weights(scope, args[1:]), values, self._site())
+        else:
+            scope.count(values, self._site())
+        return self.context.get_dummy_value()
+
+    def _interpolate(self, scope: Scope, method: Method, args: list[ir.Var]) -> list[Value]:
+        if self.typeof(args[0].name) == self.views.obs:
+            self.unit.note_read([int(axis in scope.layout.axes) for axis in range(3)])
+            return scope.interpolate_at_observation()
+        place = self._numbers(args, types.float64)
+        return scope.interpolate_at(place, self._reach(method), self._site())
+
+    def _weights(self, scope: Scope, windows: list[ir.Var]) -> list[Value]:
+        """Each axis's window, at the distance of each index within reach."""
+        layout, weights = scope.layout, []
+        for axis, window in zip(layout.axes, windows * layout.ndim, strict=False):
+            compiled = self.typeof(window.name).dispatcher.overloads[types.float64,]
+            self.context.add_linking_libs([compiled.library])
+            centre = scope[f"centre.{axis}"].to(F64)
+            for offset in range(-layout.emit[axis], layout.emit[axis] + 1):
+                distance = (centre + float(offset) - scope.position(axis)).abs()
+                weight = self.context.call_internal(
+                    self.builder, compiled.fndesc, compiled.signature, [distance.raw]
+                )
+                kind = compiled.signature.return_type
+                weights.append(scope.value(self.context.cast(self.builder, weight, kind, types.f8)))
+        return weights
+
+
+def _describe_raise(inst: Any) -> str:
+    kind = getattr(inst, "exc_class", None)
+    constants = [str(a) for a in getattr(inst, "exc_args", None) or () if not isinstance(a, ir.Var)]
+    return ": ".join([kind.__name__ if kind else "Exception", *constants])
+
+
+def _describe_exception(inst: ir.Inst) -> str:
+    """Numba's own exceptions are not kept, but each kind of operation raises only one."""
+    value = getattr(inst, "value", None)
+    operation = value.op if isinstance(value, ir.Expr) else type(inst).__name__.lower()
+    if operation.endswith(("getitem", "setitem")):
+        return "IndexError: index out of range"
+    name = getattr(getattr(value, "fn", None), "__name__", "") if "binop" in operation else ""
+    if name.endswith(("div", "mod")):
+        return "ZeroDivisionError: division by zero"
+    return "A function that this line calls refused its arguments."

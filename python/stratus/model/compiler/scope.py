@@ -1,0 +1,205 @@
+"""The variables of one call from the host, and the operations that a model does on them.
+
+They live in one structure on the stack. Once everything is inlined LLVM keeps them in registers.
+"""
+
+from collections.abc import Sequence
+from typing import Any
+
+from llvmlite import ir
+from numba.core import cgutils
+
+from stratus.model.compiler.abi import ABSENT, Fault, Record, Slot
+from stratus.model.compiler.values import F64, I8, I32, I64, STORED, Value, call
+from stratus.model.folds import Max, Min
+from stratus.model.layout import AXES, Layout, Margin, record_dtype
+
+#: Further than any index, and still exact as a float.
+FAR = 2**40
+
+
+def wide(dtype: str) -> ir.Type:
+    return F64 if dtype.startswith("f") else I64
+
+
+class Scope:
+    """`centre` is the current cell, or the current observation's nearest. The model counts cells
+    from there without wrapping; adding `shift` gives the index at which the region sees them."""
+
+    def __init__(self, layout: Layout, builder: ir.IRBuilder, pointer: Any = None) -> None:
+        self.layout, self.builder = layout, builder
+        kinds: dict[str, ir.Type] = dict.fromkeys(["frame", "item", "log"], I64)
+        kinds |= {f"{name}.{axis}": I64 for name in ("centre", "shift") for axis in range(3)}
+        kinds |= {f"obs.{name}": wide(dtype) for name, dtype in layout.observation.items()}
+        kinds |= {f"cell.{name}": wide(dtype) for name, dtype in layout.state.items()}
+        kinds |= {f"total.{name}": F64 for name in layout.transition}
+        self.numbers = {name: number for number, name in enumerate(kinds)}
+        structure = ir.LiteralStructType(list(kinds.values()))
+        if pointer is None:
+            pointer = cgutils.alloca_once(builder, structure)
+        self.variables = builder.bitcast(pointer, structure.as_pointer())
+        self.pointer = builder.bitcast(pointer, I8.as_pointer())
+
+    def _place(self, name: str) -> Any:
+        return cgutils.gep_inbounds(self.builder, self.variables, 0, self.numbers[name])
+
+    def __getitem__(self, name: str) -> Value:
+        return self.value(self.builder.load(self._place(name)))
+
+    def __setitem__(self, name: str, value: Value) -> None:
+        self.builder.store(value.raw, self._place(name))
+
+    def value(self, raw: Any) -> Value:
+        return Value(self.builder, raw)
+
+    def frame(self, slot: int) -> Value:
+        return self["frame"].load(I64, 8 * slot)
+
+    def position(self, axis: int) -> Value:
+        return self[f"obs.{AXES[axis]}"].to(F64)
+
+    def edges(self, axis: int) -> tuple[Value, Value]:
+        """The first and last index along an axis. A periodic axis has none to speak of."""
+        wraps = self.frame(Slot.PERIODIC + axis) > 0
+        last = self.frame(Slot.SHAPE + axis) - 1
+        return self.value(-FAR).where(wraps, 0), self.value(FAR).where(wraps, last)
+
+    def fail(self, fault: Fault, site: int, offsets: Sequence[Value] = ()) -> None:
+        padded = [self.value(0)] * (3 - len(offsets)) + list(offsets)
+        call(self.builder, "fail", self.value(I32(int(fault))), self.value(I32(site)), *padded)
+
+    def _require_within(self, offsets: list[Value], reach: Margin, fault: Fault, site: int) -> None:
+        near = self.value(cgutils.true_bit)
+        for axis, offset in zip(self.layout.axes, offsets, strict=True):
+            near &= offset.within(reach[axis])
+        with self.builder.if_then(self.builder.not_(near.raw), likely=False):
+            self.fail(fault, site, [offset.to(I64) for offset in offsets])
+
+    def _offsets(self, place: list[Value]) -> list[Value]:
+        centre = [self[f"centre.{axis}"] for axis in self.layout.axes]
+        return [p - c.to(p.raw.type) for p, c in zip(place, centre, strict=True)]
+
+    def address_part(self, axis: int, index: Value) -> Value:
+        """What an index along one axis adds to a cell's address in the window."""
+        if axis == 0:
+            table = self["frame"] + (index - self["centre.0"] + Slot.PLANES) * 8
+            return table.load(I64)
+        cell_bytes = record_dtype(self.layout.state).itemsize
+        stride = self.frame(Slot.WINDOW_ROW_BYTES) if axis == 1 else cell_bytes
+        return (index + self[f"shift.{axis}"]) * stride
+
+    def plane(self) -> Value:
+        """The address part of the axes that a grid of fewer dimensions lacks."""
+        return self.frame(Slot.PLANES) if self.layout.ndim < 3 else self.value(0)
+
+    def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Value]:
+        """Each field of a packed record, widened."""
+        values, offset = {}, 0
+        for name, dtype in fields.items():
+            values[name] = address.load(STORED[dtype], offset).to(wide(dtype))
+            offset += int(dtype[1])
+        return values
+
+    def read(self, index: list[Value], reach: Margin, site: int) -> list[Value]:
+        """`state[index]`. Beyond an edge, the edge's own cell stands in."""
+        self._require_within(self._offsets(index), reach, Fault.READ_TOO_FAR, site)
+        address = self.plane()
+        for axis, along in zip(self.layout.axes, index, strict=True):
+            first, last = self.edges(axis)
+            address += self.address_part(axis, along.at_least(first).at_most(last))
+        return list(self.load_record(address, self.layout.state).values())
+
+    def interpolate_at_observation(self) -> list[Value]:
+        """The position is on the grid and within half a cell of the centre, so needs no checks."""
+        brackets = []
+        for axis in self.layout.axes:
+            position, (first, last) = self.position(axis), self.edges(axis)
+            low = position.to(I64).at_most(last - 1).at_least(first)
+            brackets.append((position, low, (low + 1).at_most(last)))
+        return self._interpolate(brackets)
+
+    def interpolate_at(self, place: list[Value], reach: Margin, site: int) -> list[Value]:
+        self._require_within(self._offsets(place), reach, Fault.READ_TOO_FAR, site)
+        brackets = []
+        for axis, position in zip(self.layout.axes, place, strict=True):
+            (first, last), centre = self.edges(axis), self[f"centre.{axis}"]
+            first = first.at_least(centre - reach[axis])
+            position = position.at_least(first.to(F64)).at_most(last.to(F64))
+            low = position.floor().to(I64).at_most(last - 1).at_least(first)
+            brackets.append((position, low, (low + 1).at_most(last).at_most(centre + reach[axis])))
+        return self._interpolate(brackets)
+
+    def _interpolate(self, brackets: list[tuple[Value, Value, Value]]) -> list[Value]:
+        """`a + f * (b - a)` along x, then y, then z, on two fields at a time where it can."""
+        corners, fractions = [self.plane()], []
+        for axis, (position, low, high) in zip(self.layout.axes, brackets, strict=True):
+            parts = [self.address_part(axis, low), self.address_part(axis, high)]
+            corners = [corner + part for corner in corners for part in parts]
+            fractions.append(position - low.to(F64))
+        results = []
+        for dtype, offset, width in _groups(list(self.layout.state.values())):
+            values = [self._load_lanes(corner, dtype, offset, width) for corner in corners]
+            for fraction in reversed(fractions):
+                f = self._splat(fraction, width)
+                values = [a + f * (b - a) for a, b in zip(values[::2], values[1::2], strict=True)]
+            results += self._lanes(values[0], width)
+        return results
+
+    def _load_lanes(self, address: Value, dtype: str, offset: int, width: int) -> Value:
+        if width == 1:
+            return address.load(STORED[dtype], offset).to(F64)
+        return address.load(ir.VectorType(STORED[dtype], 2), offset).to(ir.VectorType(F64, 2))
+
+    def _splat(self, value: Value, width: int) -> Value:
+        if width == 1:
+            return value
+        vector = ir.VectorType(F64, width)(None)
+        for lane in range(width):
+            vector = self.builder.insert_element(vector, value.raw, I32(lane))
+        return self.value(vector)
+
+    def _lanes(self, value: Value, width: int) -> list[Value]:
+        if width == 1:
+            return [value]
+        return [self.value(self.builder.extract_element(value.raw, I32(n))) for n in range(width)]
+
+    def emit(self, index: list[Value], values: dict[str, Value], site: int) -> None:
+        offsets = self._offsets(index)
+        self._require_within(offsets, self.layout.emit, Fault.EMITTED_TOO_FAR, site)
+        packed = self.value(0)
+        for axis, offset in zip(self.layout.axes, offsets, strict=True):
+            packed |= (offset & 0xFFFF) << (16 * axis)
+        self._append(Record.POINT, site, [packed, *self._transition(values)])
+
+    def spread(self, weights: list[Value], values: dict[str, Value], site: int) -> None:
+        missing_axes = [self.value(F64(1.0))] * (3 - self.layout.ndim)
+        self._append(Record.SPREAD, site, [*self._transition(values), *missing_axes, *weights])
+
+    def count(self, values: dict[str, Value], site: int) -> None:
+        words = [values.get(name, self.value(0)) for name in self.layout.statistics]
+        self._append(Record.STATISTICS, site, words)
+
+    def _transition(self, values: dict[str, Value]) -> list[Value]:
+        return [
+            values.get(name, self.value(ABSENT if isinstance(fold, Min | Max) else 0))
+            for name, fold in self.layout.transition.items()
+        ]
+
+    def _append(self, kind: Record, site: int, words: list[Value]) -> None:
+        log = self["log"]
+        for number, word in enumerate([(self["item"] << 32) | (kind | site << 8), *words]):
+            log.store(word, 8 * number)
+        end = self["log"] = log + 8 * (1 + len(words))
+        with self.builder.if_then((end > self.frame(Slot.LOG_LIMIT)).raw, likely=False):
+            call(self.builder, "flush", end.to(I32))
+            self["log"] = self.frame(Slot.OUTPUT)
+
+
+def _groups(dtypes: list[str]) -> list[tuple[str, int, int]]:
+    """The fields in runs of one, or of two floats of one type: their type, offset and number."""
+    groups, offset = [], 0
+    while dtypes:
+        width = 2 if dtypes[0].startswith("f") and dtypes[1:2] == dtypes[:1] else 1
+        groups.append((dtypes[0], offset, width))
+        offset, dtypes = offset + width * int(dtypes[0][1]), dtypes[width:]
+    return groups

@@ -1,0 +1,41 @@
+"""A model's declaration, made definite for a grid of some number of dimensions."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from stratus.model.folds import Fold, Ordered, Sum
+
+AXES = ("z", "y", "x")
+
+#: A distance in cells along z, y and x.
+Margin = tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class Layout:
+    """Everything about a model but its code. A grid has the last `ndim` of the three axes."""
+
+    ndim: int
+    state: dict[str, str]
+    observation: dict[str, str]
+    transition: dict[str, Fold]
+    statistics: dict[str, Sum]
+    emit: Margin
+    read: Margin
+    neighbours: Margin
+
+    @property
+    def axes(self) -> range:
+        """The numbers of the axes that the model's indices stand for."""
+        return range(3 - self.ndim, 3)
+
+    @property
+    def ordered(self) -> bool:
+        """Whether `aggregate` sees every transition, not totals."""
+        return any(isinstance(fold, Ordered) for fold in self.transition.values())
+
+
+def record_dtype(fields: dict[str, str]) -> np.dtype:
+    """The packed little-endian record in which nodes hold these fields."""
+    return np.dtype([(name, f"<{dtype}") for name, dtype in fields.items()])

@@ -1,0 +1,108 @@
+"""The inputs of a run in one process, checked and packed as a cluster would."""
+
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import xarray as xr
+
+from stratus.client import batches as tables
+from stratus.client.initial import Initial, InitialLike
+from stratus.errors import InvalidError
+from stratus.grid import Grid
+from stratus.model.definition import Model
+from stratus.model.layout import AXES, record_dtype
+
+#: An origin is a batch's number, followed by this many bits of row number.
+ROW_BITS = 24
+
+
+@dataclass(frozen=True)
+class Problem:
+    """A model, its grid and first cells, and its batches as (first iteration, rows)."""
+
+    model: Model
+    grid: Grid
+    cells: np.ndarray
+    batches: list[tuple[int, np.ndarray]]
+
+    @staticmethod
+    def gather(
+        model: Model,
+        initial: InitialLike,
+        batches: Iterable[tuple[int, Any]],
+        shape: Sequence[int] | None,
+        periodic: bool | Sequence[bool] | None,
+        grid: Grid | None,
+    ) -> "Problem":
+        if not isinstance(model, Model):
+            raise InvalidError(f"A {type(model).__name__} is not a `stratus.Model`.")
+        source = Initial(initial)
+        shape = grid.shape if grid else shape or source.shape(list(model.state))
+        if shape is None:
+            raise InvalidError("`initial` does not show the grid's shape. Give `shape=`.")
+        grid = grid or source.grid(shape) or Grid(shape)
+        if periodic is not None:
+            grid = Grid(
+                shape,
+                origin=grid.origin,
+                spacing=grid.spacing,
+                projection=grid.crs,
+                periodic=periodic,
+            )
+        cells = source.cells(record_dtype(model.state), shape, tuple(slice(0, n) for n in shape))
+        packed = []
+        for sequence, batch in enumerate(batches):
+            if not (isinstance(batch, tuple | list) and len(batch) == 2 and int(batch[0]) >= 1):
+                raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
+            packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
+        return Problem(model, grid, cells, packed)
+
+    def dataset(self, cells: np.ndarray, iteration: int, statistics: list[list[int]]) -> xr.Dataset:
+        """The answer. `statistics` has each iteration's, in quanta."""
+        axes, model = AXES[-cells.ndim :], self.model
+        fields = {
+            name: (axes, cells[name].copy(), model.attributes.get(name)) for name in model.state
+        }
+        totals = {
+            name: [row[column] * fold.quantum for row in statistics]
+            for column, (name, fold) in enumerate(model.statistics.items())
+        }
+        return xr.Dataset(fields, attrs={"iteration": iteration, "statistics": totals})
+
+
+def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
+    body = pa.py_buffer(tables.encode(observations, list(model.observation), grid))
+    is_parquet = body[:4] == b"PAR1"
+    table = (
+        pq.read_table(pa.BufferReader(body)) if is_parquet else pa.ipc.open_stream(body).read_all()
+    )
+    rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
+    rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
+
+    def require(good: np.ndarray, column: str, complaint: str) -> None:
+        if not good.all():
+            raise InvalidError(
+                f"In row {good.argmin()} of batch {sequence}, `{column}` {complaint}."
+            )
+
+    for name, dtype in model.observation.items():
+        if name not in table.column_names:
+            if name in AXES[: -len(grid.shape)]:
+                continue
+            raise InvalidError(f"Batch {sequence} has no column `{name}`.")
+        values = table[name].to_numpy()
+        if values.dtype.kind not in ("iuf" if dtype.startswith("f") else "iu"):
+            raise InvalidError(f"`{name}` in batch {sequence} is {values.dtype}, not {dtype}.")
+        with np.errstate(over="ignore"):
+            rows[name] = values
+        fits = np.isfinite(rows[name]) if dtype.startswith("f") else rows[name] == values
+        require(fits, name, f"is missing, not finite or beyond {dtype}")
+    missing = 3 - len(grid.shape)
+    ends = [n if wraps else n - 1 for n, wraps in zip(grid.shape, grid.periodic, strict=True)]
+    for axis, end in zip(AXES, [0] * missing + ends, strict=True):
+        require((rows[axis] >= 0) & (rows[axis] <= np.float64(end)), axis, "is off the grid")
+    return rows

@@ -1,0 +1,92 @@
+"""The answer that every cluster must give, bit for bit."""
+
+import contextlib
+import json
+import subprocess
+from collections.abc import Iterable, Sequence
+from typing import IO, Any
+
+import numpy as np
+import xarray as xr
+
+from stratus import binary
+from stratus.client.initial import InitialLike
+from stratus.errors import Error, InvalidError, ModelError
+from stratus.grid import Grid
+from stratus.model import Model
+from stratus.model.problem import Problem
+from stratus.progress import bar
+
+
+def reference(
+    model: Model,
+    initial: InitialLike,
+    batches: Iterable[tuple[int, Any]] = (),
+    until: int = 1,
+    *,
+    start: int = 0,
+    shape: Sequence[int] | None = None,
+    periodic: bool | Sequence[bool] | None = None,
+    grid: Grid | None = None,
+    progress: bool | None = None,
+) -> xr.Dataset:
+    """Runs a model in one process, on the whole grid, with no blocks and no halos.
+
+    Args:
+        model: The model. It runs compiled, with the same math functions as on a node.
+        initial: The state of iteration `start`, in any form that `cluster.simulation` takes.
+        batches: `(ack.first_iteration, table)` for each batch, in the order of `ack.sequence`.
+        until: The iteration to stop at.
+
+    Returns:
+        That iteration's state. `attrs["statistics"]` maps each declared statistic to a list of its
+        value in each iteration.
+    """
+    if not 0 <= start <= until:
+        raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
+    problem = Problem.gather(model, initial, batches, shape, periodic, grid)
+    job, pipe = _job(problem, int(start), int(until)), subprocess.PIPE
+    with subprocess.Popen([binary.path(), "reference"], stdin=pipe, stdout=pipe) as process:
+        assert process.stdin is not None
+        assert process.stdout is not None
+        try:
+            # If it died, its exit status says more than the broken pipe would.
+            with contextlib.suppress(BrokenPipeError), process.stdin:
+                process.stdin.write(json.dumps(job).encode() + b"\n")
+                for array in [problem.cells, *(rows for _, rows in problem.batches)]:
+                    process.stdin.write(array.reshape(-1).view("u1").data)
+            statistics = _follow(process.stdout, until - start, progress)
+            packed = process.stdout.read()
+        except BaseException:
+            process.kill()
+            raise
+    if process.returncode != 0:
+        raise Error(f"The reference ended with status {process.returncode}. Is memory short?")
+    cells = np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape)
+    return problem.dataset(cells, until, statistics)
+
+
+def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:
+    grid, missing = problem.grid, 3 - problem.cells.ndim
+    return {
+        "model": problem.model.compile(problem.cells.ndim).to_json(),
+        "grid": {
+            "shape": [1] * missing + list(grid.shape),
+            "periodic": [False] * missing + list(grid.periodic),
+        },
+        "start": start,
+        "until": until,
+        "batches": [{"first_iteration": k, "rows": len(rows)} for k, rows in problem.batches],
+    }
+
+
+def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[list[int]]:
+    statistics: list[list[int]] = []
+    with bar(progress, "reference", iterations, "iteration") as shown:
+        while len(statistics) < iterations and (line := reports.readline()):
+            report = json.loads(line)
+            if "failure" in report:
+                raise ModelError(f"The model failed {report['failure']}")
+            statistics.append(report["statistics"])
+            shown.update()
+    return statistics
