@@ -53,6 +53,7 @@ pub struct Ticket(pub u64);
 /// What has happened.
 #[derive(Debug)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
+#[allow(clippy::large_enum_variant, reason = "an event is moved twice and then dropped")]
 pub enum Event {
     /// Another node asks a question, to be ended by [`Effect::Answer`].
     Asked { ticket: Ticket, message: Bytes },

@@ -1,59 +1,53 @@
-//! What a node does, with no socket, file, clock or thread.
+//! What a node does, with no socket, file, clock or thread: a [`Node`] takes [`Event`]s and
+//! returns [`Effect`]s, so that a simulator can run the very code that a cluster runs.
+//!
+//! # The idea
+//!
+//! Every value has a name that is never reused, and is a pure function of other named values. A
+//! block's state after iteration k depends only on the state around it after k-1 and on the
+//! batches of k. So any node may compute or hold any block at any time, and whoever needs a value
+//! asks for it by name. A question about a value that is not computed yet waits until it is.
+//! Halos, copies, takeovers, migration, repair and reads are all these same questions.
+//!
+//! # The parts
+//!
+//! | module | what it does |
+//! |---|---|
+//! | [`ledger`] | what the cluster has agreed on; every node keeps a replica |
+//! | `coordinator` | on the leader: commits, opens, plans, and decides who is late |
+//! | `member` | follows the leader, joins, reports, repairs and leaves |
+//! | `client` | takes in batches and initial states, and reads commits |
+//! | `worker` | takes the steps and holds the copies that the ledger gives this node |
+//! | `fetch` | asks other nodes for values, and answers them |
+//! | `shelf` | the values that this node holds, on disk and in memory |
+//! | `runtime` | lets all of these be written as `async` functions over events and effects |
 
-#![allow(dead_code, unused_imports)]
-
+mod client;
+mod context;
+mod coordinator;
 mod event;
+mod fetch;
 mod ids;
 pub mod ledger;
+mod member;
+mod message;
+mod meter;
+mod node;
 mod request;
+mod runtime;
+mod shelf;
 mod status;
-mod message {
-    pub(crate) fn encode(value: &impl serde::Serialize) -> bytes::Bytes {
-        postcard::to_stdvec(value).expect("every message can be encoded").into()
-    }
-}
+mod worker;
 
-pub use event::*;
-pub use ids::*;
+pub use event::{
+    Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output, Priority,
+    Record, Ticket, Time,
+};
+pub use ids::{
+    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, RunId, SimId, StateId, Term,
+};
 pub use ledger::{Ledger, Log};
+pub use node::Node;
 pub use request::{Error, Request, Response};
-pub use status::*;
+pub use status::{Activity, BlockStatus, Counters, Holdup, NodeStatus, Progress, Status};
 pub use stratus_planner::NodeId;
-
-/// One node. It is not `Send`: make it on the thread that drives it.
-pub struct Node(std::rc::Rc<std::cell::RefCell<Ledger>>);
-
-impl Node {
-    /// A node whose disk holds `found`. Call [`Node::advance`] next.
-    pub fn new(_config: Config, _found: Vec<Found>) -> Node {
-        Node(Default::default())
-    }
-
-    /// Takes note of an event. Nothing comes of it until [`Node::advance`].
-    pub fn handle(&mut self, _event: Event) {}
-
-    /// Does all that can be done at `now`, and returns what it wants done.
-    pub fn advance(&mut self, _now: Time) -> Vec<Effect> {
-        Vec::new()
-    }
-
-    /// When to advance it again if nothing happens.
-    pub fn wake_at(&self) -> Option<Time> {
-        None
-    }
-
-    /// Its replica of the ledger.
-    pub fn ledger(&self) -> std::cell::Ref<'_, Ledger> {
-        self.0.borrow()
-    }
-
-    /// Its id, once it has joined.
-    pub fn id(&self) -> Option<NodeId> {
-        None
-    }
-
-    /// What it has done so far.
-    pub fn counters(&self) -> Counters {
-        Counters::default()
-    }
-}

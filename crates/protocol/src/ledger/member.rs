@@ -143,7 +143,7 @@ impl Ledger {
 
     /// Refuses new work if two copies cannot be made.
     pub fn check_durability(&self) -> Result<(), Error> {
-        if self.machines(Member::works) >= 2 {
+        if self.machines(Member::works) >= 2 && self.voters.len() >= 2 {
             return Ok(());
         }
         let troubled = self.members.iter().find(|m| m.presence == Presence::Late(Cause::Disk));

@@ -6,6 +6,7 @@
 
 mod checkpoint;
 mod command;
+mod copies;
 mod decision;
 mod log;
 mod member;
@@ -22,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 pub use checkpoint::{Checkpoint, Holders};
 pub(crate) use command::Command;
+pub(crate) use copies::Need;
 pub(crate) use decision::{Commit, Decision};
 pub use log::Log;
 pub(crate) use log::{Entry, Feed};

@@ -33,6 +33,8 @@ pub(crate) struct Portion {
     pub parcel: ParcelId,
     /// For each batch in the parcel, its sequence; `None` if it was resent or is left out.
     pub sequences: Vec<Option<u64>>,
+    /// The parcel's number of observations.
+    pub rows: u64,
 }
 
 /// A parcel that has been stored, to be recorded.
@@ -77,7 +79,7 @@ impl Ledger {
         let simulation = self.simulation_mut(sim)?;
         let sequences = batches.into_iter().map(|(id, rows)| simulation.admit(id, rows)).collect();
         let cohort = simulation.cohorts.entry(simulation.opened + 1).or_default();
-        cohort.push(Portion { parcel, sequences });
+        cohort.push(Portion { parcel, sequences, rows });
         Ok(Response::Done)
     }
 }
@@ -100,7 +102,12 @@ impl Simulation {
             without.iter().map(|id| parent.batches[id].sequence).collect();
         self.next_sequence = parent.next_sequence;
         self.batches = parent.batches.clone();
-        self.batches.retain(|_, ack| !left_out.contains(&ack.sequence));
+        // After an old tag, some batches may have expired. The fork does not claim to have them.
+        self.batches.retain(|_, Ack { sequence, first_iteration, .. }| {
+            let is_over = parent.definition.last_iteration(*first_iteration) <= self.opened;
+            !left_out.contains(sequence)
+                && (is_over || parent.cohorts.contains_key(first_iteration))
+        });
         self.cohorts = parent.cohorts.clone();
         self.cohorts.retain(|&first, _| parent.definition.last_iteration(first) > self.opened);
         for sequence in self.cohorts.values_mut().flatten().flat_map(|p| &mut p.sequences) {

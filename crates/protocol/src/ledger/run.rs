@@ -64,6 +64,11 @@ impl Placement {
         ranked.filter(|node| !self.absent.contains(node)).take(2)
     }
 
+    /// The node that runs `block`.
+    pub fn runner(&self, block: Block) -> Option<NodeId> {
+        self.acting(self.position(block)?).next()
+    }
+
     /// The node that triggers one share of the observations of the block at `position`.
     pub fn shard_runner(&self, position: usize, shard: usize) -> Option<NodeId> {
         let planned = *self.plan.assignments[position].shards.get(shard)?;

@@ -1,0 +1,187 @@
+//! Takes in batches: sorts them into a parcel, stores it, has it recorded, and only then says so.
+//!
+//! Small batches that arrive while a parcel is on its way share the next one.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use stratus_grid::{Origin, RowFormat};
+
+use super::upload::upload;
+use super::{check_name, log, look};
+use crate::context::Cx;
+use crate::ledger::{Command, Manifest, Outcome, Witness};
+use crate::member::propose;
+use crate::runtime::{OnDrop, Signal};
+use crate::shelf::{Label, SortedRows};
+use crate::{Error, Ledger, Name, ParcelId, Response, SimId};
+
+/// A parcel takes no more batches once it has this much.
+const PARCEL_BYTES: usize = 1 << 20;
+const PARCEL_BATCHES: usize = 1024;
+/// Parcels of small batches that one simulation may have on their way from this node.
+const PARCELS_AT_ONCE: usize = 2;
+/// What a request is taken to cost in memory, however small it is.
+const LEAST_REQUEST_BYTES: usize = 16 << 10;
+const CLOSE_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Intake {
+    queues: RefCell<BTreeMap<SimId, Queue>>,
+    /// The size of the requests that are being served.
+    admitted_bytes: Cell<usize>,
+    next_serial: Cell<u64>,
+    /// The serial numbers of the parcels that may still be recorded.
+    uploading: RefCell<BTreeSet<u64>>,
+    uploaded: Signal,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<Batch>,
+    senders: usize,
+}
+
+struct Batch {
+    id: String,
+    rows: Bytes,
+    sent: oneshot::Sender<Result<(), Error>>,
+}
+
+impl Intake {
+    /// Counts a request against this node's memory until the guard is dropped.
+    pub(super) fn admit(&self, cx: &Cx, bytes: usize) -> Result<impl Drop, Error> {
+        let (before, bytes) = (self.admitted_bytes.get(), bytes.max(LEAST_REQUEST_BYTES));
+        if before > 0 && (before + bytes) as u64 > cx.config.memory_bytes / 8 {
+            return Err(Error::Busy("this node is serving all that it can; try again".into()));
+        }
+        self.admitted_bytes.set(before + bytes);
+        Ok(OnDrop(move || self.admitted_bytes.set(self.admitted_bytes.get() - bytes)))
+    }
+
+    /// No parcel with a lower serial number will be recorded from now on.
+    fn oldest_open(&self) -> u64 {
+        self.uploading.borrow().first().copied().unwrap_or(self.next_serial.get())
+    }
+}
+
+pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Outcome {
+    check_name("batch id", &id)?;
+    let find = |ledger: &Ledger| {
+        let sim = ledger.simulation(sim)?;
+        let ack = sim.batches.get(&id).copied();
+        if ack.is_none() {
+            sim.check_running().and(ledger.check_durability())?;
+        }
+        Ok((ack, sim.definition.row_format()))
+    };
+    let format = match look(cx, find).await? {
+        (Some(ack), _) => return Ok(Response::Ack(ack)),
+        (None, format) => format,
+    };
+    let size = format.field_bytes();
+    if !rows.len().is_multiple_of(size) || rows.len() / size > Origin::MOST_ROWS {
+        let most = Origin::MOST_ROWS;
+        return Err(Error::Invalid(format!("a batch is up to {most} whole rows of {size} bytes")));
+    }
+    let _room = cx.intake.admit(cx, rows.len())?;
+    let (sent, outcome) = oneshot::channel();
+    enqueue(cx, sim, format, Batch { id: id.clone(), rows, sent });
+    let outcome = outcome.await.expect("every batch that is taken from the queue is answered");
+    // An acknowledgment is a fact of the ledger, whichever attempt put it there.
+    match cx.ledger().simulation(sim)?.batches.get(&id) {
+        Some(&ack) => Ok(Response::Ack(ack)),
+        None => Err(outcome.expect_err("a recorded batch is in the ledger")),
+    }
+}
+
+fn enqueue(cx: &Cx, sim: SimId, format: RowFormat, batch: Batch) {
+    let task_cx = cx.clone();
+    if batch.rows.len() >= PARCEL_BYTES {
+        return cx.rt.detach(async move { send(&task_cx, sim, format, vec![batch]).await });
+    }
+    let mut queues = cx.intake.queues.borrow_mut();
+    let queue = queues.entry(sim).or_default();
+    queue.waiting.retain(|waiting| !waiting.sent.is_canceled());
+    queue.waiting.push_back(batch);
+    if queue.senders < PARCELS_AT_ONCE {
+        queue.senders += 1;
+        cx.rt.detach(async move {
+            while let Some(batches) = dequeue(&task_cx, sim) {
+                send(&task_cx, sim, format, batches).await;
+            }
+        });
+    }
+}
+
+/// The next parcel's batches; or `None`, which ends the sender.
+fn dequeue(cx: &Cx, sim: SimId) -> Option<Vec<Batch>> {
+    let mut queues = cx.intake.queues.borrow_mut();
+    let (queue, mut bytes) = (queues.get_mut(&sim)?, 0);
+    let fits = |batch: &&Batch| {
+        bytes += batch.rows.len();
+        bytes < PARCEL_BYTES + batch.rows.len()
+    };
+    let count = queue.waiting.iter().take(PARCEL_BATCHES).take_while(fits).count();
+    if count > 0 {
+        return Some(queue.waiting.drain(..count).collect());
+    }
+    queue.senders -= 1;
+    if queue.senders == 0 {
+        queues.remove(&sim);
+    }
+    None
+}
+
+async fn send(cx: &Cx, sim: SimId, format: RowFormat, mut batches: Vec<Batch>) {
+    let payload = loop {
+        let rows: Vec<Bytes> = batches.iter().map(|batch| batch.rows.clone()).collect();
+        match cx.urgently(move || SortedRows::pack(format, &rows)).await {
+            Ok(payload) => break payload,
+            Err((position, row)) => {
+                let message =
+                    format!("row {row} lies off the grid; nothing of this batch was taken");
+                batches.remove(position).sent.send(Err(Error::Invalid(message))).ok();
+            }
+        }
+    };
+    let count =
+        |batch: &Batch| (batch.id.clone(), (batch.rows.len() / format.field_bytes()) as u32);
+    if !batches.is_empty() {
+        let outcome = record(cx, sim, batches.iter().map(count).collect(), payload).await;
+        batches.into_iter().for_each(|batch| drop(batch.sent.send(outcome.clone())));
+    }
+}
+
+async fn record(
+    cx: &Cx,
+    sim: SimId,
+    batches: Vec<(String, u32)>,
+    payload: Bytes,
+) -> Result<(), Error> {
+    let (intake, (_, origin)) = (&cx.intake, cx.joined().await);
+    let parcel =
+        ParcelId { origin, serial: intake.next_serial.replace(intake.next_serial.get() + 1) };
+    intake.uploading.borrow_mut().insert(parcel.serial);
+    let _closed = OnDrop(|| {
+        intake.uploading.borrow_mut().remove(&parcel.serial);
+        intake.uploaded.notify();
+    });
+    let witnesses =
+        upload(cx, Name::Parcel(parcel), Label::default(), payload, parcel.scatter()).await?;
+    log(cx, Command::Record(Manifest { sim, parcel, batches, witnesses })).await.map(drop)
+}
+
+/// Tells the log which uploads are over, so that their holders may drop those that failed.
+pub(crate) async fn close_uploads(cx: &Cx, me: Witness) {
+    let (intake, mut closed) = (&cx.intake, 0);
+    loop {
+        intake.uploaded.until(|| (intake.oldest_open() > closed).then_some(())).await;
+        cx.rt.sleep(CLOSE_PERIOD).await;
+        closed = intake.oldest_open();
+        propose(cx, Command::CloseUploads(me, closed)).await.ok();
+    }
+}

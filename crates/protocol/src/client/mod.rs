@@ -1,0 +1,125 @@
+//! Serves clients' requests. Any node serves any of them.
+
+mod ingest;
+mod load;
+mod read;
+mod upload;
+
+use std::time::Duration;
+
+pub(crate) use ingest::{Intake, close_uploads};
+pub(crate) use read::Leases;
+
+use crate::context::Cx;
+use crate::ledger::{Command, Definition, Fork, Outcome};
+use crate::member::{petition, propose};
+use crate::message::{Answer, Petition};
+use crate::{Error, Iteration, Ledger, Request, Response, SimId};
+
+/// How long a request waits for a leader, before the client had better try another node.
+const LEADER_PATIENCE: Duration = Duration::from_secs(10);
+const LONGEST_NAME: usize = 256;
+
+pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
+    patiently(cx, cx.joined()).await?;
+    let command = match request {
+        Request::Load { sim, piece, cells } => return load::load(cx, sim, piece, cells).await,
+        Request::Observe { sim, id, rows } => return ingest::observe(cx, sim, id, rows).await,
+        Request::Read { sim, iteration, region, field } => {
+            return read::read(cx, sim, iteration, region, field).await;
+        }
+        Request::Wait { sim, iteration } => return wait(cx, sim, iteration).await,
+        Request::Fork(request) => return fork(cx, request).await,
+        Request::Tag { sim, tag, iteration } => {
+            check_name("tag", &tag)?;
+            log(cx, Command::Tag { sim, tag, iteration }).await?;
+            return read::await_copies(cx, sim, iteration).await.map(|()| Response::Done);
+        }
+        Request::Status => {
+            return match patiently(cx, petition(cx, || Petition::Status)).await? {
+                Answer::Status(status) => Ok(Response::Status(status)),
+                _ => Err(no_leader()),
+            };
+        }
+        Request::Create { name, definition } => {
+            check_name("simulation's name", &name)?;
+            Command::Create { name, definition: Box::new(checked(cx, definition).await?) }
+        }
+        Request::Sync => Command::Sync,
+        Request::Run { sim, until } => Command::Run { sim, until },
+        Request::Cancel { sim } => Command::Cancel(sim),
+        Request::Pin { sim, iteration } => Command::Pin { sim, iteration },
+        Request::Untag { sim, tag } => Command::Untag { sim, tag },
+        Request::Delete { sim } => Command::Delete(sim),
+        Request::Drain { node } => Command::Drain(node),
+        Request::Remove { node } => Command::Remove(node),
+        Request::Grant { name, token } => Command::Grant { name, token },
+        Request::Revoke { name } => Command::Revoke(name),
+    };
+    log(cx, command).await
+}
+
+async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {
+    look(cx, |ledger| ledger.simulation(sim).map(|_| ())).await?;
+    let ended = |ledger: &Ledger| -> Result<Option<Iteration>, Error> {
+        let sim = ledger.simulation(sim)?;
+        if sim.committed >= Some(iteration) {
+            return Ok(sim.committed);
+        }
+        sim.check_running().map(|()| None)
+    };
+    cx.until(|ledger| ended(ledger).transpose()).await.map(Response::Iteration)
+}
+
+async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
+    check_name("simulation's name", &fork.name)?;
+    fork.definition = checked(cx, fork.definition).await?;
+    let (parent, iteration) = (fork.parent, fork.iteration);
+    log(cx, Command::Sync).await?;
+    if cx.ledger().named(&fork.name).is_none() {
+        read::await_readable(cx, parent, iteration).await?;
+    }
+    let response = log(cx, Command::Fork(Box::new(fork))).await?;
+    // The fork cannot recompute its first commit, so it is not confirmed until that is safe.
+    if let Response::Simulation(child) = response {
+        read::await_copies(cx, child, iteration).await?;
+    }
+    Ok(response)
+}
+
+/// Refuses a model that no node could run, before it is in the log.
+async fn checked(cx: &Cx, definition: Definition) -> Result<Definition, Error> {
+    let check = move || stratus_kernel::check(&definition.model).map(|()| definition);
+    cx.urgently(check).await.map_err(|failure| Error::Invalid(failure.to_string()))
+}
+
+fn check_name(what: &str, name: &str) -> Result<(), Error> {
+    match (1..=LONGEST_NAME).contains(&name.len()) {
+        true => Ok(()),
+        false => Err(Error::Invalid(format!("a {what} must be 1 to {LONGEST_NAME} bytes long"))),
+    }
+}
+
+/// Logs a command, unless there is no leader to be had.
+async fn log(cx: &Cx, command: Command) -> Outcome {
+    patiently(cx, propose(cx, command)).await?
+}
+
+/// Looks in this node's ledger, but believes a refusal only from one that is up to date.
+async fn look<T>(cx: &Cx, find: impl Fn(&Ledger) -> Result<T, Error>) -> Result<T, Error> {
+    if let Ok(found) = find(&cx.ledger()) {
+        return Ok(found);
+    }
+    log(cx, Command::Sync).await?;
+    find(&cx.ledger())
+}
+
+async fn patiently<T>(cx: &Cx, future: impl Future<Output = T>) -> Result<T, Error> {
+    cx.rt.within(LEADER_PATIENCE, future).await.ok_or_else(no_leader)
+}
+
+fn no_leader() -> Error {
+    let message = "this node cannot reach a leader that most of the voters follow; \
+                   try another node, or start the nodes that are down";
+    Error::Unavailable(message.into())
+}

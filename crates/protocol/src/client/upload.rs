@@ -1,0 +1,90 @@
+//! Stores data that cannot be recomputed on three machines, before the log hears of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use stratus_planner::NodeId;
+
+use crate::context::Cx;
+use crate::fetch::call;
+use crate::ledger::{Cause, Presence, Witness};
+use crate::message::{Answer, Want};
+use crate::runtime::unless;
+use crate::shelf::Label;
+use crate::{Error, Ledger, Name};
+
+/// One more node is asked whenever none has answered for this long, plus the time for the bytes.
+const HEDGE: Duration = Duration::from_millis(250);
+const HEDGE_BYTES_PER_S: f64 = 10e6;
+const MOST_HEDGES: u32 = 40;
+
+/// Flushes a record on as many machines as the ledger wants, taking them from `place` on the ring.
+pub(super) async fn upload(
+    cx: &Cx,
+    name: Name,
+    label: Label,
+    payload: Bytes,
+    place: f64,
+) -> Result<Vec<Witness>, Error> {
+    let patience = HEDGE + Duration::from_secs_f64(payload.len() as f64 / HEDGE_BYTES_PER_S);
+    let mut untried = candidates(cx, place);
+    let (mut kept, mut asked) = (Vec::<Witness>::new(), Vec::<NodeId>::new());
+    let (mut keeps, mut hedges) = (FuturesUnordered::new(), 0);
+    while hedges < MOST_HEDGES {
+        {
+            let ledger = cx.ledger();
+            let (holders, wanted) = (ledger.vouch(&kept), ledger.copies_wanted());
+            if holders.len() >= wanted {
+                return Ok(kept);
+            }
+            untried.retain(|&node| !ledger.shares_machine(node, &holders));
+            while holders.len() + asked.len() < wanted + hedges.min(2) as usize
+                && !untried.is_empty()
+            {
+                let elsewhere =
+                    untried.iter().position(|&node| !ledger.shares_machine(node, &asked));
+                let node = untried.remove(elsewhere.unwrap_or(0));
+                asked.push(node);
+                keeps.push(keep(cx, node, Want::Keep(name, label.clone()), payload.clone()));
+            }
+        }
+        match cx.rt.within(patience, keeps.next()).await {
+            None => hedges += 1,
+            Some(None) => break,
+            Some(Some((node, witness))) => {
+                asked.retain(|&other| other != node);
+                kept.extend(witness);
+            }
+        }
+    }
+    cx.ledger().check_durability()?;
+    let message = "this could not be flushed on enough machines just now; send it again";
+    Err(Error::Unavailable(message.into()))
+}
+
+/// The nodes that could hold it, the most promising first.
+fn candidates(cx: &Cx, place: f64) -> Vec<NodeId> {
+    let ledger = cx.ledger();
+    let able = ledger
+        .ring(place)
+        .filter(|member| member.responds() && member.presence != Presence::Late(Cause::Disk));
+    let mut able: Vec<_> = able.collect();
+    able.sort_by_key(|member| (cx.doubts.has(member.id, cx.rt.now()), !member.works()));
+    able.into_iter().map(|member| member.id).collect()
+}
+
+async fn keep(cx: &Cx, node: NodeId, want: Want, payload: Bytes) -> (NodeId, Option<Witness>) {
+    let silent = cx.when(|ledger: &Ledger| !ledger.member(node).responds());
+    let keeping = async {
+        let (Answer::Kept(witness), _) = call(cx, node, want, payload).await? else { return None };
+        // It may have joined again so lately that this node's ledger does not show it.
+        let is_known = |ledger: &Ledger| {
+            ledger.members.get(witness.0.0 as usize).is_some_and(|m| m.incarnation >= witness.1)
+        };
+        cx.when(is_known).await;
+        Some(witness)
+    };
+    (node, unless(silent, keeping).await.flatten())
+}

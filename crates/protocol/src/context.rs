@@ -1,0 +1,130 @@
+//! The state that a node's tasks share. They run on one thread, and hold no borrow across a wait.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use crate::client::{Intake, Leases};
+use crate::coordinator::Coordinator;
+use crate::fetch::{self, Doubts};
+use crate::ledger::{Feed, Witness};
+use crate::member::{Leadership, Outbox};
+use crate::message::{self, Answer, Question, Reply};
+use crate::meter::Meter;
+use crate::runtime::{Runtime, Signal};
+use crate::shelf::Shelf;
+use crate::worker::{Kernels, Observations};
+use crate::{Config, Ledger, LinkError, Priority};
+
+pub(crate) type Cx = Rc<Context>;
+
+pub(crate) struct Context {
+    pub config: Config,
+    pub rt: Runtime,
+    ledger: RefCell<Ledger>,
+    /// Notified when the ledger has moved on, and when this node has joined.
+    pub changed: Signal,
+    /// Who this node last joined as. Until it has, its ledger may be older than its disk.
+    pub me: Cell<Option<Witness>>,
+    pub leadership: Leadership,
+    pub coordinator: RefCell<Option<Rc<Coordinator>>>,
+    pub outbox: Outbox,
+    pub intake: Intake,
+    pub leases: Leases,
+    pub kernels: Kernels,
+    pub observations: Observations,
+    pub doubts: Doubts,
+    pub shelf: Shelf,
+    pub meter: Meter,
+}
+
+impl Context {
+    pub fn new(config: Config, rt: Runtime) -> Context {
+        Context {
+            leadership: Leadership::new(&config),
+            config,
+            rt,
+            ledger: RefCell::default(),
+            changed: Signal::default(),
+            me: Cell::default(),
+            coordinator: RefCell::default(),
+            outbox: Outbox::default(),
+            intake: Intake::default(),
+            leases: Leases::default(),
+            kernels: Kernels::default(),
+            observations: Observations::default(),
+            doubts: Doubts::default(),
+            shelf: Shelf::default(),
+            meter: Meter::default(),
+        }
+    }
+
+    pub fn ledger(&self) -> Ref<'_, Ledger> {
+        self.ledger.borrow()
+    }
+
+    pub fn absorb(&self, feed: Feed) {
+        if self.ledger.borrow_mut().absorb(feed) {
+            self.changed.notify();
+        }
+    }
+
+    /// Waits until `check` finds something in the ledger.
+    pub async fn until<T>(&self, mut check: impl FnMut(&Ledger) -> Option<T>) -> T {
+        self.changed.until(|| check(&self.ledger())).await
+    }
+
+    /// Waits until `check` holds of the ledger.
+    pub async fn when(&self, mut check: impl FnMut(&Ledger) -> bool) {
+        self.until(|ledger| check(ledger).then_some(())).await;
+    }
+
+    /// Waits until this node has joined, and so has caught up.
+    pub async fn joined(&self) -> Witness {
+        self.changed.until(|| self.me.get()).await
+    }
+
+    /// Runs a short job that somebody waits for.
+    pub async fn urgently<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        let timed = self.rt.compute(Priority::Urgent, job).await;
+        self.meter.count(|counters| counters.other_s += timed.cpu.as_secs_f64());
+        timed.value
+    }
+}
+
+/// Asks a node, which may be this one.
+pub(crate) async fn ask(
+    cx: &Cx,
+    to: SocketAddr,
+    question: Question,
+    body: Bytes,
+) -> Result<(Reply, Bytes), LinkError> {
+    if to == cx.config.address {
+        return Ok(Box::pin(answer(cx, question, body)).await);
+    }
+    let message = cx.rt.ask(to, question.lane(), message::pack(&question, body)).await?;
+    message::unpack(&message).ok_or(LinkError::Closed)
+}
+
+/// Answers a question, which may take until the value is computed.
+pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, Bytes) {
+    let asked_at = cx.rt.now();
+    let (answer, body) = match question {
+        Question::For(index, want) => fetch::serve(cx, index, want, body).await,
+        Question::Lead(term, address) => {
+            cx.leadership.announce(term, address);
+            (Answer::Noted(term), Bytes::new())
+        }
+        Question::ToLeader(petition) => {
+            let coordinator = cx.coordinator.borrow().clone();
+            let heard = match coordinator {
+                Some(coordinator) => coordinator.hear(cx, petition).await,
+                None => None,
+            };
+            (heard.unwrap_or_else(|| Answer::NotLeader(cx.leadership.hint())), Bytes::new())
+        }
+    };
+    (Reply { answer, held: cx.rt.now() - asked_at }, body)
+}

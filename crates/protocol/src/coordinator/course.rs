@@ -1,0 +1,137 @@
+//! Decides what has to be computed again, and when leases end.
+//!
+//! A commit that is wanted but cannot be read is recomputed from the newest one before it that
+//! can. Waiting for its holders might be quicker, but they may never come back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::budget::Budget;
+use crate::ledger::{Decision, Simulation};
+use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
+
+/// Every kept block is looked at this often.
+const PERIOD: Duration = Duration::from_millis(100);
+/// A commit that was readable is given up after this long out of reach.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A reader's lease lasts this long after its last renewal.
+const LEASE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Course {
+    next_look: Time,
+    /// Since when each checkpoint has had a block that cannot be read.
+    unreadable: BTreeMap<StateId, Time>,
+    /// When this leader first saw each lease's last renewal.
+    leases: BTreeMap<(SimId, Iteration), (Index, Time)>,
+}
+
+impl Course {
+    pub fn steer(&mut self, ledger: &Ledger, now: Time) -> Vec<Decision> {
+        if now < self.next_look {
+            return Vec::new();
+        }
+        let blocks: usize = ledger.checkpoints.values().map(|c| c.plan().assignments.len()).sum();
+        self.next_look = now + PERIOD + Duration::from_micros(blocks as u64);
+        let unreadable = ledger.checkpoints.keys().filter(|&&state| !ledger.is_readable(state));
+        let since = |&state| (state, self.unreadable.get(&state).copied().unwrap_or(now));
+        self.unreadable = unreadable.map(since).collect();
+        self.leases.retain(|(sim, k), (renewal, _)| {
+            ledger.simulations.get(sim).and_then(|sim| sim.pins.get(k)) == Some(renewal)
+        });
+        let mut decisions = Vec::new();
+        for sim in ledger.simulations.values().filter(|sim| sim.committed.is_some()) {
+            self.end_leases(ledger, sim, now, &mut decisions);
+            self.steer_head(ledger, sim, now, &mut decisions);
+            self.steer_replay(ledger, sim, now, &mut decisions);
+        }
+        decisions
+    }
+
+    fn end_leases(
+        &mut self,
+        ledger: &Ledger,
+        sim: &Simulation,
+        now: Time,
+        out: &mut Vec<Decision>,
+    ) {
+        if sim.pins.is_empty() {
+            return;
+        }
+        // A lease that waits for its commit takes no room yet, and its reader cannot renew it.
+        let mut held: Vec<(Index, Iteration)> = sim.pins.iter().map(|(&k, &at)| (at, k)).collect();
+        held.retain(|&(_, k)| {
+            ledger.checkpoints.contains_key(&sim.state(k)) || ledger.check_kept(sim, k).is_err()
+        });
+        held.sort_unstable_by_key(|&(renewal, k)| {
+            renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
+        });
+        let surplus = held.len().saturating_sub(Budget::of(ledger, sim).pins);
+        for (age_rank, (renewal, iteration)) in held.into_iter().enumerate() {
+            let (_, seen) = *self.leases.entry((sim.id, iteration)).or_insert((renewal, now));
+            if age_rank < surplus || now >= seen + LEASE {
+                out.push(Decision::Unpin(sim.id, iteration));
+            }
+        }
+    }
+
+    /// Takes the head back to a commit that can be read, or forwards to one that is back.
+    fn steer_head(&self, ledger: &Ledger, sim: &Simulation, now: Time, out: &mut Vec<Decision>) {
+        let Some((id, head)) = ledger.head(sim.id) else { return };
+        let newest = self.newest_readable(ledger, sim, ledger.goal(head).max(head.done));
+        if let Some(from) =
+            newest.filter(|&k| k > head.done || self.is_lost(ledger, sim, head.done, now))
+        {
+            tracing::warn!(sim = sim.name, was = head.done, from, "going on from another commit");
+            out.extend([
+                Decision::Stop(id),
+                Decision::Start { sim: sim.id, from, replay_to: None },
+            ]);
+        }
+    }
+
+    /// Keeps one replay going while any commit is wanted that the head will not pass.
+    fn steer_replay(&self, ledger: &Ledger, sim: &Simulation, now: Time, out: &mut Vec<Decision>) {
+        let head_done = ledger.head(sim.id).map_or(0, |(_, head)| head.done);
+        let computable = |k: Iteration| sim.halt.as_ref().is_none_or(|halt| k < halt.iteration);
+        let wanted = sim.lasting().chain(sim.pins.keys().copied());
+        let lost =
+            wanted.filter(|&k| k < head_done && computable(k) && self.is_lost(ledger, sim, k, now));
+        let mut replays = lost.filter_map(|k| Some((k, self.newest_readable(ledger, sim, k)?)));
+        match ledger.runs_of(sim.id).find(|(_, run)| run.replay_to.is_some()) {
+            Some((id, run)) => {
+                let is_useful = replays.any(|(k, _)| Some(k) == run.replay_to);
+                if !is_useful || self.is_lost(ledger, sim, run.done, now) {
+                    out.push(Decision::Stop(id));
+                }
+            }
+            None => out.extend(replays.min().map(|(iteration, from)| Decision::Start {
+                sim: sim.id,
+                from,
+                replay_to: Some(iteration),
+            })),
+        }
+    }
+
+    fn is_lost(&self, ledger: &Ledger, sim: &Simulation, iteration: Iteration, now: Time) -> bool {
+        let state = sim.state(iteration);
+        !ledger.checkpoints.contains_key(&state)
+            || self.unreadable.get(&state).is_some_and(|&since| now >= since + PATIENCE)
+    }
+
+    /// The newest commit up to `last` that can be read and whose later batches are all kept.
+    fn newest_readable(
+        &self,
+        ledger: &Ledger,
+        sim: &Simulation,
+        last: Iteration,
+    ) -> Option<Iteration> {
+        let own =
+            ledger.checkpoints.range(sim.state(sim.base.iteration + 1)..).map(|(state, _)| *state);
+        let stored = own.take_while(|state| state.sim == sim.id).chain([sim.base]);
+        let readable = stored.filter(|state| {
+            ledger.checkpoints.contains_key(state) && !self.unreadable.contains_key(state)
+        });
+        readable.map(|state| state.iteration).filter(|&k| sim.oldest() <= k && k <= last).max()
+    }
+}

@@ -1,0 +1,236 @@
+//! The leader's part. It schedules no tasks and carries no data: it commits what nodes have
+//! flushed, opens what comes next, plans, and decides who is late.
+//!
+//! All that it knows beyond the ledger is soft, and is told to the next leader again. It has one
+//! entry in flight at a time; whatever comes up meanwhile shares the next.
+
+mod budget;
+mod course;
+mod outlines;
+mod pace;
+mod planning;
+mod status;
+mod tally;
+mod track;
+mod voters;
+mod watch;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use futures_util::future::{join, join_all};
+
+use crate::context::{self, Cx};
+use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
+use crate::message::{Answer, Petition, Question, Report, encode};
+use crate::runtime::{Signal, Task, unless};
+use crate::{Effect, Index, Log, RunId, Term, Time};
+
+/// How often the coordinator looks at its clocks.
+const TICK: Duration = Duration::from_millis(25);
+/// A follower that is up to date is sent away after this long, to show that the leader lives.
+const FOLLOW_PATIENCE: Duration = Duration::from_secs(10);
+/// An entry that has not been applied by then is given up. Applied later, it still does no harm.
+const ENTRY_PATIENCE: Duration = Duration::from_secs(10);
+const MOST_QUEUED: usize = 8192;
+const ENTRY_BYTES: usize = 1 << 20;
+
+type Proposal = (Command, oneshot::Sender<Outcome>);
+
+pub(crate) struct Coordinator {
+    term: Term,
+    log: RefCell<Log>,
+    /// Notified when an entry has been applied.
+    grown: Signal,
+    /// Notified when there may be something to log.
+    stirred: Signal,
+    deposed: Signal,
+    queue: RefCell<VecDeque<Proposal>>,
+    /// The serial number of the entry in flight, and who waits for its commands.
+    in_flight: RefCell<Option<(u64, Vec<oneshot::Sender<Outcome>>)>>,
+    /// The whole ledger as it was last encoded, for followers that are far behind.
+    whole: RefCell<Option<(Index, Bytes)>>,
+    tracks: RefCell<BTreeMap<RunId, track::Track>>,
+    watch: RefCell<watch::Watch>,
+    course: RefCell<course::Course>,
+    voters: RefCell<voters::Voters>,
+    outlines: outlines::Outlines,
+    planning_s: Cell<f64>,
+    task: RefCell<Option<Task>>,
+}
+
+impl Coordinator {
+    pub fn take_office(cx: &Cx, term: Term, snapshot: &[u8]) {
+        Coordinator::leave_office(cx);
+        tracing::info!(term = term.0, "leading");
+        let coordinator = Rc::new(Coordinator {
+            term,
+            log: Log::restore(snapshot).expect("this process made the snapshot").into(),
+            grown: Signal::default(),
+            stirred: Signal::default(),
+            deposed: Signal::default(),
+            queue: RefCell::default(),
+            in_flight: RefCell::default(),
+            whole: RefCell::default(),
+            tracks: RefCell::default(),
+            watch: watch::Watch::new(cx.rt.now()).into(),
+            course: RefCell::default(),
+            voters: RefCell::default(),
+            outlines: outlines::Outlines::default(),
+            planning_s: Cell::default(),
+            task: RefCell::default(),
+        });
+        let (this, task_cx) = (coordinator.clone(), cx.clone());
+        let task = cx.rt.spawn(async move {
+            join(this.announce(&task_cx), this.lead(&task_cx)).await;
+        });
+        coordinator.task.replace(Some(task));
+        cx.coordinator.replace(Some(coordinator));
+        cx.leadership.announce(term, cx.config.address);
+    }
+
+    pub fn leave_office(cx: &Cx) {
+        if let Some(coordinator) = cx.coordinator.take() {
+            tracing::info!(term = coordinator.term.0, "no longer leading");
+            coordinator.task.take();
+            coordinator.tracks.take();
+            coordinator.outlines.clear();
+            coordinator.deposed.notify();
+            if cx.leadership.hint() == Some(cx.config.address) {
+                cx.leadership.elected(None);
+            }
+        }
+    }
+
+    pub fn applied(&self, entry: Bytes) {
+        let ((term, serial), outcomes) = self.log.borrow_mut().append(entry);
+        let ours =
+            self.in_flight.borrow_mut().take_if(|sent| (term, serial) == (self.term, sent.0));
+        let waiting = ours.into_iter().flat_map(|(_, waiting)| waiting);
+        waiting.zip(outcomes).for_each(|(waiting, outcome)| drop(waiting.send(outcome)));
+        self.grown.notify();
+    }
+
+    pub fn seated(&self, voters: Vec<SocketAddr>) {
+        self.voters.borrow_mut().seated(voters);
+    }
+
+    /// Answers a petition, or gives `None` if this node stops leading first.
+    pub async fn hear(&self, cx: &Cx, petition: Petition) -> Option<Answer> {
+        let answer = async {
+            match petition {
+                Petition::Follow(after) => {
+                    let news = || (self.log.borrow().ledger().index > after).then_some(());
+                    cx.rt.within(FOLLOW_PATIENCE, self.grown.until(news)).await;
+                    Answer::Feed(self.feed(after))
+                }
+                Petition::Propose(after, command) => match self.submit(command).await {
+                    Some(outcome) => Answer::Logged(outcome, self.feed(after)),
+                    None => Answer::Later,
+                },
+                Petition::Report(report) => self.note(*report, cx.rt.now()),
+                Petition::Status => Answer::Status(Box::new(self.status(cx))),
+            }
+        };
+        unless(self.deposed.next(), answer).await
+    }
+
+    async fn submit(&self, command: Command) -> Option<Outcome> {
+        (self.queue.borrow().len() < MOST_QUEUED).then_some(())?;
+        let (sender, outcome) = oneshot::channel();
+        self.queue.borrow_mut().push_back((command, sender));
+        self.stirred.notify();
+        outcome.await.ok()
+    }
+
+    fn feed(&self, after: Index) -> Feed {
+        let log = self.log.borrow();
+        log.since(after).unwrap_or_else(|| {
+            let mut whole = self.whole.borrow_mut();
+            whole.take_if(|(index, _)| *index != log.ledger().index);
+            let (_, bytes) =
+                whole.get_or_insert_with(|| (log.ledger().index, encode(log.ledger())));
+            Feed::Whole(bytes.clone())
+        })
+    }
+
+    fn note(&self, mut report: Report, now: Time) -> Answer {
+        let log = self.log.borrow();
+        if log.ledger().stands(report.from) {
+            for (id, iteration, results) in std::mem::take(&mut report.results) {
+                if log.ledger().runs.get(&id).is_some_and(|run| run.placement(iteration).is_some())
+                {
+                    let mut tracks = self.tracks.borrow_mut();
+                    tracks.entry(id).or_default().tally(iteration).add(report.from, results);
+                    self.stirred.notify();
+                }
+            }
+            self.watch.borrow_mut().heard(report, now);
+        }
+        Answer::Noted(self.term)
+    }
+
+    /// Tells every node who leads, so that none goes on waiting for a leader that is paused.
+    async fn announce(&self, cx: &Cx) {
+        let members = self.log.borrow().ledger().members.clone();
+        let lead = || Question::Lead(self.term, cx.config.address);
+        let alive = members.iter().filter(|member| member.is_alive());
+        join_all(alive.map(|member| context::ask(cx, member.address, lead(), Bytes::new()))).await;
+    }
+
+    async fn lead(self: &Rc<Self>, cx: &Cx) {
+        let mut next_tick = cx.rt.now();
+        for serial in 0.. {
+            let is_tick = cx.rt.now() >= next_tick;
+            next_tick = if is_tick { cx.rt.now() + TICK } else { next_tick };
+            let (decisions, (commands, waiting)) = (self.decide(cx, is_tick), self.take_commands());
+            if decisions.is_empty() && commands.is_empty() {
+                cx.rt.within(next_tick - cx.rt.now(), self.stirred.next()).await;
+                continue;
+            }
+            let basis = self.log.borrow().ledger().index;
+            let entry = encode(&Entry { mark: (self.term, serial), basis, decisions, commands });
+            self.in_flight.replace(Some((serial, waiting)));
+            cx.rt.emit(Effect::Propose { term: self.term, entry });
+            let applied = self.grown.until(|| self.in_flight.borrow().is_none().then_some(()));
+            cx.rt.within(ENTRY_PATIENCE, applied).await;
+            self.in_flight.take();
+        }
+    }
+
+    fn take_commands(&self) -> (Vec<Command>, Vec<oneshot::Sender<Outcome>>) {
+        let (mut queue, mut bytes) = (self.queue.borrow_mut(), 0);
+        let fits = |(command, _): &&Proposal| {
+            let before = bytes;
+            bytes += encode(command).len();
+            before < ENTRY_BYTES
+        };
+        let count = queue.iter().take_while(fits).count();
+        queue.drain(..count).unzip()
+    }
+
+    /// The order matters: commits rest on promises that a later decision may void, and a run that
+    /// is stopped can be spoken of no more.
+    fn decide(self: &Rc<Self>, cx: &Cx, is_tick: bool) -> Vec<Decision> {
+        let (log, mut tracks, now) = (self.log.borrow(), self.tracks.borrow_mut(), cx.rt.now());
+        let (ledger, mut decisions) = (log.ledger(), Vec::new());
+        tracks.retain(|id, _| ledger.runs.contains_key(id));
+        for (&id, run) in &ledger.runs {
+            let view = track::View { cx, coordinator: self, ledger, id, run };
+            tracks.entry(id).or_default().advance(&view, is_tick, &mut decisions);
+        }
+        self.outlines.review(cx, self, ledger);
+        if is_tick {
+            let mut watch = self.watch.borrow_mut();
+            decisions.extend(watch.judge(ledger, now));
+            decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
+            decisions.extend(self.course.borrow_mut().steer(ledger, now));
+        }
+        decisions
+    }
+}

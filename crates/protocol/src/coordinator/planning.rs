@@ -1,0 +1,218 @@
+//! When to plan, and what the planner is told.
+//!
+//! A run waits for a plan only if it has none that can work, or if its observations have largely
+//! changed. Every other correction is worked out while iterations go on.
+
+use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratus_grid::Block;
+use stratus_planner::{Capacity, Measurement, Plan, Problem, Sample};
+
+use super::outlines::samples;
+use super::tally::Tally;
+use super::track::View;
+use crate::ledger::{Definition, Placement};
+use crate::runtime::Task;
+use crate::{Index, Iteration, Time};
+
+/// The share of the observations that must change for a run to wait for a new plan.
+const UPHEAVAL: f64 = 0.25;
+/// Corrections are at least this far apart, in time and in iterations.
+const CORRECTION_GAP: Duration = Duration::from_millis(500);
+const MEASURED_ITERATIONS: u32 = 4;
+
+/// The number of observations in each live cohort.
+type Cohorts = BTreeMap<Iteration, u64>;
+
+#[derive(Default)]
+pub(super) struct Planning {
+    /// What the newest plan was made for, or is being made for.
+    basis: Option<Basis>,
+    job: Option<Job>,
+    /// Whether the newest plan is of no use until the job ends.
+    blocked: bool,
+    /// The sums of recent costs under one plan, and the number of iterations in them.
+    costs: Option<(Arc<Plan>, BTreeMap<Block, f64>, u32)>,
+    /// The costs of the newest commit.
+    pub latest: Vec<Measurement>,
+    seen: Index,
+}
+
+struct Basis {
+    nodes: Vec<Capacity>,
+    cohorts: Cohorts,
+    /// Costs from before this iteration were those of other observations.
+    from: Iteration,
+    at: Time,
+    /// How many corrections in a row have changed nothing.
+    idle_corrections: u32,
+}
+
+struct Job {
+    result: Rc<Cell<Option<Option<Plan>>>>,
+    ended: Rc<Cell<bool>>,
+    _task: Task,
+}
+
+impl Planning {
+    /// Whether the ledger has moved on or a plan is ready, since the last call.
+    pub fn has_news(&mut self, view: &View) -> bool {
+        std::mem::replace(&mut self.seen, view.ledger.index) != view.ledger.index
+            || self.job.as_ref().is_some_and(|job| job.ended.get())
+    }
+
+    /// Takes in what a committed iteration cost.
+    pub fn measured(&mut self, iteration: Iteration, placement: &Placement, tally: &Tally) {
+        self.latest = tally.measurements().collect();
+        self.costs.take_if(|(plan, ..)| !Arc::ptr_eq(plan, &placement.plan));
+        // The first iteration under a plan also pays for cold caches.
+        let is_typical = self.basis.as_ref().is_none_or(|basis| iteration > basis.from);
+        if is_typical && self.latest.len() == placement.plan.assignments.len() {
+            let (_, sums, count) =
+                self.costs.get_or_insert((placement.plan.clone(), <_>::default(), 0));
+            self.latest.iter().for_each(|cost| *sums.entry(cost.block).or_default() += cost.cpu_s);
+            *count += 1;
+        }
+    }
+
+    /// The plan to open iterations under, unless the run has to wait for one.
+    pub fn review(&mut self, view: &View, done: Iteration) -> Option<Arc<Plan>> {
+        let mut plan = view.run.plan.clone();
+        if let Some(job) = self.job.take_if(|job| job.ended.get()) {
+            let new = job.result.take().flatten();
+            if let Some(basis) = &mut self.basis {
+                basis.idle_corrections = if new.is_some() { 0 } else { basis.idle_corrections + 1 };
+            }
+            (plan, self.blocked) = (new.map(Arc::new).or(plan), false);
+        }
+        let is_staffed = |plan: &Arc<Plan>| view.ledger.place(plan.clone(), 0).is_staffed();
+        let workable = plan.clone().filter(is_staffed);
+        let next = (view.run.opened() + 1).min(view.ledger.goal(view.run));
+        let (nodes, cohorts) = (nodes(view, workable.is_some()), cohorts(view, next));
+        let is_upheaval = self.basis.as_ref().is_none_or(|basis| differ(&basis.cohorts, &cohorts));
+        let has_more = done < view.ledger.goal(view.run);
+        let must_wait = workable.is_none() || is_upheaval && view.run.opened() < next;
+        let may_start = self.job.is_none() || must_wait && !self.blocked;
+        if has_more && may_start && (must_wait || self.wants_correction(view, &nodes, &cohorts)) {
+            self.start(view, plan, nodes, (cohorts, next), workable.is_some());
+            self.blocked = must_wait;
+        }
+        workable.filter(|_| !self.blocked)
+    }
+
+    /// The last iteration, of the next few, whose observations are still those that were planned.
+    pub fn holds_until(&self, view: &View) -> Iteration {
+        let Some(basis) = &self.basis else { return view.run.opened() };
+        let ahead = (view.run.opened() + 1..).take(8);
+        let planned =
+            ahead.take_while(|&iteration| !differ(&basis.cohorts, &cohorts(view, iteration)));
+        planned.last().unwrap_or(view.run.opened())
+    }
+
+    fn wants_correction(&self, view: &View, nodes: &[Capacity], cohorts: &Cohorts) -> bool {
+        let Some(basis) = &self.basis else { return false };
+        let age = view.cx.rt.now() - basis.at;
+        let is_open_ended = view.run.opened() < view.ledger.goal(view.run);
+        let same_nodes = basis.nodes.iter().map(|n| n.node).eq(nodes.iter().map(|n| n.node));
+        let measured = self.costs.as_ref().is_some_and(|(.., count)| *count >= MEASURED_ITERATIONS);
+        let has_drifted = basis.nodes != nodes || basis.cohorts != *cohorts;
+        let gap = CORRECTION_GAP * (1 << basis.idle_corrections.min(4));
+        is_open_ended
+            && (!same_nodes || age >= CORRECTION_GAP && has_drifted || age >= gap && measured)
+    }
+
+    fn start(
+        &mut self,
+        view: &View,
+        previous: Option<Arc<Plan>>,
+        nodes: Vec<Capacity>,
+        (cohorts, next): (Cohorts, Iteration),
+        may_keep: bool,
+    ) {
+        let same_work = self.basis.take().filter(|basis| !differ(&basis.cohorts, &cohorts));
+        let measurements = self.take_costs(previous.as_ref().filter(|_| same_work.is_some()));
+        let (from, idle_corrections) =
+            same_work.map_or((next, 0), |b| (b.from, b.idle_corrections));
+        let portions = view.sim().live(next).flat_map(|(_, portions)| portions);
+        let parcels: Vec<_> =
+            portions.map(|p| (p.parcel, view.ledger.parcels[&p.parcel].rows)).collect();
+        let (cx, coordinator) = (view.cx.clone(), view.coordinator.clone());
+        let at = cx.rt.now();
+        self.basis = Some(Basis { nodes: nodes.clone(), cohorts, from, at, idle_corrections });
+        let definition = view.sim().definition.clone();
+        let (result, ended) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
+        let (task_result, task_ended) = (result.clone(), ended.clone());
+        let task = view.cx.rt.spawn(async move {
+            let outlines = coordinator.outlines.collect(&cx, &parcels).await;
+            let job = move || {
+                let inputs = (&*nodes, &*samples(&outlines), &*measurements);
+                let plan = solve(&definition, inputs, previous.as_deref());
+                plan.or_else(|| (!may_keep).then(|| solve(&definition, inputs, None)).flatten())
+            };
+            task_result.set(Some(cx.urgently(job).await));
+            task_ended.set(true);
+            coordinator.planning_s.update(|sum| sum + (cx.rt.now() - at).as_secs_f64());
+            coordinator.stirred.notify();
+        });
+        self.job = Some(Job { result, ended, _task: task });
+    }
+
+    /// The mean costs under `plan`, if there are enough to go by.
+    fn take_costs(&mut self, plan: Option<&Arc<Plan>>) -> Vec<Measurement> {
+        let costs = self.costs.take().filter(|(measured, _, count)| {
+            *count >= MEASURED_ITERATIONS && plan.is_some_and(|plan| Arc::ptr_eq(plan, measured))
+        });
+        let Some((_, sums, count)) = costs else { return Vec::new() };
+        sums.into_iter()
+            .map(|(block, sum)| Measurement { block, cpu_s: sum / f64::from(count) })
+            .collect()
+    }
+}
+
+fn solve(
+    definition: &Definition,
+    (nodes, samples, measurements): (&[Capacity], &[Sample], &[Measurement]),
+    previous: Option<&Plan>,
+) -> Option<Plan> {
+    let model = &definition.model;
+    stratus_planner::plan(&Problem {
+        grid: definition.grid,
+        cell_bytes: model.state.bytes(),
+        reach: model.reach.emit,
+        halo: model.reach.halo(),
+        divisible: !model.ordered,
+        nodes,
+        samples,
+        measurements: if previous.is_some() { measurements } else { &[] },
+        previous,
+    })
+}
+
+/// The nodes to plan for. While a plan works, a node that is only just late keeps its place in it.
+fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
+    let (watch, now) = (view.coordinator.watch.borrow(), view.cx.rt.now());
+    let members = view.ledger.members.iter();
+    members
+        .filter(|member| member.works() || lenient && watch.may_be_back_soon(member, now))
+        .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: watch.speed(m.id) })
+        .collect()
+}
+
+fn cohorts(view: &View, iteration: Iteration) -> Cohorts {
+    view.sim()
+        .live(iteration)
+        .map(|(first, portions)| (first, portions.iter().map(|p| p.rows).sum()))
+        .collect()
+}
+
+fn differ(old: &Cohorts, new: &Cohorts) -> bool {
+    let rows = |cohorts: &Cohorts, first| cohorts.get(first).copied().unwrap_or(0);
+    let firsts: BTreeSet<_> = old.keys().chain(new.keys()).collect();
+    let changed: u64 =
+        firsts.into_iter().map(|first| rows(old, first).abs_diff(rows(new, first))).sum();
+    changed as f64 > UPHEAVAL * old.values().sum::<u64>() as f64
+}

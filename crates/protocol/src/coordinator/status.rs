@@ -1,0 +1,127 @@
+//! Says what the cluster is doing, and who holds up the next commit.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratus_planner::NodeId;
+
+use super::Coordinator;
+use super::track::Track;
+use super::watch::Watch;
+use crate::context::Cx;
+use crate::ledger::Run;
+use crate::{Activity, BlockStatus, Holdup, Ledger, Name, NodeStatus, Progress, Status, Time};
+
+/// A node that has been quiet for this long is named before those that say what they are doing.
+const QUIET_S: f64 = 1.0;
+
+impl Coordinator {
+    pub(super) fn status(&self, cx: &Cx) -> Status {
+        let (log, watch, tracks) = (self.log.borrow(), self.watch.borrow(), self.tracks.borrow());
+        let (ledger, now) = (log.ledger(), cx.rt.now());
+        let nodes = watch.reports().map(|(report, at)| NodeStatus {
+            node: report.from.0,
+            silent_s: (now - *at).as_secs_f64(),
+            load: watch.load(report.from.0),
+            speed: watch.speed(report.from.0),
+            activity: report.activity.clone(),
+            counters: report.counters,
+        });
+        let heads = ledger.runs.iter().filter(|(_, run)| run.replay_to.is_none());
+        let simulations = heads.filter_map(|(id, run)| {
+            let track = tracks.get(id)?;
+            let holdup = track.due_since.map(|since| {
+                let (node, why) = holdup(ledger, run, track, &watch, now);
+                Holdup { node, why, waited_s: (now - since).as_secs_f64() }
+            });
+            let iterations_s = track.iterations_s.iter().copied().collect();
+            Some(Progress {
+                sim: run.sim,
+                iterations_s,
+                holdup,
+                blocks: blocks(ledger, run, track),
+            })
+        });
+        Status {
+            leader: cx.me.get().map(|(node, _)| node),
+            nodes: nodes.collect(),
+            simulations: simulations.collect(),
+            planning_s: self.planning_s.get(),
+        }
+    }
+}
+
+fn blocks(ledger: &Ledger, run: &Run, track: &Track) -> Vec<BlockStatus> {
+    let Some(plan) = &run.plan else { return Vec::new() };
+    let (grid, costs) = (ledger.simulations[&run.sim].definition.grid, &track.planning.latest);
+    let placement = ledger.place(plan.clone(), 0);
+    let status = plan.assignments.iter().enumerate().map(|(position, assignment)| {
+        let cost = costs.binary_search_by_key(&assignment.block, |cost| cost.block);
+        BlockStatus {
+            region: grid.region(assignment.block),
+            runner: placement.acting(position).next(),
+            cpu_s: cost.map_or(0.0, |found| costs[found].cpu_s as f32),
+        }
+    });
+    status.collect()
+}
+
+fn holdup(
+    ledger: &Ledger,
+    run: &Run,
+    track: &Track,
+    watch: &Watch,
+    now: Time,
+) -> (Option<NodeId>, String) {
+    if let Some(why) = impasse(ledger, run) {
+        return (None, why);
+    }
+    let Some(placement) = run.open.front() else { return (None, "it is being planned".into()) };
+    let mut owing = BTreeSet::new();
+    for (position, assignment) in placement.plan.assignments.iter().enumerate() {
+        let tally = track.tallies.get(&(run.done + 1));
+        let holders =
+            tally.map(|tally| tally.holders(ledger, assignment.block)).unwrap_or_default();
+        owing.extend(placement.acting(position).filter(|node| !holders.contains(node)).take(1));
+    }
+    let reports = || watch.reports().filter(|(report, _)| owing.contains(&report.from.0));
+    let mut awaited = BTreeMap::<NodeId, usize>::new();
+    for (report, _) in watch.reports() {
+        if let Activity::Waiting(nodes) = &report.activity {
+            nodes.iter().for_each(|&node| *awaited.entry(node).or_default() += 1);
+        }
+    }
+    let culprit = reports().max_by_key(|(report, at)| {
+        let is_busy = matches!(report.activity, Activity::Computing | Activity::Flushing);
+        ((now - *at).as_secs_f64() > QUIET_S, is_busy, awaited.get(&report.from.0))
+    });
+    let Some((report, at)) = culprit else { return (None, "the commit is being logged".into()) };
+    let why = match (&report.activity, (now - *at).as_secs_f64()) {
+        (_, quiet_s) if quiet_s > QUIET_S => format!("it has not reported for {quiet_s:.1} s"),
+        (Activity::Computing, _) => "it is computing".into(),
+        (Activity::Flushing, _) => "it is waiting for its disk".into(),
+        (Activity::Idle, _) => "its receipts are on their way".into(),
+        (Activity::Waiting(nodes), _) => {
+            let nodes: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
+            format!("it is waiting for data from {}", nodes.join(", "))
+        }
+    };
+    (Some(report.from.0), why)
+}
+
+/// What no node can do anything about.
+fn impasse(ledger: &Ledger, run: &Run) -> Option<String> {
+    let sim = &ledger.simulations[&run.sim];
+    let is_held = |name| ledger.holders(name).iter().any(|&node| ledger.member(node).responds());
+    if let Err(error) = ledger.check_durability() {
+        return Some(error.to_string());
+    }
+    if !ledger.is_readable(sim.state(run.done)) {
+        return Some(format!("every holder of some blocks of iteration {} is down", run.done));
+    }
+    let mut portions = sim.live(run.done + 1).flat_map(|(_, portions)| portions);
+    if portions.any(|portion| !is_held(Name::Parcel(portion.parcel))) {
+        return Some("every holder of some batches is down; start those nodes again".into());
+    }
+    let committed = sim.committed.filter(|&committed| committed > run.done)?;
+    Some(format!("iteration {committed} lost its copies, and is being computed again"))
+}

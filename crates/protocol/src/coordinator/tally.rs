@@ -1,0 +1,95 @@
+//! The receipts for one open iteration, and whether they make a commit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+use stratus_grid::Block;
+use stratus_kernel::Failure;
+use stratus_planner::{Measurement, Plan};
+
+use crate::Ledger;
+use crate::ledger::{Commit, Holders, Placement, Summary, Witness};
+use crate::message::BlockResult;
+
+#[derive(Default)]
+pub(super) struct Tally {
+    receipts: BTreeMap<Block, (Summary, SmallVec<[Witness; 2]>)>,
+    cpu_s: BTreeMap<Block, f32>,
+    failures: BTreeMap<Block, (Failure, Vec<Witness>)>,
+    /// Set if two nodes computed one block and disagree.
+    alarm: Option<String>,
+    /// This many of the plan's first blocks were found ready, so that each report costs little.
+    ready: Option<(Arc<Plan>, usize)>,
+}
+
+impl Tally {
+    pub fn add(&mut self, from: Witness, results: Vec<BlockResult>) {
+        for result in results {
+            match result {
+                BlockResult::Receipt(block, summary) => {
+                    let entry = self.receipts.entry(block);
+                    let (first, witnesses) = entry.or_insert((summary.clone(), SmallVec::new()));
+                    if *first != summary {
+                        self.alarm = Some(format!(
+                            "{} and {} computed different cells for {block:?}; \
+                             a machine's processor or memory is faulty",
+                            witnesses[0].0, from.0
+                        ));
+                    } else if !witnesses.contains(&from) {
+                        witnesses.push(from);
+                    }
+                }
+                BlockResult::Cost(block, cpu_s) => *self.cpu_s.entry(block).or_default() += cpu_s,
+                BlockResult::Failure(block, failure) => {
+                    let entry = self.failures.entry(block).or_insert((failure.clone(), Vec::new()));
+                    entry.0 = if failure.certain { failure } else { entry.0.clone() };
+                    entry.1.extend((!entry.1.contains(&from)).then_some(from));
+                }
+            }
+        }
+    }
+
+    /// Why the iteration cannot be computed, if that is established.
+    pub fn failure(&self, ledger: &Ledger) -> Option<String> {
+        let established = self.failures.iter().find(|&(block, (failure, witnesses))| {
+            failure.certain
+                || ledger.vouch(witnesses).len() >= 2 && !self.receipts.contains_key(block)
+        });
+        self.alarm.clone().or(established.map(|(_, (failure, _))| failure.message.clone()))
+    }
+
+    /// The commit, if every block has matching receipts that stand from two machines.
+    pub fn commit(&mut self, ledger: &Ledger, placement: &Placement) -> Option<Commit> {
+        let (plan, assignments) = (&placement.plan, &placement.plan.assignments);
+        let known = self.ready.take().filter(|(old, _)| Arc::ptr_eq(old, plan)).map_or(0, |r| r.1);
+        let unready = |from: usize| {
+            (from..assignments.len())
+                .find(|&at| self.holders(ledger, assignments[at].block).len() < 2)
+        };
+        // A receipt that was counted earlier may have been voided since.
+        if let Some(position) = unready(known).or_else(|| unready(0)) {
+            self.ready = Some((plan.clone(), position));
+            return None;
+        }
+        let mut commit = Commit { summary: Summary::default(), exceptions: Vec::new() };
+        for (position, assignment) in assignments.iter().enumerate() {
+            commit.summary.add(&self.receipts[&assignment.block].0);
+            let holders = self.holders(ledger, assignment.block);
+            if placement.acting(position).filter(|node| holders.contains(node)).count() < 2 {
+                commit.exceptions.push((position, holders));
+            }
+        }
+        Some(commit)
+    }
+
+    /// The nodes whose receipts for `block` stand, one from each machine.
+    pub fn holders(&self, ledger: &Ledger, block: Block) -> Holders {
+        self.receipts.get(&block).map(|(_, witnesses)| ledger.vouch(witnesses)).unwrap_or_default()
+    }
+
+    /// What each block cost, in key order.
+    pub fn measurements(&self) -> impl Iterator<Item = Measurement> {
+        self.cpu_s.iter().map(|(&block, &cpu_s)| Measurement { block, cpu_s: cpu_s.into() })
+    }
+}

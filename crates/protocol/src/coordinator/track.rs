@@ -1,0 +1,98 @@
+//! Moves one run forwards: commits, then plans, then opens.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use super::Coordinator;
+use super::budget::Budget;
+use super::planning::Planning;
+use super::tally::Tally;
+use crate::context::Cx;
+use crate::ledger::{Decision, Member, Run, Simulation};
+use crate::{Iteration, Ledger, RunId, Time};
+
+const TIMES_KEPT: usize = 200;
+
+/// A run as the ledger has it now.
+pub(super) struct View<'a> {
+    pub cx: &'a Cx,
+    pub coordinator: &'a Rc<Coordinator>,
+    pub ledger: &'a Ledger,
+    pub id: RunId,
+    pub run: &'a Run,
+}
+
+/// What the leader knows of a run beyond the ledger.
+#[derive(Default)]
+pub(super) struct Track {
+    pub tallies: BTreeMap<Iteration, Tally>,
+    pub planning: Planning,
+    /// Since when the next commit has been due.
+    pub due_since: Option<Time>,
+    pub iterations_s: VecDeque<(Iteration, f64)>,
+}
+
+impl View<'_> {
+    pub fn sim(&self) -> &Simulation {
+        &self.ledger.simulations[&self.run.sim]
+    }
+}
+
+impl Track {
+    pub fn tally(&mut self, iteration: Iteration) -> &mut Tally {
+        self.tallies.entry(iteration).or_default()
+    }
+
+    pub fn advance(&mut self, view: &View, is_tick: bool, decisions: &mut Vec<Decision>) {
+        let View { ledger, id, run, .. } = *view;
+        self.tallies = self.tallies.split_off(&(run.done + 1));
+        self.due_since =
+            (run.done < ledger.goal(run)).then(|| self.due_since.unwrap_or(view.cx.rt.now()));
+        let Some(done) = self.commit(view, decisions) else { return };
+        // Only a commit, an entry or the passing of time can change what follows.
+        if self.due_since.is_none() || !(is_tick || done > run.done || self.planning.has_news(view))
+        {
+            return;
+        }
+        if ledger.machines(Member::works) < 2 {
+            return;
+        }
+        let Some(plan) = self.planning.review(view, done) else { return };
+        if run.plan.as_ref().is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
+            decisions.push(Decision::Plan(id, plan));
+        }
+        if run.open.iter().skip((done - run.done) as usize).any(|open| !open.is_staffed()) {
+            decisions.push(Decision::Replace(id));
+        }
+        let Budget { window, chain_blocks, .. } = Budget::of(ledger, view.sim());
+        let last = ledger.goal(run).min(done + window).min(self.planning.holds_until(view));
+        decisions.extend((run.opened()..last).map(|_| Decision::Open { run: id, chain_blocks }));
+    }
+
+    /// Commits all that is ready, and gives the newest commit; or halts the run.
+    fn commit(&mut self, view: &View, decisions: &mut Vec<Decision>) -> Option<Iteration> {
+        let mut done = view.run.done;
+        for placement in &view.run.open {
+            let Some(tally) = self.tallies.get_mut(&(done + 1)) else { break };
+            if let Some(message) = tally.failure(view.ledger) {
+                tracing::warn!(sim = view.sim().name, iteration = done + 1, message, "halted");
+                decisions.push(Decision::Halt(view.id, message));
+                return None;
+            }
+            let Some(commit) = tally.commit(view.ledger, placement) else { break };
+            decisions.push(Decision::Commit(view.id, commit));
+            done += 1;
+            self.planning.measured(done, placement, tally);
+        }
+        if let Some(since) = self.due_since.filter(|_| done > view.run.done) {
+            let now = view.cx.rt.now();
+            let each_s = (now - since).as_secs_f64() / (done - view.run.done) as f64;
+            self.iterations_s
+                .extend((view.run.done + 1..=done).map(|iteration| (iteration, each_s)));
+            self.iterations_s.drain(..self.iterations_s.len().saturating_sub(TIMES_KEPT));
+            self.due_since = Some(now);
+        }
+        Some(done)
+    }
+}

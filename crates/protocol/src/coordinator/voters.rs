@@ -1,0 +1,81 @@
+//! Chooses the voters: five once there are five machines, and never two on one.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::watch::Watch;
+use crate::context::Cx;
+use crate::ledger::{Decision, Member, Presence};
+use crate::{Effect, Ledger, Term, Time};
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// A voter that has been late for this long gives way to a node that is not.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Voters {
+    /// The voters in force, as the consensus layer last said.
+    seated: Option<Vec<SocketAddr>>,
+    /// What was last asked for, and when.
+    asked: Option<(Vec<SocketAddr>, Time)>,
+    next_review: Time,
+    next_hand_over: Time,
+}
+
+impl Voters {
+    pub fn seated(&mut self, mut voters: Vec<SocketAddr>) {
+        voters.sort_unstable();
+        self.seated = Some(voters);
+    }
+
+    pub fn review(
+        &mut self,
+        cx: &Cx,
+        term: Term,
+        ledger: &Ledger,
+        watch: &Watch,
+    ) -> Option<Decision> {
+        let now = cx.rt.now();
+        if now >= self.next_review {
+            self.next_review = now + PERIOD;
+            self.choose(cx, term, ledger, watch);
+        }
+        self.seated.clone().filter(|seated| *seated != ledger.voters).map(Decision::Voters)
+    }
+
+    fn choose(&mut self, cx: &Cx, term: Term, ledger: &Ledger, watch: &Watch) {
+        let (now, own) = (cx.rt.now(), cx.config.address);
+        let asked = self.asked.as_ref().map_or(&[][..], |(asked, _)| asked);
+        let merit = |member: &&Member| {
+            let sits = ledger.voters.contains(&member.address) || asked.contains(&member.address);
+            let is_fit = member.presence == Presence::Up
+                || sits && watch.unchanged_for(member, now) < PATIENCE;
+            (!is_fit, !is_fit && !member.responds(), member.address != own, !sits, member.id)
+        };
+        let mut staying: Vec<_> =
+            ledger.members.iter().filter(|m| m.is_alive() && !m.draining).collect();
+        staying.sort_by_cached_key(merit);
+        let mut chosen = Vec::new();
+        for member in staying {
+            if chosen.len() < 5 && !ledger.shares_machine(member.id, &chosen) {
+                chosen.push(member.id);
+            }
+        }
+        // Four voters survive no more than three do. One would leave the log on a single disk.
+        chosen.truncate(if chosen.len() == 4 { 3 } else { 5 });
+        let me = ledger.members.iter().find(|member| member.is_alive() && member.address == own);
+        let Some(me) = me.filter(|_| chosen.len() >= 2) else { return };
+        let mut voters: Vec<_> = chosen.iter().map(|&node| ledger.member(node).address).collect();
+        voters.sort_unstable();
+        let is_pressing = |(asked, at): &(Vec<_>, Time)| *asked != voters || now >= *at + PATIENCE;
+        if self.asked.as_ref().is_none_or(is_pressing) {
+            self.asked = Some((voters.clone(), now));
+            cx.rt.emit(Effect::SetVoters { term, voters });
+        }
+        let is_unfit = me.draining || me.presence != Presence::Up;
+        if is_unfit && now >= self.next_hand_over {
+            self.next_hand_over = now + PATIENCE;
+            cx.rt.emit(Effect::HandOver);
+        }
+    }
+}

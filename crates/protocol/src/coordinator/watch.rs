@@ -1,0 +1,232 @@
+//! Decides which nodes are late. A wrong verdict costs some repeated work, and never a result.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stratus_planner::NodeId;
+
+use super::pace::Pace;
+use crate::ledger::{Cause, Decision, Member, Presence};
+use crate::message::Report;
+use crate::{Ledger, Time};
+
+/// A report may be overdue by this much, or by a multiple of what is now usual, whichever is more.
+const LEAST_GRACE: Duration = Duration::from_millis(150);
+const MOST_GRACE: Duration = Duration::from_secs(5);
+const GRACE_IN_USUAL_DELAYS: u32 = 3;
+/// Time for every node to find a new leader.
+const FIRST_GRACE: Duration = Duration::from_millis(700);
+const FIRST_GRACE_PER_MEMBER: Duration = Duration::from_millis(3);
+/// A node that has been silent for this long has its copies made again.
+const DOWN_AFTER: Duration = Duration::from_secs(10);
+const DOWN_AFTER_PER_MEMBER: Duration = Duration::from_millis(10);
+/// A silent node keeps its place in the plan for this long.
+const ABSENCE_TO_REPLAN: Duration = Duration::from_secs(1);
+/// Whether a link or a disk is well again only shows under work. So a node is tried again after
+/// this long, and twice as long each time that it fails soon afterwards.
+const FIRST_PROBATION: Duration = Duration::from_secs(2);
+const LONGEST_PROBATION: Duration = Duration::from_secs(120);
+
+pub(super) struct Watch {
+    since: Time,
+    last_look: Time,
+    nodes: BTreeMap<NodeId, Watched>,
+    /// How late reports have been in the present second, and the usual delay from earlier ones.
+    delays: Vec<Duration>,
+    usual_delay: (Duration, Time),
+    pace: Pace,
+}
+
+pub(super) struct Watched {
+    /// Its last report, and when that came.
+    pub report: Option<(Report, Time)>,
+    /// When the next report is due.
+    due: Time,
+    /// Its presence at the last look, and since when it has had it.
+    presence: (Presence, Time),
+    probation: Duration,
+}
+
+impl Watch {
+    pub fn new(now: Time) -> Watch {
+        let (nodes, delays, pace) = Default::default();
+        Watch {
+            since: now,
+            last_look: now,
+            nodes,
+            delays,
+            usual_delay: (Duration::ZERO, now),
+            pace,
+        }
+    }
+
+    pub fn heard(&mut self, report: Report, now: Time) {
+        let watched = self.nodes.entry(report.from.0).or_insert_with(|| Watched::new(now));
+        if watched.report.as_ref().is_some_and(|(old, _)| old.from == report.from) {
+            self.delays.push(now.saturating_sub(watched.due));
+        }
+        watched.due = now + report.next_in;
+        watched.report = Some((report, now));
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &(Report, Time)> {
+        self.nodes.values().filter_map(|watched| watched.report.as_ref())
+    }
+
+    pub fn speed(&self, node: NodeId) -> f64 {
+        self.pace.speed(node)
+    }
+
+    pub fn load(&self, node: NodeId) -> f64 {
+        self.pace.load(node)
+    }
+
+    /// For how long a member has had its present presence.
+    pub fn unchanged_for(&self, member: &Member, now: Time) -> Duration {
+        let watched = self.nodes.get(&member.id).filter(|w| w.presence.0 == member.presence);
+        watched.map_or(Duration::ZERO, |watched| now - watched.presence.1)
+    }
+
+    pub fn may_be_back_soon(&self, member: &Member, now: Time) -> bool {
+        member.presence == Presence::Late(Cause::Silent)
+            && !member.draining
+            && self.unchanged_for(member, now) < ABSENCE_TO_REPLAN
+    }
+
+    pub fn judge(&mut self, ledger: &Ledger, now: Time) -> Vec<Decision> {
+        self.keep_time(ledger, now);
+        let reports = self.nodes.values().filter_map(|watched| watched.report.as_ref());
+        self.pace.review(ledger, reports, now);
+        let alive = || ledger.members.iter().filter(|member| member.is_alive());
+        let mut verdicts: Vec<(&Member, Presence)> =
+            alive().map(|member| (member, self.verdict(ledger, member, now))).collect();
+        if let Some(cut_off) = self.most_cut_off(ledger, now) {
+            let verdict = verdicts.iter_mut().find(|(member, _)| member.id == cut_off);
+            verdict
+                .into_iter()
+                .for_each(|(_, presence)| *presence = Presence::Late(Cause::Cut).max(*presence));
+        }
+        keep_two_machines(&mut verdicts);
+        verdicts.retain(|(member, presence)| member.presence != *presence);
+        let decide = |(member, presence): (&Member, Presence)| {
+            tracing::info!(node = member.id.0, machine = member.machine, ?presence, "presence");
+            Decision::Presence(member.id, presence)
+        };
+        verdicts.into_iter().map(decide).collect()
+    }
+
+    fn keep_time(&mut self, ledger: &Ledger, now: Time) {
+        // Time in which this node was not looking is not held against the others.
+        let blind = (now - self.last_look).saturating_sub(super::TICK * 2);
+        self.last_look = now;
+        let first_due = (self.since + FIRST_GRACE_PER_MEMBER * ledger.members.len() as u32)
+            .max(now)
+            + FIRST_GRACE;
+        for member in ledger.members.iter().filter(|member| member.is_alive()) {
+            let watched = self.nodes.entry(member.id).or_insert_with(|| Watched::new(first_due));
+            let stale = |(report, _): &mut (Report, Time)| report.from.1 != member.incarnation;
+            watched.due =
+                if watched.report.take_if(stale).is_some() { first_due } else { watched.due };
+            watched.due = (watched.due + blind).min(watched.due.max(now));
+            watched.note(member.presence, now);
+        }
+        self.nodes.retain(|&node, _| ledger.member(node).is_alive());
+        if now >= self.usual_delay.1 + Duration::from_secs(1) {
+            // A high quantile, but one that a few slow nodes cannot set.
+            self.delays.sort_unstable();
+            let high = self.delays.get(self.delays.len() * 9 / 10).copied().unwrap_or_default();
+            self.usual_delay = (high.max(self.usual_delay.0 * 3 / 4), now);
+            self.delays.clear();
+        }
+    }
+
+    fn grace(&self) -> Duration {
+        (LEAST_GRACE + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS).min(MOST_GRACE)
+    }
+
+    fn verdict(&self, ledger: &Ledger, member: &Member, now: Time) -> Presence {
+        let watched = &self.nodes[&member.id];
+        let overdue = now.saturating_sub(watched.due);
+        if overdue > DOWN_AFTER + DOWN_AFTER_PER_MEMBER * ledger.members.len() as u32 {
+            return Presence::Down;
+        }
+        if overdue > self.grace() {
+            return Presence::Late(Cause::Silent);
+        }
+        let Some((report, _)) = &watched.report else { return member.presence };
+        let on_probation = now < watched.presence.1 + watched.probation;
+        match member.presence {
+            _ if !report.disk_works => Presence::Late(Cause::Disk),
+            Presence::Late(cause) if cause != Cause::Silent && on_probation => member.presence,
+            _ if self.pace.is_slow(member.id) => Presence::Late(Cause::Slow),
+            _ => Presence::Up,
+        }
+    }
+
+    /// Of the working nodes that cannot reach each other, the one with the most such quarrels.
+    fn most_cut_off(&self, ledger: &Ledger, now: Time) -> Option<NodeId> {
+        let mut quarrels = BTreeMap::<NodeId, usize>::new();
+        for (report, at) in self.reports() {
+            for &(other, lasted) in &report.unreachable {
+                // A node that had stopped or restarted meanwhile was not cut off.
+                let was_up = |node: NodeId| {
+                    self.nodes.get(&node).is_some_and(|watched| {
+                        let heard_since = watched
+                            .report
+                            .as_ref()
+                            .is_some_and(|(_, heard)| *heard + self.grace() >= *at);
+                        ledger.member(node).presence == Presence::Up
+                            && now >= watched.presence.1 + lasted.min(FIRST_PROBATION * 2)
+                            && heard_since
+                    })
+                };
+                if was_up(other) && was_up(report.from.0) {
+                    *quarrels.entry(other).or_default() += 1;
+                    *quarrels.entry(report.from.0).or_default() += 1;
+                }
+            }
+        }
+        quarrels.into_iter().max_by_key(|&(node, count)| (count, node)).map(|(node, _)| node)
+    }
+}
+
+impl Watched {
+    fn new(due: Time) -> Watched {
+        Watched {
+            report: None,
+            due,
+            presence: (Presence::Down, Time::ZERO),
+            probation: Duration::ZERO,
+        }
+    }
+
+    fn note(&mut self, presence: Presence, now: Time) {
+        let (was, since) = self.presence;
+        if presence == was {
+            return;
+        }
+        if was == Presence::Up && presence != Presence::Late(Cause::Silent) {
+            let relapsed = now < since + LONGEST_PROBATION / 4;
+            let longer = if relapsed { self.probation * 2 } else { Duration::ZERO };
+            self.probation = longer.clamp(FIRST_PROBATION, LONGEST_PROBATION);
+        }
+        self.presence = (presence, now);
+    }
+}
+
+/// A slow or half-reachable node is better than none, when two copies cannot be made without it.
+fn keep_two_machines(verdicts: &mut [(&Member, Presence)]) {
+    for cause in [Cause::Slow, Cause::Cut] {
+        let up = verdicts
+            .iter()
+            .filter(|(member, presence)| *presence == Presence::Up && !member.draining);
+        let mut machines = up.map(|(member, _)| member.machine_id);
+        let first = machines.next();
+        if machines.any(|machine| Some(machine) != first) {
+            return;
+        }
+        let excused =
+            verdicts.iter_mut().filter(|(_, presence)| *presence == Presence::Late(cause));
+        excused.for_each(|(_, presence)| *presence = Presence::Up);
+    }
+}

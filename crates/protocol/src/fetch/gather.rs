@@ -1,0 +1,189 @@
+//! Collects parts of one state from the nodes that have them: a step's halo, or a reader's window.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use stratus_grid::{Block, Cells, Region};
+use stratus_planner::{NodeId, Plan};
+
+use super::{Errand, await_value, call, fetch_all};
+use crate::context::Cx;
+use crate::ledger::{Definition, Holders};
+use crate::message::{Answer, Want};
+use crate::runtime::Signal;
+use crate::{Ledger, Name, RunId, StateId, shelf};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// For this run's next iteration. The state may still be open.
+    Step(RunId),
+    /// For a reader of all fields or of one. The state is committed.
+    Read(Option<usize>),
+}
+
+pub(crate) struct Gather<'a> {
+    cx: &'a Cx,
+    definition: &'a Definition,
+    state: StateId,
+    /// The blocks that the state is in.
+    plan: &'a Arc<Plan>,
+    purpose: Purpose,
+    /// The boxes that are wanted of each block, and whether a step has moved here from it.
+    wanted: BTreeMap<Block, (Vec<Region>, bool)>,
+    arrived: RefCell<BTreeMap<Block, Vec<Cells>>>,
+    arrival: Signal,
+}
+
+impl<'a> Gather<'a> {
+    pub fn new(
+        cx: &'a Cx,
+        definition: &'a Definition,
+        (state, plan): (StateId, &'a Arc<Plan>),
+        purpose: Purpose,
+    ) -> Gather<'a> {
+        let (wanted, arrived, arrival) = Default::default();
+        Gather { cx, definition, state, plan, purpose, wanted, arrived, arrival }
+    }
+
+    /// Adds the cells of `regions`, which may surround a step's `own`. Returns the blocks that they lie in.
+    pub fn add(&mut self, regions: &[Region], own: Option<Region>) -> Vec<Block> {
+        let (grid, assignments) = (&self.definition.grid, &self.plan.assignments);
+        let parts =
+            regions.iter().flat_map(|region| grid.overlaps(assignments, |a| a.block, region));
+        let mut blocks = Vec::new();
+        for (position, part) in parts {
+            let (boxes, moved) = self.wanted.entry(assignments[position].block).or_default();
+            *moved |= own.is_some_and(|own| part.intersect(&own).is_some());
+            join_boxes(boxes, part);
+            blocks.push(assignments[position].block);
+        }
+        blocks.sort_unstable();
+        blocks.dedup();
+        blocks
+    }
+
+    /// Fetches all that was added.
+    pub async fn run(&self) {
+        let mut remote = Vec::new();
+        for &block in self.wanted.keys() {
+            let cells = self.cx.shelf.memory.borrow().cells(self.state.block(block));
+            match cells {
+                Some(cells) => self.take_whole(block, cells),
+                None => remote.push(block),
+            }
+        }
+        fetch_all(self.cx, self, remote).await;
+    }
+
+    /// Waits for what is wanted of `blocks`.
+    pub async fn parts(&self, blocks: &[Block]) -> Vec<Cells> {
+        for block in blocks {
+            self.arrival.until(|| self.arrived.borrow().contains_key(block).then_some(())).await;
+        }
+        let arrived = self.arrived.borrow();
+        blocks.iter().flat_map(|block| arrived[block].iter().cloned()).collect()
+    }
+
+    /// Whether `block` is this node's to compute or to read.
+    pub fn is_local(&self, block: Block) -> bool {
+        let me = self.cx.me.get().map(|(node, _)| node);
+        self.sources(&self.cx.ledger(), &block).first().copied() == me
+    }
+
+    fn field(&self) -> Option<usize> {
+        match self.purpose {
+            Purpose::Read(field) => field,
+            Purpose::Step(_) => None,
+        }
+    }
+
+    fn cell_bytes(&self) -> usize {
+        let schema = &self.definition.model.state;
+        self.field().map_or(schema.bytes(), |field| schema.0[field].dtype.bytes())
+    }
+
+    fn take_whole(&self, block: Block, cells: Cells) {
+        let cut = |&part: &Region| {
+            let mut bytes = Vec::new();
+            super::serve::append(&cells, part, self.definition, self.field(), &mut bytes);
+            Cells::new(part, bytes)
+        };
+        let parts = match self.field() {
+            None => vec![cells.clone()],
+            Some(_) => self.wanted[&block].0.iter().map(cut).collect(),
+        };
+        self.arrived.borrow_mut().insert(block, parts);
+        self.arrival.notify();
+    }
+
+    /// Takes this node's own blocks one by one, as each is computed or read.
+    async fn take_local(&self, blocks: &[Block]) -> Option<()> {
+        let take = async |&block: &Block| {
+            let (cx, id) = (self.cx, self.state.block(block));
+            let index = cx.ledger().index;
+            let cells = await_value(cx, index, Name::Block(id), || shelf::cells(cx, id)).await?;
+            self.take_whole(block, cells);
+            Some(())
+        };
+        join_all(blocks.iter().map(take)).await.into_iter().collect()
+    }
+}
+
+impl Errand for Gather<'_> {
+    type Item = Block;
+
+    fn sources(&self, ledger: &Ledger, &block: &Block) -> Holders {
+        let open = match self.purpose {
+            Purpose::Step(run) => {
+                ledger.runs.get(&run).and_then(|r| r.placement(self.state.iteration))
+            }
+            Purpose::Read(_) => None,
+        };
+        match open {
+            Some(placement) => placement.runner(block).into_iter().collect(),
+            None => ledger.holders(Name::Block(self.state.block(block))),
+        }
+    }
+
+    fn bytes(&self, block: &Block) -> usize {
+        self.wanted[block].0.iter().map(Region::volume).sum::<usize>() * self.cell_bytes()
+    }
+
+    async fn attempt(&self, source: NodeId, blocks: &[Block]) -> Option<()> {
+        if self.cx.me.get().is_some_and(|(me, _)| me == source) {
+            return self.take_local(blocks).await;
+        }
+        let boxes =
+            blocks.iter().flat_map(|&b| self.wanted[&b].0.iter().map(move |&part| (b, part)));
+        let want = Want::Cells { state: self.state, boxes: boxes.collect(), field: self.field() };
+        let (Answer::Cells, mut body) = call(self.cx, source, want, Bytes::new()).await? else {
+            return None;
+        };
+        (body.len() == blocks.iter().map(|block| self.bytes(block)).sum()).then_some(())?;
+        for block in blocks {
+            let (boxes, moved) = &self.wanted[block];
+            let cut =
+                |&part: &Region| Cells::new(part, body.split_to(part.volume() * self.cell_bytes()));
+            self.arrived.borrow_mut().insert(*block, boxes.iter().map(cut).collect());
+            self.cx.meter.count(|counters| match self.purpose {
+                Purpose::Step(_) if *moved => counters.migrated_bytes += self.bytes(block) as u64,
+                Purpose::Step(_) => counters.halo_bytes += self.bytes(block) as u64,
+                Purpose::Read(_) => {}
+            });
+        }
+        self.arrival.notify();
+        Some(())
+    }
+}
+
+/// Adds a box to a list, joining boxes wherever one box is no larger than the two.
+fn join_boxes(boxes: &mut Vec<Region>, mut new: Region) {
+    let pays = |old: &Region, new: &Region| old.hull(new).volume() <= old.volume() + new.volume();
+    while let Some(position) = boxes.iter().position(|old| pays(old, &new)) {
+        new = boxes.swap_remove(position).hull(&new);
+    }
+    boxes.push(new);
+}

@@ -1,0 +1,113 @@
+//! Who holds a value, which values lack copies, and who should make them.
+
+use std::sync::Arc;
+
+use stratus_planner::NodeId;
+
+use super::{Definition, Holders, Ledger, Member};
+use crate::{Name, StateId};
+
+/// A value that has too few copies.
+pub(crate) struct Need<'a> {
+    pub name: Name,
+    pub holders: Holders,
+    pub lacking: usize,
+    /// The nodes that the plan ranks for it, which keeps each machine's partners few.
+    ranked: &'a [NodeId],
+    /// Where among the members to look for others, from 0 to 1.
+    place: f64,
+}
+
+impl Ledger {
+    /// Whether whoever has this value must not release it.
+    pub(crate) fn keeps(&self, name: Name) -> bool {
+        match name {
+            Name::Block(id) => self
+                .checkpoints
+                .get(&id.state())
+                .is_some_and(|kept| kept.position(id.block).is_some()),
+            Name::Parcel(id) => self.parcels.contains_key(&id),
+        }
+    }
+
+    /// The nodes that have promised to hold this value.
+    pub fn holders(&self, name: Name) -> Holders {
+        let holders = || match name {
+            Name::Block(id) => {
+                let checkpoint = self.checkpoints.get(&id.state())?;
+                Some(checkpoint.holders(checkpoint.position(id.block)?))
+            }
+            Name::Parcel(id) => Some(self.parcels.get(&id)?.holders.clone()),
+        };
+        holders().unwrap_or_default()
+    }
+
+    /// The grid and fields of a state, whose own simulation may survive only in its forks.
+    pub(crate) fn definition_of(&self, state: StateId) -> Option<Arc<Definition>> {
+        let heir = || self.simulations.values().find(|sim| sim.base == state);
+        self.simulations.get(&state.sim).or_else(heir).map(|sim| sim.definition.clone())
+    }
+
+    /// The values that have to last and have too few copies, batches first. A commit that the
+    /// next is about to supersede is not worth repairing.
+    pub(crate) fn needs(&self) -> impl Iterator<Item = Need<'_>> {
+        let wanted = self.copies_wanted();
+        let parcels = self.parcels.iter().filter_map(move |(&id, parcel)| {
+            self.need(Name::Parcel(id), parcel.holders.clone(), wanted, &[], id.scatter())
+        });
+        let states = self.simulations.values().flat_map(move |sim| {
+            let is_idle = self.head(sim.id).is_some_and(|(_, run)| run.open.is_empty());
+            let newest =
+                sim.committed.filter(|&k| is_idle && sim.lasting().all(|other| other != k));
+            let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));
+            copies.map(|(iteration, wanted)| (sim.state(iteration), wanted))
+        });
+        parcels.chain(states.flat_map(|(state, wanted)| self.needs_of(state, wanted)))
+    }
+
+    /// The nodes that should make the lacking copies.
+    pub(crate) fn repairers(&self, need: &Need) -> Holders {
+        let mut all = self.lasting(&need.holders);
+        let have = all.len();
+        let ranked = need.ranked.iter().map(|&node| self.member(node));
+        for member in ranked.chain(self.ring(need.place)).filter(|member| member.works()) {
+            if all.len() == have + need.lacking {
+                break;
+            }
+            all.extend((!self.shares_machine(member.id, &all)).then_some(member.id));
+        }
+        all[have..].into()
+    }
+
+    /// Every member, starting from `place`, which is from 0 to 1.
+    pub(crate) fn ring(&self, place: f64) -> impl Iterator<Item = &Member> {
+        // Counting only those that work keeps the node after a gap from getting the gap's share.
+        let working = || self.members.iter().filter(|member| member.works());
+        let first = working().nth((place * working().count() as f64) as usize);
+        let (before, after) = self.members.split_at(first.map_or(0, |member| member.id.0 as usize));
+        after.iter().chain(before)
+    }
+
+    fn needs_of(&self, state: StateId, wanted: usize) -> impl Iterator<Item = Need<'_>> {
+        self.checkpoints.get(&state).into_iter().flat_map(move |checkpoint| {
+            let assignments = &checkpoint.plan().assignments;
+            assignments.iter().enumerate().filter_map(move |(position, assignment)| {
+                let (name, holders) = (state.block(assignment.block), checkpoint.holders(position));
+                let place = position as f64 / assignments.len() as f64;
+                self.need(Name::Block(name), holders, wanted, &assignment.nodes, place)
+            })
+        })
+    }
+
+    fn need<'a>(
+        &self,
+        name: Name,
+        holders: Holders,
+        wanted: usize,
+        ranked: &'a [NodeId],
+        place: f64,
+    ) -> Option<Need<'a>> {
+        let lacking = wanted.saturating_sub(self.lasting(&holders).len());
+        (lacking > 0).then_some(Need { name, holders, lacking, ranked, place })
+    }
+}

@@ -1,0 +1,142 @@
+//! Finds the leader, follows its log, and proposes to it.
+
+use std::cell::Cell;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::context::{self, Cx};
+use crate::ledger::{Command, Outcome};
+use crate::message::{Answer, Petition, Question};
+use crate::runtime::{Signal, unless};
+use crate::{Config, Effect, LinkError, Term};
+
+const FIRST_RETRY: Duration = Duration::from_millis(20);
+const SLOWEST_RETRY: Duration = Duration::from_millis(250);
+/// For each member, the time between two requests for entries. So the leader answers no more than
+/// ten thousand a second, however many nodes and entries there are.
+const FEED_GAP: Duration = Duration::from_micros(100);
+
+/// What this node believes about who leads. A wrong belief costs only time.
+pub(crate) struct Leadership {
+    guess: Cell<SocketAddr>,
+    /// Whether the guess has answered as the leader, or was announced as it.
+    confirmed: Cell<bool>,
+    newest_term: Cell<Term>,
+    /// Counts guesses, to take the candidates in turn.
+    turn: Cell<u64>,
+    announced: Signal,
+}
+
+impl Leadership {
+    pub fn new(config: &Config) -> Leadership {
+        Leadership {
+            guess: Cell::new(config.seeds.first().copied().unwrap_or(config.address)),
+            confirmed: Cell::default(),
+            newest_term: Cell::default(),
+            turn: Cell::new(config.process % 1024),
+            announced: Signal::default(),
+        }
+    }
+
+    /// Where to send a node that asked this one.
+    pub fn hint(&self) -> Option<SocketAddr> {
+        self.confirmed.get().then(|| self.guess.get())
+    }
+
+    pub fn announce(&self, term: Term, leader: SocketAddr) {
+        if term >= self.newest_term.get() {
+            self.newest_term.set(term);
+            self.elected(Some(leader));
+        }
+    }
+
+    pub fn elected(&self, leader: Option<SocketAddr>) {
+        self.confirmed.set(leader.is_some());
+        if let Some(leader) = leader {
+            self.guess.set(leader);
+            self.announced.notify();
+        }
+    }
+
+    /// `wrong` does not lead: try `hint`, or else the next candidate.
+    fn move_on(&self, cx: &Cx, wrong: SocketAddr, hint: Option<SocketAddr>) {
+        if self.guess.get() != wrong {
+            return;
+        }
+        let ledger = cx.ledger();
+        let mut candidates = [&ledger.voters[..], &cx.config.seeds, &[cx.config.address]].concat();
+        let turn = self.turn.replace(self.turn.get() + 1) as usize;
+        // Every voter that this node knows may have been replaced while it was away.
+        candidates
+            .extend(ledger.members.get(turn / 8 % ledger.members.len().max(1)).map(|m| m.address));
+        candidates.sort_unstable();
+        candidates.dedup();
+        // Two nodes can each point at the other, so hints are not followed for ever.
+        let hint = hint.filter(|&hint| hint != wrong && turn % 4 != 3);
+        self.guess.set(hint.unwrap_or(candidates[scramble(turn) % candidates.len()]));
+        self.confirmed.set(false);
+    }
+}
+
+/// Spreads consecutive numbers, so that no pattern of hints can keep one candidate from its turn.
+fn scramble(turn: usize) -> usize {
+    ((turn as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 40) as usize
+}
+
+/// Asks whoever leads, until one answers. The petition may reach more than one leader.
+pub(crate) async fn petition(cx: &Cx, petition: impl Fn() -> Petition) -> Answer {
+    let (leadership, mut pause) = (&cx.leadership, FIRST_RETRY);
+    loop {
+        let (to, announced) = (leadership.guess.get(), leadership.announced.next());
+        let replaced = leadership.announced.until(|| (leadership.guess.get() != to).then_some(()));
+        let asking = context::ask(cx, to, Question::ToLeader(petition()), Bytes::new());
+        let hint = match unless(replaced, asking).await {
+            None => continue,
+            Some(Ok((reply, _))) => match reply.answer {
+                Answer::NotLeader(hint) => hint,
+                answer => {
+                    leadership.confirmed.set(leadership.guess.get() == to);
+                    return answer;
+                }
+            },
+            Some(Err(error)) => {
+                if error == LinkError::Closed && leadership.hint() == Some(to) {
+                    cx.rt.emit(Effect::LeaderIsGone(to));
+                }
+                None
+            }
+        };
+        leadership.move_on(cx, to, hint);
+        let crowd = FEED_GAP * 5 * cx.ledger().members.len() as u32;
+        cx.rt.within(pause + crowd, announced).await;
+        pause = (pause + pause / 2).min(SLOWEST_RETRY);
+    }
+}
+
+/// Logs a command, perhaps more than once. On return this node's ledger includes it.
+pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
+    loop {
+        let proposal = || Petition::Propose(cx.ledger().index, command.clone());
+        if let Answer::Logged(outcome, feed) = petition(cx, proposal).await {
+            cx.absorb(feed);
+            return outcome;
+        }
+        cx.rt.sleep(FIRST_RETRY).await;
+    }
+}
+
+/// Keeps this node's ledger up to date.
+pub(super) async fn follow(cx: &Cx) {
+    loop {
+        let asked_at = cx.rt.now();
+        if let Answer::Feed(feed) = petition(cx, || Petition::Follow(cx.ledger().index)).await {
+            cx.absorb(feed);
+        }
+        let gap = FEED_GAP * (cx.ledger().members.len() as u32).max(10);
+        if let Some(rest) = gap.checked_sub(cx.rt.now() - asked_at) {
+            cx.rt.sleep(rest).await;
+        }
+    }
+}

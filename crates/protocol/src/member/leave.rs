@@ -1,0 +1,52 @@
+//! Leaving on purpose. A draining node is passed over in new iterations, and its copies do not
+//! count, so the usual work and repair take everything off it.
+
+use std::time::Duration;
+
+use super::propose;
+use crate::context::Cx;
+use crate::ledger::{Command, Presence, Witness};
+use crate::{Effect, Ledger};
+
+const CHECK_PERIOD: Duration = Duration::from_millis(100);
+
+pub(crate) async fn start_draining(cx: Cx) {
+    let (me, _) = cx.joined().await;
+    propose(&cx, Command::Drain(me)).await.ok();
+}
+
+/// Stops the node once it has been asked to drain and nothing depends on it.
+pub(super) async fn leave(cx: &Cx) {
+    loop {
+        let draining = |ledger: &Ledger| cx.me.get().filter(|&(me, _)| ledger.member(me).draining);
+        let me = cx.until(draining).await;
+        // With no one to take over, its data is better left where the next start will find it.
+        if cx.ledger().machines(|member| member.is_alive() && !member.draining) < 2 {
+            return cx.rt.emit(Effect::Stop(Ok(())));
+        }
+        if is_dispensable(&cx.ledger(), me) {
+            propose(cx, Command::Leave(me)).await.ok();
+            if has_left(cx, me) {
+                return cx.rt.emit(Effect::Stop(Ok(())));
+            }
+        }
+        cx.rt.sleep(CHECK_PERIOD).await;
+    }
+}
+
+pub(super) fn has_left(cx: &Cx, (me, _): Witness) -> bool {
+    let ledger = cx.ledger();
+    ledger.member(me).draining && ledger.member(me).presence == Presence::Gone
+}
+
+fn is_dispensable(ledger: &Ledger, (me, _): Witness) -> bool {
+    let is_free = |run: &crate::ledger::Run| {
+        let start = ledger.checkpoints.get(&ledger.simulations[&run.sim].state(run.done));
+        let mut holders = start.into_iter().flat_map(|checkpoint| checkpoint.all_holders());
+        run.open.iter().all(|placement| placement.absent.contains(&me))
+            && holders.all(|holders| !holders.contains(&me) || ledger.lasting(&holders).len() >= 2)
+    };
+    !ledger.voters.contains(&ledger.member(me).address)
+        && ledger.runs.values().all(is_free)
+        && ledger.needs().all(|need| !need.holders.contains(&me))
+}

@@ -1,0 +1,98 @@
+//! A node's life in the cluster: it follows the leader, joins, reports, repairs and leaves.
+
+mod leader;
+mod leave;
+mod repair;
+mod report;
+
+use futures_util::FutureExt;
+use futures_util::future::join4;
+
+pub(crate) use leader::{Leadership, petition, propose};
+pub(crate) use leave::start_draining;
+pub(crate) use report::Outbox;
+
+use crate::context::Cx;
+use crate::ledger::{Command, Join, Witness};
+use crate::runtime::{beside, unless};
+use crate::{Effect, client, shelf, worker};
+
+/// All that a node does of its own accord.
+pub(crate) async fn live(cx: Cx) {
+    let once_joined = async {
+        cx.joined().await;
+        cx.rt.emit(Effect::Ready);
+        join4(shelf::tidy(&cx), shelf::nurse(&cx), remember_voters(&cx), leave::leave(&cx)).await;
+    };
+    beside(leader::follow(&cx), beside(once_joined, incarnations(&cx))).await;
+}
+
+/// Joins, and joins again whenever this node's promises have been voided or broken.
+async fn incarnations(cx: &Cx) {
+    let mut attempts = 0;
+    loop {
+        let Some(me) = join(cx, &mut attempts).await else {
+            let why = "another process has joined with a copy of this node's folder";
+            return cx.rt.emit(Effect::Stop(Err(why.into())));
+        };
+        tracing::info!(node = me.0.0, incarnation = me.1.0, "joined");
+        cx.outbox.clear();
+        cx.me.set(Some(me));
+        cx.changed.notify();
+        let duties = async {
+            let broken = cx.shelf.trouble.until(|| cx.shelf.broken_promise.get().then_some(()));
+            let (work, report) = (worker::work(cx, me.0), report::report(cx, me));
+            let (repair, close) = (repair::repair(cx, me), client::close_uploads(cx, me));
+            beside(join4(work, report, repair, close).map(|_| ()), broken).await;
+        };
+        unless(cx.when(|ledger| !ledger.stands(me)), duties).await;
+        if leave::has_left(cx, me) {
+            return;
+        }
+    }
+}
+
+/// Begins a new incarnation, or gives `None` if another process has taken this disk's place.
+async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
+    let config = &cx.config;
+    loop {
+        // The holdings are those that the newest ledger keeps, and they replace its word exactly.
+        propose(cx, Command::Sync).await.ok();
+        *attempts += 1;
+        cx.shelf.broken_promise.set(false);
+        let join = {
+            let (ledger, catalog) = (cx.ledger(), cx.shelf.catalog.borrow());
+            let old = ledger.member_with(config.disk);
+            let is_another = |process| process != config.process && cx.me.get().is_some();
+            if old.is_some_and(|member| is_another(member.attempt.0)) {
+                return None;
+            }
+            Join {
+                disk: config.disk,
+                replaces: old.map(|member| member.incarnation),
+                attempt: (config.process, *attempts),
+                address: config.address,
+                url: config.url.clone(),
+                machine: config.machine.clone(),
+                memory_bytes: config.memory_bytes,
+                disk_bytes: config.disk_bytes,
+                holdings: catalog.holdings(&ledger, catalog.names()),
+            }
+        };
+        let attempt = join.attempt;
+        propose(cx, Command::Join(Box::new(join))).await.ok();
+        if let Some(member) = cx.ledger().member_with(config.disk).filter(|m| m.attempt == attempt)
+        {
+            return Some((member.id, member.incarnation));
+        }
+    }
+}
+
+/// Keeps the voters' addresses on disk, since the seeds may be gone by the next start.
+async fn remember_voters(cx: &Cx) {
+    let mut known = Vec::new();
+    loop {
+        known = cx.until(|ledger| (ledger.voters != known).then(|| ledger.voters.clone())).await;
+        cx.rt.emit(Effect::Remember(known.clone()));
+    }
+}

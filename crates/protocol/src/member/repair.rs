@@ -1,0 +1,76 @@
+//! Makes the copies that are lacking: an anchor's third, and those lost with a disk.
+//!
+//! Every node works out from the ledger who should make each one, and makes its own.
+
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::stream;
+
+use super::propose;
+use crate::context::Cx;
+use crate::fetch::fetch_one;
+use crate::ledger::{Command, Need, Witness};
+use crate::message::{Answer, Want};
+use crate::runtime::unless;
+use crate::{Ledger, Name, shelf};
+
+/// Copies made at once, and copies made before they are claimed.
+const AT_ONCE: usize = 4;
+const IN_A_ROUND: usize = 256;
+const ROUND: Duration = Duration::from_secs(5);
+/// The pause between looks at the ledger. Each looks at every block that has to last.
+const PAUSE: Duration = Duration::from_millis(50);
+const PAUSE_PER_MEMBER: Duration = Duration::from_millis(1);
+
+pub(super) async fn repair(cx: &Cx, me: Witness) {
+    loop {
+        let changed = cx.changed.next();
+        let mine = my_part(cx, me);
+        if mine.is_empty() {
+            changed.await;
+        } else {
+            // A round starts nothing after its time, so that what it has made is soon claimed.
+            let end = cx.rt.now() + ROUND;
+            let names = stream::iter(&mine).take_while(|_| std::future::ready(cx.rt.now() < end));
+            let round = names.for_each_concurrent(AT_ONCE, |&name| copy(cx, name));
+            cx.rt.within(ROUND * 12, round).await;
+            let holdings = cx.shelf.catalog.borrow().holdings(&cx.ledger(), mine.into_iter());
+            if !holdings.blocks.is_empty() || !holdings.parcels.is_empty() {
+                propose(cx, Command::Claim(me, holdings)).await.ok();
+            }
+        }
+        let members = cx.ledger().members.len() as u32;
+        cx.rt.sleep(PAUSE + PAUSE_PER_MEMBER * members).await;
+    }
+}
+
+/// What lacks a copy that this node has already, or is the one to make.
+fn my_part(cx: &Cx, (me, _): Witness) -> Vec<Name> {
+    let (ledger, catalog) = (cx.ledger(), cx.shelf.catalog.borrow());
+    let can_write = ledger.member(me).works() && cx.shelf.failed_write.get().is_none();
+    let is_mine = |need: &Need| {
+        let has_source = need.holders.iter().any(|&node| ledger.member(node).responds());
+        !need.holders.contains(&me)
+            && (catalog.is_flushed(need.name)
+                || can_write && has_source && ledger.repairers(need).contains(&me))
+    };
+    ledger.needs().filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
+}
+
+async fn copy(cx: &Cx, name: Name) {
+    if shelf::flushed(cx, name).await.is_some() {
+        return;
+    }
+    let accept = |answer, payload| match answer {
+        Answer::Copy(label) => Some((label, payload)),
+        _ => None,
+    };
+    let hopeless =
+        |ledger: &Ledger| !ledger.holders(name).iter().any(|&n| ledger.member(n).responds());
+    let fetch = fetch_one(cx, |ledger| ledger.holders(name), || Want::Copy(name, 0), accept);
+    if let Some((label, payload)) = unless(cx.when(hopeless), fetch).await {
+        shelf::store(cx, name, label, payload);
+        shelf::flushed(cx, name).await;
+    }
+}

@@ -1,0 +1,93 @@
+//! Tells the leader what this node has flushed, and that it is alive.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::petition;
+use crate::context::Cx;
+use crate::ledger::Witness;
+use crate::message::{Answer, BlockResult, Petition, Report};
+use crate::runtime::Signal;
+use crate::{Iteration, Ledger, RunId, Term};
+
+/// The time between reports while an iteration is open, and while none is.
+const BUSY_PERIOD: Duration = Duration::from_millis(100);
+const IDLE_PERIOD: Duration = Duration::from_millis(250);
+/// Each member adds this, which bounds what the leader has to hear.
+const PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
+
+/// One iteration's results, and how many of them the leader has.
+type Posted = (Vec<BlockResult>, usize);
+
+/// This incarnation's results for open iterations. Leaders keep them only in memory, so each new
+/// leader is told them all.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    results: RefCell<BTreeMap<(RunId, Iteration), Posted>>,
+    urgent: Cell<bool>,
+    hurried: Signal,
+}
+
+impl Outbox {
+    pub fn post(&self, run: RunId, iteration: Iteration, result: BlockResult) {
+        self.results.borrow_mut().entry((run, iteration)).or_default().0.push(result);
+    }
+
+    /// Reports now, not with the next heartbeat.
+    pub fn hurry(&self) {
+        self.urgent.set(true);
+        self.hurried.notify();
+    }
+
+    pub(super) fn clear(&self) {
+        self.results.borrow_mut().clear();
+    }
+
+    fn unsent(&self, ledger: &Ledger) -> Vec<(RunId, Iteration, Vec<BlockResult>)> {
+        let mut results = self.results.borrow_mut();
+        results.retain(|(run, k), _| ledger.runs.get(run).is_some_and(|run| *k > run.done));
+        let unsent = results.iter().filter(|(_, (all, sent))| *sent < all.len());
+        unsent.map(|(&(run, k), (all, sent))| (run, k, all[*sent..].to_vec())).collect()
+    }
+}
+
+pub(super) async fn report(cx: &Cx, me: Witness) {
+    let (outbox, mut term, mut lag) = (&cx.outbox, None::<Term>, None);
+    loop {
+        outbox.urgent.set(false);
+        let report = compose(cx, me, lag);
+        let (sent_at, period) = (cx.rt.now(), report.next_in);
+        let answer = petition(cx, || Petition::Report(Box::new(report.clone()))).await;
+        let heard_by = if let Answer::Noted(term) = answer { Some(term) } else { None };
+        let same_leader = std::mem::replace(&mut term, heard_by) == heard_by && heard_by.is_some();
+        for (key, (_, sent)) in outbox.results.borrow_mut().iter_mut() {
+            let just_sent = report.results.iter().find(|&&(run, k, _)| (run, k) == *key);
+            *sent =
+                if same_leader { *sent + just_sent.map_or(0, |(.., new)| new.len()) } else { 0 };
+        }
+        outbox.urgent.set(outbox.urgent.get() || !same_leader && heard_by.is_some());
+        // Were it always a whole period, a process that is stopped periodically could keep in step.
+        let jitter = period.mul_f64((sent_at.as_micros() % 97) as f64 / 400.0);
+        let due = (sent_at + period - jitter).max(cx.rt.now());
+        let hurried = outbox.hurried.until(|| outbox.urgent.get().then_some(()));
+        cx.rt.within(due - cx.rt.now(), hurried).await;
+        lag = cx.rt.now().checked_sub(due);
+    }
+}
+
+fn compose(cx: &Cx, me: Witness, lag: Option<Duration>) -> Report {
+    let ledger = cx.ledger();
+    let busy = ledger.runs.values().any(|run| !run.open.is_empty());
+    let period = if busy { BUSY_PERIOD } else { IDLE_PERIOD };
+    Report {
+        from: me,
+        next_in: period + PERIOD_PER_MEMBER * ledger.members.len() as u32,
+        results: cx.outbox.unsent(&ledger),
+        disk_works: cx.shelf.failed_write.get().is_none(),
+        unreachable: cx.doubts.complaints(cx.rt.now()),
+        activity: cx.meter.activity(),
+        usage: cx.meter.sample(lag),
+        counters: *cx.meter.counters.borrow(),
+    }
+}

@@ -1,0 +1,165 @@
+//! What nodes say to each other: a question, and one answer.
+//!
+//! On the wire a message is its head, encoded by postcard, and then a body of raw bytes, which is
+//! never copied here.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Block, Key, Region};
+use stratus_kernel::{Failure, Totals};
+use stratus_planner::NodeId;
+
+use crate::ledger::{Command, Feed, Outcome, Summary, Witness};
+use crate::meter::Usage;
+use crate::shelf::Label;
+use crate::{
+    Activity, BlockId, Counters, Index, Iteration, Lane, Name, ParcelId, RunId, SimId, StateId,
+    Status, Term,
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    ToLeader(Petition),
+    /// A new leader makes itself known.
+    Lead(Term, SocketAddr),
+    /// Before it says that it lacks the value, the node catches up to this index.
+    For(Index, Want),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Petition {
+    /// Waits for entries after this one.
+    Follow(Index),
+    /// Logs a command. The answer also carries the entries after the index.
+    Propose(Index, Command),
+    Report(Box<Report>),
+    Status,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Want {
+    /// Boxes of a state, each within the block named: whole cells, or one field of each.
+    Cells {
+        state: StateId,
+        boxes: Vec<(Block, Region)>,
+        field: Option<usize>,
+    },
+    Totals(BlockId, Share),
+    /// A record to keep, coded against at most this many earlier iterations.
+    Copy(Name, u8),
+    /// For each area, its rows from some parcels of the batches that begin at `first`.
+    Rows {
+        sim: SimId,
+        first: Iteration,
+        parcels: Vec<ParcelId>,
+        areas: Vec<Area>,
+    },
+    /// Keys at even steps through a parcel.
+    Outline {
+        sim: SimId,
+        parcel: ParcelId,
+        count: usize,
+    },
+    /// Flush the body as this record.
+    Keep(Name, Label),
+}
+
+/// The observations that can reach a block, or a share of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Area {
+    pub block: Block,
+    pub share: Share,
+}
+
+/// One of `of` equal parts of a block's observations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Share {
+    pub index: u32,
+    pub of: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    NotLeader(Option<SocketAddr>),
+    Feed(Feed),
+    Logged(Outcome, Feed),
+    Noted(Term),
+    Status(Box<Status>),
+    /// The body is the boxes' cells, one box after another.
+    Cells,
+    Totals(Totals),
+    /// The body is the record's payload.
+    Copy(Label),
+    /// The body is the areas' rows, of these sizes in bytes.
+    Rows(Vec<usize>),
+    Outline(Vec<Key>),
+    Kept(Witness),
+    /// The model failed when computing the value.
+    Failed(Failure),
+    /// The value is not here, and is not on its way.
+    Missing,
+    /// Nothing yet; ask again.
+    Later,
+}
+
+/// An answer, with how long its question waited. The rest of a call's time was the network's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Reply {
+    pub answer: Answer,
+    pub held: Duration,
+}
+
+/// What a node tells the leader, when it has finished an iteration and as a heartbeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub from: Witness,
+    /// The next report is due within this time.
+    pub next_in: Duration,
+    pub results: Vec<(RunId, Iteration, Vec<BlockResult>)>,
+    pub disk_works: bool,
+    /// Nodes that it cannot reach, and for how long it has tried.
+    pub unreachable: Vec<(NodeId, Duration)>,
+    pub activity: Activity,
+    pub usage: Usage,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum BlockResult {
+    /// A promise that this disk alone can produce the block until the ledger releases it.
+    Receipt(Block, Summary),
+    /// A step or a shard of the block took this many seconds.
+    Cost(Block, f32),
+    Failure(Block, Failure),
+}
+
+impl Share {
+    pub const ALL: Share = Share { index: 0, of: 1 };
+}
+
+impl Question {
+    pub fn lane(&self) -> Lane {
+        match self {
+            Question::ToLeader(_) | Question::Lead(..) => Lane::Control,
+            Question::For(_, Want::Copy(..) | Want::Keep(..)) => Lane::Bulk,
+            Question::For(..) => Lane::Halo,
+        }
+    }
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("every message can be encoded").into()
+}
+
+pub(crate) fn pack(head: &impl Serialize, body: Bytes) -> Vec<Bytes> {
+    if body.is_empty() { vec![encode(head)] } else { vec![encode(head), body] }
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(message: &Bytes) -> Option<(T, Bytes)> {
+    let (head, body) = postcard::take_from_bytes(message).ok()?;
+    Some((head, message.slice(message.len() - body.len()..)))
+}

@@ -1,0 +1,120 @@
+//! Where a node's time goes. The coordinator compares these figures to find slow nodes.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratus_planner::NodeId;
+
+use crate::runtime::OnDrop;
+use crate::{Activity, Counters};
+
+/// The time of a smaller answer says more about latency than about a link's speed.
+const TELLING_BYTES: usize = 32 << 10;
+const NAMED_IN_ACTIVITY: usize = 8;
+
+/// How much use a node has made of its processor and its link, since it started.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Usage {
+    /// Time with a step running or queued.
+    pub computing_s: f64,
+    /// The wall time of steps, divided by the number that can run at once.
+    pub stepping_s: f64,
+    /// The recent cost of a byte from the peer that sends fastest. A peer with a slow link raises
+    /// the cost of its own bytes; only this node's link raises them all.
+    pub link_s_per_byte: f32,
+    /// How late its timers have recently been, which shows a process that is often stopped.
+    pub lag_s: f32,
+}
+
+/// How many things of one kind are under way.
+#[derive(Default)]
+pub(crate) struct Gauge(Cell<usize>);
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub counters: RefCell<Counters>,
+    pub usage: RefCell<Usage>,
+    pub duties: Gauge,
+    pub steps: Gauge,
+    pub writes: Gauge,
+    asking: RefCell<BTreeMap<NodeId, usize>>,
+    /// Seconds and bytes of recent answers, by peer.
+    transfers: RefCell<BTreeMap<NodeId, (f32, f32)>>,
+}
+
+impl Gauge {
+    /// Counts one more until the guard is dropped.
+    pub fn enter(&self) -> impl Drop {
+        self.0.set(self.0.get() + 1);
+        OnDrop(|| self.0.set(self.0.get() - 1))
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.0.get() > 0
+    }
+}
+
+impl Meter {
+    pub fn count(&self, change: impl FnOnce(&mut Counters)) {
+        change(&mut self.counters.borrow_mut());
+    }
+
+    /// Charges `elapsed` to whatever was under way during it.
+    pub fn pass(&self, elapsed: Duration) {
+        let during = |busy: bool| if busy { elapsed.as_secs_f64() } else { 0.0 };
+        let (steps, writes) = (self.steps.is_busy(), self.writes.is_busy());
+        self.usage.borrow_mut().computing_s += during(steps);
+        self.count(|counters| {
+            counters.flush_s += during(writes);
+            counters.waiting_s += during(self.duties.is_busy() && !steps && !writes);
+        });
+    }
+
+    /// Notes that an answer from `node` is awaited, until the guard is dropped.
+    pub fn await_answer(&self, node: NodeId) -> impl Drop {
+        *self.asking.borrow_mut().entry(node).or_default() += 1;
+        OnDrop(move || {
+            let mut asking = self.asking.borrow_mut();
+            match asking.remove(&node) {
+                Some(count) if count > 1 => drop(asking.insert(node, count - 1)),
+                _ => {}
+            }
+        })
+    }
+
+    pub fn transferred(&self, from: NodeId, bytes: usize, took: Duration) {
+        if bytes >= TELLING_BYTES {
+            let mut transfers = self.transfers.borrow_mut();
+            let (seconds, total) = transfers.entry(from).or_default();
+            (*seconds, *total) = (*seconds + took.as_secs_f32(), *total + bytes as f32);
+        }
+    }
+
+    /// The usage so far, given how late the timer for this report was.
+    pub fn sample(&self, lag: Option<Duration>) -> Usage {
+        let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
+        if let Some(lag) = lag {
+            // One long pause is not a stutter, so no sample counts for more than a short one.
+            usage.lag_s += (lag.as_secs_f32().min(0.1) - usage.lag_s) / 8.0;
+        }
+        if transfers.len() >= 2 {
+            let costs = std::mem::take(&mut *transfers).into_values().map(|(s, bytes)| s / bytes);
+            let best = costs.fold(f32::INFINITY, f32::min);
+            usage.link_s_per_byte += (best - usage.link_s_per_byte) / 4.0;
+        }
+        *usage
+    }
+
+    pub fn activity(&self) -> Activity {
+        match () {
+            () if !self.duties.is_busy() => Activity::Idle,
+            () if self.steps.is_busy() => Activity::Computing,
+            () if self.writes.is_busy() => Activity::Flushing,
+            () => Activity::Waiting(
+                self.asking.borrow().keys().copied().take(NAMED_IN_ACTIVITY).collect(),
+            ),
+        }
+    }
+}

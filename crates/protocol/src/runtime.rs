@@ -1,0 +1,241 @@
+//! Lets the protocol be written as `async` functions, though it performs no I/O.
+//!
+//! Awaiting an operation emits an [`Effect`], and the [`Event`] that ends it resumes the task.
+//! All tasks run on the caller's thread, in an order that depends only on the order of events.
+//! Dropping a future cancels whatever it was waiting for.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use futures_executor::LocalSpawner;
+use futures_util::future::{AbortHandle, abortable};
+use futures_util::task::LocalSpawnExt;
+
+use crate::{DiskError, Effect, Event, Job, Lane, LinkError, Op, Output, Priority, Record, Time};
+
+/// A node's only way to the world.
+pub(crate) struct Runtime {
+    spawner: LocalSpawner,
+    now: Cell<Time>,
+    last_op: Cell<u64>,
+    effects: RefCell<Vec<Effect>>,
+    pending: RefCell<BTreeMap<Op, oneshot::Sender<Event>>>,
+    timers: RefCell<BTreeMap<(Time, Op), oneshot::Sender<()>>>,
+}
+
+/// A job's result, and how long it ran.
+pub(crate) struct Timed<T> {
+    pub value: T,
+    pub cpu: Duration,
+    pub wall: Duration,
+}
+
+/// A task, which is cancelled when this is dropped.
+#[must_use]
+pub(crate) struct Task(AbortHandle);
+
+/// Wakes the tasks that wait for some state to change.
+#[derive(Default)]
+pub(crate) struct Signal(event_listener::Event);
+
+/// Calls its function when it is dropped.
+pub(crate) struct OnDrop<F: FnMut()>(pub F);
+
+impl Runtime {
+    pub fn new(spawner: LocalSpawner) -> Runtime {
+        Runtime {
+            spawner,
+            now: Cell::default(),
+            last_op: Cell::default(),
+            effects: RefCell::default(),
+            pending: RefCell::default(),
+            timers: RefCell::default(),
+        }
+    }
+
+    pub fn now(&self) -> Time {
+        self.now.get()
+    }
+
+    pub fn emit(&self, effect: Effect) {
+        self.effects.borrow_mut().push(effect);
+    }
+
+    pub fn spawn(&self, future: impl Future<Output = ()> + 'static) -> Task {
+        let (future, handle) = abortable(future);
+        self.detach(async { future.await.unwrap_or(()) });
+        Task(handle)
+    }
+
+    /// Starts a task that runs to its end.
+    pub fn detach(&self, future: impl Future<Output = ()> + 'static) {
+        self.spawner.spawn_local(future).expect("the node outlives its tasks");
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        let (key, (sender, receiver)) = ((self.now() + duration, self.op()), oneshot::channel());
+        self.timers.borrow_mut().insert(key, sender);
+        let _forget = OnDrop(|| drop(self.timers.borrow_mut().remove(&key)));
+        receiver.await.expect("a timer is only dropped with its future");
+    }
+
+    /// The future's output, or `None` if `limit` passes first.
+    pub async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
+        unless(self.sleep(limit), future).await
+    }
+
+    pub async fn ask(
+        &self,
+        to: SocketAddr,
+        lane: Lane,
+        parts: Vec<Bytes>,
+    ) -> Result<Bytes, LinkError> {
+        match self.perform(|op| Effect::Ask { op, to, lane, parts }).await {
+            Event::Answered { result, .. } => result,
+            other => unreachable!("a question was ended by {other:?}"),
+        }
+    }
+
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Timed<T> {
+        let job = Job(Box::new(|| Output(Box::new(work()))));
+        match self.perform(|op| Effect::Compute { op, priority, job }).await {
+            Event::Computed { output, cpu, wall, .. } => {
+                Timed { value: *output.0.downcast().expect("this job made it"), cpu, wall }
+            }
+            other => unreachable!("a job was ended by {other:?}"),
+        }
+    }
+
+    /// The write is ordered among releases at once, not when it is first polled.
+    pub fn write(&self, record: Record) -> impl Future<Output = Result<(), DiskError>> + use<> {
+        let (_, ended) = self.begin(|op| Effect::Write { op, record });
+        async {
+            match ended.await {
+                Ok(Event::Written { result, .. }) => result,
+                other => unreachable!("a write was ended by {other:?}"),
+            }
+        }
+    }
+
+    pub async fn read(&self, name: Vec<u8>) -> Result<Bytes, DiskError> {
+        match self.perform(|op| Effect::Read { op, name }).await {
+            Event::Loaded { result, .. } => result,
+            other => unreachable!("a read was ended by {other:?}"),
+        }
+    }
+
+    /// Hands `event` to the task that waits for `op`, if it still does.
+    pub fn complete(&self, op: Op, event: Event) {
+        if let Some(waiting) = self.pending.borrow_mut().remove(&op) {
+            drop(waiting.send(event));
+        }
+    }
+
+    /// Moves the time on, and wakes the tasks whose sleep is over.
+    pub fn set_time(&self, now: Time) {
+        self.now.set(now.max(self.now()));
+        let mut timers = self.timers.borrow_mut();
+        while let Some(timer) = timers.first_entry().filter(|timer| timer.key().0 <= now) {
+            timer.remove().send(()).unwrap_or(());
+        }
+    }
+
+    pub fn wake_at(&self) -> Option<Time> {
+        self.timers.borrow().keys().next().map(|&(time, _)| time)
+    }
+
+    pub fn take_effects(&self) -> Vec<Effect> {
+        self.effects.take()
+    }
+
+    fn op(&self) -> Op {
+        self.last_op.set(self.last_op.get() + 1);
+        Op(self.last_op.get())
+    }
+
+    fn begin(&self, effect: impl FnOnce(Op) -> Effect) -> (Op, oneshot::Receiver<Event>) {
+        let (op, (sender, receiver)) = (self.op(), oneshot::channel());
+        self.pending.borrow_mut().insert(op, sender);
+        self.emit(effect(op));
+        (op, receiver)
+    }
+
+    async fn perform(&self, effect: impl FnOnce(Op) -> Effect) -> Event {
+        let (op, ended) = self.begin(effect);
+        let _cancel = OnDrop(|| {
+            if self.pending.borrow_mut().remove(&op).is_some() {
+                self.emit(Effect::Cancel(op));
+            }
+        });
+        ended.await.expect("an operation is only dropped with its future")
+    }
+}
+
+impl Signal {
+    pub fn notify(&self) {
+        self.0.notify(usize::MAX);
+    }
+
+    /// Ends at the first notification after this call.
+    pub fn next(&self) -> impl Future<Output = ()> + use<> {
+        self.0.listen()
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.0.total_listeners() > 0
+    }
+
+    /// Checks now and after each notification, until `check` gives something.
+    pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            match check() {
+                Some(found) => return found,
+                None => self.next().await,
+            }
+        }
+    }
+}
+
+impl Drop for Task {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+/// The output of `future`, or `None` if `interruption` ends first.
+pub(crate) async fn unless<T>(
+    interruption: impl Future<Output = ()>,
+    future: impl Future<Output = T>,
+) -> Option<T> {
+    let interrupted = async {
+        interruption.await;
+        None
+    };
+    futures_lite::future::or(async { Some(future.await) }, interrupted).await
+}
+
+/// Runs `background` for as long as `future` takes.
+pub(crate) async fn beside<T>(
+    background: impl Future<Output = ()>,
+    future: impl Future<Output = T>,
+) -> T {
+    let background = async {
+        background.await;
+        std::future::pending().await
+    };
+    futures_lite::future::or(background, future).await
+}

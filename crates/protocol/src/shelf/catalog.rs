@@ -1,0 +1,223 @@
+//! The records on this node's disk, and the promises made about them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::Label;
+use crate::context::Cx;
+use crate::ledger::Holdings;
+use crate::message::encode;
+use crate::{Effect, Found, Ledger, Name, Record, StateId};
+
+/// Every record in it has its whole chain in it too.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    entries: BTreeMap<Name, Entry>,
+    last_serial: u64,
+}
+
+#[derive(Clone)]
+pub(super) struct Entry {
+    pub label: Label,
+    /// Kept while its copy may still be asked for.
+    pub payload: Option<Bytes>,
+    /// Tells this record from an earlier one of the same name that was lost.
+    pub serial: u64,
+    bytes: u64,
+    /// Whether it, and its whole chain, is flushed.
+    flushed: bool,
+}
+
+impl Entry {
+    /// Two codings of a block are two records, so that a released one which is back after a
+    /// restart cannot hide the one that later records were coded against.
+    pub fn disk_name(&self, name: Name) -> Vec<u8> {
+        encode(&(name, self.label.history)).into()
+    }
+}
+
+impl Catalog {
+    pub fn len(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// The label of a record that is flushed or is being written.
+    pub fn label(&self, name: Name) -> Option<&Label> {
+        self.entries.get(&name).map(|entry| &entry.label)
+    }
+
+    pub fn is_flushed(&self, name: Name) -> bool {
+        self.entries.get(&name).is_some_and(|entry| entry.flushed)
+    }
+
+    /// Those of `names` that are flushed and that the ledger keeps.
+    pub fn holdings(&self, ledger: &Ledger, names: impl Iterator<Item = Name>) -> Holdings {
+        let (mut blocks, mut parcels) = (BTreeMap::<StateId, Vec<_>>::new(), Vec::new());
+        for name in names.filter(|&name| self.is_flushed(name) && ledger.keeps(name)) {
+            match name {
+                Name::Block(id) => blocks.entry(id.state()).or_default().push(id.block),
+                Name::Parcel(id) => parcels.push(id),
+            }
+        }
+        Holdings { as_of: ledger.index, blocks: blocks.into_iter().collect(), parcels }
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = Name> {
+        self.entries.keys().copied()
+    }
+
+    pub(super) fn entry(&self, name: Name) -> Option<&Entry> {
+        self.entries.get(&name)
+    }
+
+    /// Whether all that a record was coded against is here.
+    fn supports(&self, name: Name, label: &Label) -> bool {
+        let before = predecessor(name).and_then(|before| self.label(before));
+        label.history == 0 || before.is_some_and(|before| label.history - 1 <= before.history)
+    }
+
+    fn insert(&mut self, cx: &Cx, name: Name, label: Label, bytes: u64) -> &mut Entry {
+        self.last_serial += 1;
+        cx.meter.count(|counters| counters.stored_bytes += bytes);
+        let entry = Entry { label, payload: None, serial: self.last_serial, bytes, flushed: false };
+        self.entries.entry(name).or_insert(entry)
+    }
+
+    fn release(&mut self, cx: &Cx, name: Name) -> Option<Entry> {
+        let entry = self.entries.remove(&name)?;
+        cx.rt.emit(Effect::Release(entry.disk_name(name)));
+        cx.meter.count(|counters| counters.stored_bytes -= entry.bytes);
+        cx.shelf.notify(name);
+        Some(entry)
+    }
+}
+
+/// Fills the catalog from what was found on the disk.
+pub(crate) fn restock(cx: &Cx, found: Vec<Found>) {
+    let mut records = Vec::new();
+    for Found { name: disk_name, label, bytes } in found {
+        match (
+            postcard::from_bytes::<(Name, u8)>(&disk_name),
+            postcard::from_bytes::<Label>(&label),
+        ) {
+            (Ok((name, _)), Ok(label)) => records.push((name, label, bytes, disk_name)),
+            _ => cx.rt.emit(Effect::Release(disk_name)),
+        }
+    }
+    // Of two codings, the one with more history supports every record that the other does.
+    records.sort_by_key(|(name, label, ..)| (*name, std::cmp::Reverse(label.history)));
+    let mut catalog = cx.shelf.catalog.borrow_mut();
+    for (name, label, bytes, disk_name) in records {
+        if catalog.label(name).is_none() && catalog.supports(name, &label) {
+            catalog.insert(cx, name, label, bytes).flushed = true;
+        } else {
+            cx.rt.emit(Effect::Release(disk_name));
+        }
+    }
+}
+
+/// Starts to write a record, unless it is here already or its chain is not.
+pub(crate) fn store(cx: &Cx, name: Name, label: Label, payload: Bytes) {
+    let mut catalog = cx.shelf.catalog.borrow_mut();
+    if catalog.label(name).is_some() || !catalog.supports(name, &label) {
+        return;
+    }
+    let (bytes, base) = (payload.len(), predecessor(name).filter(|_| label.history > 0));
+    let entry = catalog.insert(cx, name, label, bytes as u64);
+    entry.payload = Some(payload.clone());
+    let record =
+        Record { name: entry.disk_name(name), label: encode(&entry.label).into(), payload };
+    let (serial, written, task_cx) = (entry.serial, cx.rt.write(record), cx.clone());
+    cx.shelf.notify(name);
+    cx.rt.detach(async move {
+        let (cx, writing) = (&task_cx, task_cx.meter.writes.enter());
+        if let Err(error) = written.await {
+            if cx.shelf.failed_write.replace(Some(bytes)).is_none() {
+                tracing::error!(%error, "a write failed; taking no work until the disk recovers");
+            }
+            cx.shelf.trouble.notify();
+            return lose(cx, name, serial);
+        }
+        drop(writing);
+        cx.meter.count(|counters| counters.flushed_bytes += bytes as u64);
+        if let Some(base) = base {
+            // If the base is lost, this record is dropped with it.
+            flushed(cx, base).await;
+        }
+        let mut catalog = cx.shelf.catalog.borrow_mut();
+        if let Some(entry) = catalog.entries.get_mut(&name).filter(|e| e.serial == serial) {
+            entry.flushed = true;
+            cx.shelf.notify(name);
+        }
+    });
+}
+
+/// Waits for a record that is being written. Gives its label if it is flushed.
+pub(crate) async fn flushed(cx: &Cx, name: Name) -> Option<Label> {
+    loop {
+        let entry =
+            cx.shelf.catalog.borrow().entry(name).map(|e| e.flushed.then(|| e.label.clone()));
+        match entry? {
+            Some(label) => return Some(label),
+            None => cx.shelf.next(name).await,
+        }
+    }
+}
+
+/// The disk found that a record is damaged.
+pub(crate) fn rotted(cx: &Cx, disk_name: &[u8]) {
+    let Ok((name, _)) = postcard::from_bytes::<(Name, u8)>(disk_name) else { return };
+    let entry = cx.shelf.catalog.borrow().entry(name).cloned();
+    if let Some(entry) = entry.filter(|entry| entry.disk_name(name) == disk_name) {
+        lose(cx, name, entry.serial);
+    }
+}
+
+/// Gives up a record that cannot be read, and those that were coded against it.
+pub(super) fn lose(cx: &Cx, mut name: Name, serial: u64) {
+    let mut catalog = cx.shelf.catalog.borrow_mut();
+    if catalog.entry(name).is_none_or(|entry| entry.serial != serial) {
+        return;
+    }
+    while let Some(entry) = catalog.release(cx, name) {
+        if entry.flushed {
+            tracing::warn!(?name, "a record is damaged; it will be copied or computed again");
+            cx.shelf.broken_promise.set(true);
+            cx.shelf.trouble.notify();
+        }
+        let Name::Block(id) = &mut name else { return };
+        id.iteration += 1;
+        if catalog.label(name).is_none_or(|next| next.history == 0) {
+            return;
+        }
+    }
+}
+
+/// Releases every record that the ledger does not want and that no wanted one was coded against.
+pub(super) fn release_unwanted(cx: &Cx) {
+    let (ledger, mut catalog) = (cx.ledger(), cx.shelf.catalog.borrow_mut());
+    let (mut unwanted, mut base) = (Vec::new(), None);
+    for (&name, entry) in catalog.entries.iter_mut().rev() {
+        let in_flight = match name {
+            Name::Block(id) => ledger.is_open(id.sim, id.iteration),
+            Name::Parcel(id) => !ledger.keeps(name) && ledger.is_uploading(id),
+        };
+        if entry.flushed && !in_flight {
+            entry.payload = None;
+        }
+        if base == Some(name) || in_flight || !entry.flushed || ledger.keeps(name) {
+            base = predecessor(name).filter(|_| entry.label.history > 0);
+        } else {
+            unwanted.push(name);
+        }
+    }
+    unwanted.into_iter().for_each(|name| drop(catalog.release(cx, name)));
+}
+
+pub(super) fn predecessor(name: Name) -> Option<Name> {
+    match name {
+        Name::Block(id) => id.earlier(1).map(Name::Block),
+        Name::Parcel(_) => None,
+    }
+}

@@ -1,0 +1,126 @@
+//! From records back to values. Nothing read from the disk is used before it is checked.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use stratus_codec::HISTORY;
+use stratus_grid::{Cells, Digest};
+
+use super::catalog::{self, Entry};
+use super::memory::Value;
+use super::{History, Label, SortedRows};
+use crate::context::Cx;
+use crate::ledger::Definition;
+use crate::runtime::OnDrop;
+use crate::{BlockId, Name, ParcelId};
+
+/// A block's cells, if this node has them.
+pub(crate) async fn cells(cx: &Cx, id: BlockId) -> Option<Cells> {
+    let definition = cx.ledger().definition_of(id.state())?;
+    match once(cx, Name::Block(id), decode(cx, id, definition)).await? {
+        Value::Cells(cells) => Some(cells),
+        Value::Parcel(_) => None,
+    }
+}
+
+/// A parcel's rows, if this node has them.
+pub(crate) async fn parcel(cx: &Cx, id: ParcelId, of: &Definition) -> Option<Arc<SortedRows>> {
+    let (name, format) = (Name::Parcel(id), of.row_format());
+    let index = async {
+        let (_, rows) = read(cx, name).await?;
+        Some(Value::Parcel(Arc::new(cx.urgently(move || SortedRows::index(format, rows)).await)))
+    };
+    match once(cx, name, index).await? {
+        Value::Parcel(rows) => Some(rows),
+        Value::Cells(_) => None,
+    }
+}
+
+/// A record for another disk, which has only `most_history` earlier iterations of it.
+pub(crate) async fn copy(cx: &Cx, name: Name, most_history: u8) -> Option<(Label, Bytes)> {
+    let label = cx.shelf.catalog.borrow().label(name)?.clone();
+    match name {
+        Name::Block(id) if label.history > most_history => {
+            let (cells, definition) =
+                (cells(cx, id).await?, cx.ledger().definition_of(id.state())?);
+            let history = History::in_memory(cx, id, most_history, 0);
+            let encode = move || history.encode(&cells, &definition.model.state, label.summary);
+            Some(cx.urgently(encode).await)
+        }
+        _ => read(cx, name).await.map(|(entry, payload)| (entry.label, payload)),
+    }
+}
+
+/// A value from memory, or else from `load`, which only one task at a time runs.
+async fn once(cx: &Cx, name: Name, load: impl Future<Output = Option<Value>>) -> Option<Value> {
+    loop {
+        if let Some(value) = cx.shelf.memory.borrow_mut().touch(name, cx.rt.now()) {
+            return Some(value);
+        }
+        cx.shelf.catalog.borrow().label(name)?;
+        if cx.shelf.loading.borrow_mut().insert(name) {
+            break;
+        }
+        cx.shelf.next(name).await;
+    }
+    let _next_in_turn = OnDrop(|| {
+        cx.shelf.loading.borrow_mut().remove(&name);
+        cx.shelf.notify(name);
+    });
+    let value = load.await?;
+    cx.shelf.memory.borrow_mut().put(name, value.clone(), cx.rt.now());
+    Some(value)
+}
+
+async fn read(cx: &Cx, name: Name) -> Option<(Entry, Bytes)> {
+    let entry = cx.shelf.catalog.borrow().entry(name)?.clone();
+    let payload = match entry.payload.clone() {
+        Some(payload) => Ok(payload),
+        None => cx.rt.read(entry.disk_name(name)).await,
+    };
+    if payload.is_err() {
+        catalog::lose(cx, name, entry.serial);
+    }
+    Some((entry, payload.ok()?))
+}
+
+/// Decodes a block's chain, from the nearest record whose history is in memory.
+async fn decode(cx: &Cx, id: BlockId, definition: Arc<Definition>) -> Option<Value> {
+    let (mut chain, mut oldest) = (vec![Name::Block(id)], id);
+    let mut recent = loop {
+        let history = u64::from(cx.shelf.catalog.borrow().label(Name::Block(oldest))?.history);
+        let known = (1..=history).map(|back| cx.shelf.memory.borrow().cells(oldest.earlier(back)?));
+        match known.collect::<Option<Vec<Cells>>>() {
+            Some(known) => break known,
+            None => oldest = oldest.earlier(1)?,
+        }
+        chain.push(Name::Block(oldest));
+    };
+    let records = join_all(chain.iter().rev().map(|&name| read(cx, name))).await;
+    let records: Vec<(Entry, Bytes)> = records.into_iter().collect::<Option<_>>()?;
+    let (newest, _) = records.last()?;
+    let (serial, digest) = (newest.serial, newest.label.summary.digest);
+    let decoded = cx.urgently(move || {
+        let (region, schema) = (definition.grid.region(id.block), &definition.model.state);
+        for (entry, payload) in &records {
+            let history = recent.get(..usize::from(entry.label.history))?;
+            recent.insert(0, stratus_codec::decode(payload, region, schema, history).ok()?);
+            recent.truncate(HISTORY.max(1));
+        }
+        (Digest::of(&definition.grid, &recent[0]) == digest).then_some(recent)
+    });
+    let Some(recent) = decoded.await else {
+        catalog::lose(cx, Name::Block(id), serial);
+        return None;
+    };
+    // A node that takes over a block goes on with its chain, and needs these for it.
+    for (back, cells) in recent.iter().enumerate().skip(1) {
+        cx.shelf.memory.borrow_mut().put_cells(
+            id.earlier(back as u64)?,
+            cells.clone(),
+            cx.rt.now(),
+        );
+    }
+    recent.into_iter().next().map(Value::Cells)
+}

@@ -1,0 +1,128 @@
+//! A parcel's rows, sorted by key so that those in any region are quick to find.
+//!
+//! A parcel is stored before its batches have their sequences, so the origin of a stored row holds
+//! its batch's position in the parcel instead.
+
+use std::array::from_fn;
+
+use bytes::Bytes;
+use stratus_grid::{Block, Cell, Grid, Key, Origin, Region, RowFormat};
+
+use crate::message::Share;
+
+/// It is quicker to test this few rows than to go on halving.
+const FEW_ROWS: usize = 24;
+
+pub(crate) struct SortedRows {
+    format: RowFormat,
+    keys: Vec<Key>,
+    rows: Bytes,
+}
+
+impl SortedRows {
+    /// A parcel's payload, made from batches of packed fields. Fails with the position of the
+    /// first batch that has an observation off the grid, and that observation's row.
+    pub fn pack(format: RowFormat, batches: &[Bytes]) -> Result<Bytes, (usize, usize)> {
+        let size = format.field_bytes();
+        let count = batches.iter().map(|batch| batch.len() / size).sum();
+        let (key, mut order) = (keyer(*format.grid(), count), Vec::with_capacity(count));
+        for (position, batch) in batches.iter().enumerate() {
+            for (row, fields) in batch.chunks_exact(size).enumerate() {
+                let cell = format.nearest(fields).ok_or((position, row))?;
+                order.push((key(cell), Origin::new(position as u64, row as u32)));
+            }
+        }
+        order.sort_unstable_by_key(|&(key, _)| key);
+        let mut rows = Vec::with_capacity(count * format.row_bytes());
+        for (_, origin) in order {
+            let batch = &batches[origin.sequence() as usize];
+            rows.extend_from_slice(&origin.to_bytes());
+            rows.extend_from_slice(&batch[origin.row() as usize * size..][..size]);
+        }
+        Ok(rows.into())
+    }
+
+    /// Makes a payload searchable.
+    pub fn index(format: RowFormat, rows: Bytes) -> SortedRows {
+        let key = keyer(*format.grid(), rows.len() / format.row_bytes());
+        let keys = rows.chunks_exact(format.row_bytes()).map(|row| key(cell_of(&format, row)));
+        SortedRows { format, keys: keys.collect(), rows: rows.clone() }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.rows.len() + size_of_val(&*self.keys)
+    }
+
+    /// Up to `count` keys at even steps. Parcels drawn alike must not all give the same
+    /// quantiles, so the steps start at `phase`, from 0 to 1.
+    pub fn outline(&self, count: usize, phase: f64) -> Vec<Key> {
+        let (rows, count) = (self.keys.len(), count.min(self.keys.len()));
+        let row = |step| ((step as f64 + phase) * rows as f64 / count as f64) as usize;
+        (0..count).map(|step| self.keys[row(step).min(rows - 1)]).collect()
+    }
+
+    /// Appends the rows of `share` whose nearest cell is in `region`, under their true origins.
+    pub fn select(
+        &self,
+        region: &Region,
+        share: Share,
+        sequences: &[Option<u64>],
+        out: &mut Vec<u8>,
+    ) {
+        let (grid, size) = (self.format.grid(), self.format.row_bytes());
+        let mut pending = vec![(Block::ROOT, 0..self.keys.len())];
+        while let Some((block, span)) = pending.pop() {
+            let cells = grid.region(block);
+            let inside = region.encloses(&cells);
+            if span.is_empty() || region.intersect(&cells).is_none() {
+                continue;
+            }
+            if !inside && span.len() > FEW_ROWS {
+                let [low, high] = block.halves();
+                let cut =
+                    span.start + self.keys[span.clone()].partition_point(|&k| k < high.first_key());
+                pending.extend([(high, cut..span.end), (low, span.start..cut)]);
+                continue;
+            }
+            for row in self.rows[span.start * size..span.end * size].chunks_exact(size) {
+                let stored = Origin::of(row);
+                let Some(sequence) = sequences[stored.sequence() as usize] else { continue };
+                let turn = || (sequence + u64::from(stored.row())) % u64::from(share.of);
+                if (share.of == 1 || turn() == u64::from(share.index))
+                    && (inside || region.contains(cell_of(&self.format, row)))
+                {
+                    out.extend_from_slice(&Origin::new(sequence, stored.row()).to_bytes());
+                    out.extend_from_slice(&row[Origin::BYTES..]);
+                }
+            }
+        }
+    }
+
+    /// Joins runs of rows in the C order of their cells, in which a kernel's caches work best.
+    pub fn merge(format: RowFormat, runs: &[Bytes]) -> Bytes {
+        let (whole, size) = (format.grid().whole(), format.row_bytes());
+        let rows = runs.iter().flat_map(|run| run.chunks_exact(size));
+        let mut order: Vec<_> =
+            rows.map(|row| (whole.index_of(cell_of(&format, row)), row)).collect();
+        order.sort_unstable_by_key(|&(place, _)| place);
+        let mut merged = Vec::with_capacity(order.len() * size);
+        order.into_iter().for_each(|(_, row)| merged.extend_from_slice(row));
+        merged.into()
+    }
+}
+
+fn cell_of(format: &RowFormat, row: &[u8]) -> Cell {
+    format.nearest(&row[Origin::BYTES..]).expect("the row was checked when it was packed")
+}
+
+/// Gives cells' keys, from tables where `uses` makes them worth filling.
+fn keyer(grid: Grid, uses: usize) -> impl Fn(Cell) -> Key {
+    let tables: [Vec<u64>; 3] = from_fn(|axis| {
+        let length = Some(grid.shape()[axis]).filter(|&length| (length as usize) < uses);
+        (0..length.unwrap_or(0)).map(|index| grid.key_bits(axis, index)).collect()
+    });
+    move |cell| {
+        let bits = |axis: usize| tables[axis].get(cell[axis] as usize).copied();
+        Key((0..3).map(|axis| bits(axis).unwrap_or_else(|| grid.key_bits(axis, cell[axis]))).sum())
+    }
+}

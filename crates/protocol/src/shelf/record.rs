@@ -1,0 +1,65 @@
+//! A block as a record: whole, or as a difference from its last few iterations.
+//!
+//! Records that are differences form a chain back to a whole one. Each may use one more earlier
+//! iteration than the record before it did, so a record needs nothing from beyond its own chain.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Cells, Schema};
+
+use crate::context::Cx;
+use crate::ledger::{ANCHOR_INTERVAL, Summary};
+use crate::{BlockId, Name};
+
+/// A chain ends at every multiple of this, which bounds the cost of decoding and makes each
+/// anchor stand alone.
+const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL / 2;
+
+/// What is known of a record without reading it. A parcel's label is the default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub summary: Summary,
+    /// How many earlier iterations it was coded against.
+    pub history: u8,
+    /// The size of the differences in its chain, up to and including itself.
+    pub chain_bytes: u64,
+}
+
+/// The earlier iterations to code a block against, newest first.
+#[derive(Default)]
+pub(crate) struct History {
+    cells: Vec<Cells>,
+    chain_bytes: u64,
+}
+
+impl History {
+    /// For a record on this node's own disk, whose chain may grow to `chain_blocks` raw blocks.
+    pub fn for_disk(cx: &Cx, id: BlockId, chain_blocks: u8) -> History {
+        let catalog = cx.shelf.catalog.borrow();
+        let before = id.earlier(1).and_then(|before| catalog.label(Name::Block(before)));
+        let Some(before) = before.filter(|_| !id.iteration.is_multiple_of(CHAIN_ITERATIONS)) else {
+            return History::default();
+        };
+        let history = History::in_memory(cx, id, before.history + 1, before.chain_bytes);
+        let raw_bytes = history.cells.first().map_or(0, |cells| cells.bytes().len() as u64);
+        if before.chain_bytes < raw_bytes * u64::from(chain_blocks) {
+            history
+        } else {
+            <_>::default()
+        }
+    }
+
+    /// As many as are in memory, up to `most`.
+    pub fn in_memory(cx: &Cx, id: BlockId, most: u8, chain_bytes: u64) -> History {
+        let memory = cx.shelf.memory.borrow();
+        let back = 1..=u64::from(most).min(stratus_codec::HISTORY as u64);
+        History { cells: back.map_while(|n| memory.cells(id.earlier(n)?)).collect(), chain_bytes }
+    }
+
+    pub fn encode(&self, cells: &Cells, schema: &Schema, summary: Summary) -> (Label, Bytes) {
+        let payload = stratus_codec::encode(cells, schema, &self.cells);
+        let history = self.cells.len() as u8;
+        let chain_bytes = if history == 0 { 0 } else { self.chain_bytes + payload.len() as u64 };
+        (Label { summary, history, chain_bytes }, payload)
+    }
+}

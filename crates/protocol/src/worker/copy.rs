@@ -1,0 +1,66 @@
+//! Holds the second copy of a block.
+
+use std::time::Duration;
+
+use stratus_grid::Block;
+
+use super::{Duty, Stage};
+use crate::fetch::fetch_one;
+use crate::message::{Answer, Want};
+use crate::runtime::unless;
+use crate::{Ledger, Name, shelf};
+
+const RETRY: Duration = Duration::from_millis(200);
+
+impl Stage {
+    /// Gets the block's record from its runner as it is, flushes it, and gives the receipt.
+    pub(super) async fn copy(&self, block: Block) {
+        let (cx, name) = (&self.cx, Name::Block(self.id(block)));
+        while !self.confirm(block).await {
+            self.await_predecessor(block).await;
+            let runner = |ledger: &Ledger| {
+                let placement = self.placement(ledger, self.state.iteration);
+                placement.and_then(|placement| placement.runner(block)).into_iter().collect()
+            };
+            let want = || {
+                let (catalog, before) = (cx.shelf.catalog.borrow(), self.id(block).earlier(1));
+                let before = before.and_then(|before| catalog.label(Name::Block(before)));
+                Want::Copy(name, before.map_or(0, |label| label.history + 1))
+            };
+            let accept = |answer, payload| match answer {
+                Answer::Copy(label) => Some(Ok((label, payload))),
+                Answer::Failed(failure) => Some(Err(failure)),
+                _ => None,
+            };
+            match fetch_one(cx, runner, want, accept).await {
+                Ok((label, payload)) => shelf::store(cx, name, label, payload),
+                // Running out of time or memory stops a simulation only if a second machine does.
+                Err(failure) if !failure.certain => {
+                    return self.compute(&[Duty::Step(block, 0)]).await;
+                }
+                Err(_) => return,
+            }
+            if self.confirm(block).await {
+                return;
+            }
+            cx.rt.sleep(RETRY).await;
+        }
+    }
+
+    /// Waits for the record of the iteration before, if it is on its way here. Asking sooner
+    /// would get a whole block in place of a difference.
+    async fn await_predecessor(&self, block: Block) {
+        let (cx, before) = (&self.cx, self.before.0);
+        let name = Name::Block(before.block(block));
+        let is_coming = |ledger: &Ledger| {
+            let (placement, (me, _)) = (self.placement(ledger, before.iteration)?, cx.me.get()?);
+            placement.acting(placement.position(block)?).find(|&node| node == me)
+        };
+        let arrival = async {
+            while cx.shelf.catalog.borrow().label(name).is_none() {
+                cx.shelf.next(name).await;
+            }
+        };
+        unless(cx.when(|ledger| is_coming(ledger).is_none()), arrival).await;
+    }
+}

@@ -1,0 +1,65 @@
+//! The models that this node has made ready to run.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratus_kernel::{Failure, Kernel};
+use stratus_planner::NodeId;
+
+use crate::context::Cx;
+use crate::ledger::Definition;
+use crate::runtime::Signal;
+use crate::{Ledger, SimId};
+
+/// A simulation with at least this many cells for each node is likely to use them all.
+const CELLS_PER_NODE: usize = 4096;
+
+type Loaded = Result<Arc<dyn Kernel>, Failure>;
+
+#[derive(Default)]
+pub(crate) struct Kernels {
+    /// `None` while it is being compiled.
+    slots: RefCell<BTreeMap<SimId, Option<Loaded>>>,
+    loaded: Signal,
+}
+
+impl Kernels {
+    pub(super) async fn get(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) -> Loaded {
+        let ready = || {
+            self.prepare(cx, sim, definition);
+            self.slots.borrow()[&sim].clone()
+        };
+        let loaded = self.loaded.until(ready).await;
+        if loaded.as_ref().is_err_and(|failure| !failure.certain) {
+            self.slots.borrow_mut().remove(&sim);
+        }
+        loaded
+    }
+
+    /// Drops the kernels of deleted simulations, and compiles those that are about to be needed.
+    pub(super) fn review(&self, cx: &Cx, ledger: &Ledger, me: NodeId) {
+        self.slots.borrow_mut().retain(|sim, _| ledger.simulations.contains_key(sim));
+        for sim in ledger.simulations.values().filter(|sim| sim.halt.is_none()) {
+            let is_large =
+                sim.definition.grid.whole().volume() >= CELLS_PER_NODE * ledger.members.len();
+            if is_large && ledger.member(me).works() {
+                self.prepare(cx, sim.id, &sim.definition);
+            }
+        }
+    }
+
+    fn prepare(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) {
+        if self.slots.borrow().contains_key(&sim) {
+            return;
+        }
+        self.slots.borrow_mut().insert(sim, None);
+        let (task_cx, loader, definition) =
+            (cx.clone(), cx.config.loader.clone(), definition.clone());
+        cx.rt.detach(async move {
+            let loaded = task_cx.urgently(move || loader(&definition.model)).await;
+            task_cx.kernels.slots.borrow_mut().insert(sim, Some(loaded));
+            task_cx.kernels.loaded.notify();
+        });
+    }
+}

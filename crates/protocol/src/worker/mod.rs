@@ -1,0 +1,170 @@
+//! Does this node's part of every open iteration.
+//!
+//! Nobody hands out tasks. Whenever the ledger changes, the node reads its duties from the open
+//! iterations' placements, and starts those that it has not started. Each then waits for its own
+//! inputs, so the only order among them is the order in which values arrive.
+
+mod copy;
+mod kernels;
+mod observations;
+mod step;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use futures_util::future::{join, join_all};
+use stratus_grid::Block;
+use stratus_planner::{NodeId, Plan};
+
+pub(crate) use kernels::Kernels;
+pub(crate) use observations::Observations;
+
+use crate::context::Cx;
+use crate::ledger::{Definition, Placement};
+use crate::message::{Area, BlockResult, Share};
+use crate::runtime::Task;
+use crate::{BlockId, Iteration, Ledger, RunId, StateId};
+
+/// One open iteration of one run, under one plan.
+struct Stage {
+    cx: Cx,
+    run: RunId,
+    /// The state to compute.
+    state: StateId,
+    plan: Arc<Plan>,
+    /// The state before, and the blocks that it is in.
+    before: (StateId, Arc<Plan>),
+    definition: Arc<Definition>,
+    chain_blocks: u8,
+    /// Among steps, the lower rank runs first.
+    rank: i64,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Duty {
+    /// Compute a block from its observations, or from this many shards' totals, and flush it.
+    Step(Block, u32),
+    /// Trigger a share of a block's observations.
+    Shard(Area),
+    /// Flush the second copy of a block.
+    Copy(Block),
+}
+
+/// The duties that have been started for a stage.
+struct Shift {
+    stage: Rc<Stage>,
+    /// How many nodes were absent when the duties were last read.
+    absent: Option<usize>,
+    duties: BTreeSet<Duty>,
+    tasks: Vec<Task>,
+}
+
+/// Works as `me` until it is cancelled.
+pub(crate) async fn work(cx: &Cx, me: NodeId) {
+    let mut shifts = BTreeMap::<(RunId, Iteration), Shift>::new();
+    loop {
+        let changed = cx.changed.next();
+        review(cx, &cx.ledger(), me, &mut shifts);
+        changed.await;
+    }
+}
+
+fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, Iteration), Shift>) {
+    let mut previous = std::mem::take(shifts);
+    for (&id, run) in &ledger.runs {
+        let sim = &ledger.simulations[&run.sim];
+        let Some(checkpoint) = ledger.checkpoints.get(&sim.state(run.done)) else { continue };
+        let plans_before = [checkpoint.plan()].into_iter().chain(run.open.iter().map(|p| &p.plan));
+        for ((iteration, placement), plan_before) in
+            (run.done + 1..).zip(&run.open).zip(plans_before)
+        {
+            if placement.absent.contains(&me) {
+                continue;
+            }
+            let unchanged = |Shift { stage, .. }: &Shift| {
+                Arc::ptr_eq(&stage.plan, &placement.plan)
+                    && Arc::ptr_eq(&stage.before.1, plan_before)
+            };
+            let mut shift =
+                previous.remove(&(id, iteration)).filter(unchanged).unwrap_or_else(|| {
+                    let stage = Stage {
+                        cx: cx.clone(),
+                        run: id,
+                        state: sim.state(iteration),
+                        plan: placement.plan.clone(),
+                        before: (sim.state(iteration - 1), plan_before.clone()),
+                        definition: sim.definition.clone(),
+                        chain_blocks: placement.chain_blocks,
+                        rank: -2 * i64::from(sim.definition.priority)
+                            + i64::from(run.replay_to.is_some()),
+                    };
+                    Shift {
+                        stage: stage.into(),
+                        absent: None,
+                        duties: BTreeSet::new(),
+                        tasks: Vec::new(),
+                    }
+                });
+            shift.take_on(placement, me);
+            shifts.insert((id, iteration), shift);
+        }
+    }
+    cx.observations.retire(ledger);
+    cx.kernels.review(cx, ledger, me);
+}
+
+impl Shift {
+    fn take_on(&mut self, placement: &Placement, me: NodeId) {
+        if self.absent.replace(placement.absent.len()) == Some(placement.absent.len()) {
+            return;
+        }
+        let mut new = duties(placement, me);
+        new.retain(|&duty| self.duties.insert(duty));
+        if !new.is_empty() {
+            let stage = self.stage.clone();
+            self.tasks.push(self.stage.cx.rt.spawn(async move { stage.perform(&new).await }));
+        }
+    }
+}
+
+fn duties(placement: &Placement, me: NodeId) -> Vec<Duty> {
+    let mut duties = Vec::new();
+    for (position, assignment) in placement.plan.assignments.iter().enumerate() {
+        let (block, of) = (assignment.block, assignment.shards.len() as u32);
+        match placement.acting(position).position(|node| node == me) {
+            Some(0) => duties.push(Duty::Step(block, of)),
+            Some(_) => duties.push(Duty::Copy(block)),
+            None => {}
+        }
+        let mine = |&index: &u32| placement.shard_runner(position, index as usize) == Some(me);
+        let shard = |index| Duty::Shard(Area { block, share: Share { index, of } });
+        duties.extend((0..of).filter(|_| of > 1).filter(mine).map(shard));
+    }
+    duties
+}
+
+impl Stage {
+    async fn perform(&self, duties: &[Duty]) {
+        let _busy = self.cx.meter.duties.enter();
+        let copies = duties.iter().filter_map(|&duty| match duty {
+            Duty::Copy(block) => Some(self.copy(block)),
+            _ => None,
+        });
+        join(self.compute(duties), join_all(copies)).await;
+        self.cx.outbox.hurry();
+    }
+
+    fn id(&self, block: Block) -> BlockId {
+        self.state.block(block)
+    }
+
+    /// This iteration's placement, or an earlier one's, while it is open.
+    fn placement<'a>(&self, ledger: &'a Ledger, iteration: Iteration) -> Option<&'a Placement> {
+        ledger.runs.get(&self.run)?.placement(iteration)
+    }
+
+    fn report(&self, result: BlockResult) {
+        self.cx.outbox.post(self.run, self.state.iteration, result);
+    }
+}

@@ -1,0 +1,214 @@
+//! Computes blocks: gathers their inputs, runs the kernel, and flushes what it made.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::{join_all, try_join_all};
+use stratus_grid::{Block, Cells, Digest};
+use stratus_kernel::{Failure, Input, Kernel, Totals};
+
+use super::{Duty, Stage};
+use crate::fetch::{Gather, Purpose, fetch_one};
+use crate::ledger::{Definition, Summary};
+use crate::message::{Answer, Area, BlockResult, Share, Want};
+use crate::runtime::beside;
+use crate::shelf::{self, History};
+use crate::{Ledger, Name, Priority};
+
+/// A step is taken again after this long if its write failed, or if its own failure may have been
+/// this machine's fault.
+const RETRY: Duration = Duration::from_millis(500);
+
+/// All that a kernel is given.
+struct Inputs {
+    kernel: Arc<dyn Kernel>,
+    state: Vec<Cells>,
+    observations: Vec<Bytes>,
+    interior: bool,
+}
+
+impl Stage {
+    /// Performs the steps and shards among `duties`.
+    pub(super) async fn compute(&self, duties: &[Duty]) {
+        let mut left: Vec<Duty> = duties.to_vec();
+        left.retain(|duty| !matches!(duty, Duty::Copy(_)));
+        loop {
+            let done = self.try_once(&left).await;
+            left = left.into_iter().zip(done).filter(|(_, done)| !done).map(|(d, _)| d).collect();
+            if left.is_empty() {
+                return;
+            }
+            self.cx.rt.sleep(RETRY).await;
+        }
+    }
+
+    /// Tries each duty, with one question to each neighbouring node for all their halos.
+    async fn try_once(&self, duties: &[Duty]) -> Vec<bool> {
+        let (before, grid) = ((self.before.0, &self.before.1), self.definition.grid);
+        let mut gather = Gather::new(&self.cx, &self.definition, before, Purpose::Step(self.run));
+        let (mut sources, mut areas) = (Vec::new(), Vec::new());
+        for &duty in duties {
+            // A block that is here already came as a copy, or was computed before a restart.
+            let needed = !self.has(duty);
+            let region = grid.region(duty.block());
+            let halo = grid.surroundings(&region, self.definition.model.reach.halo());
+            let own = matches!(duty, Duty::Step(..)).then_some(region);
+            sources.push(needed.then(|| gather.add(&halo, own)));
+            areas.extend(duty.area().filter(|_| needed));
+        }
+        self.cx.observations.request(self, &areas);
+        let tries = duties.iter().zip(&sources).map(async |(&duty, sources)| {
+            if let Some(sources) = sources {
+                self.run_kernel(duty, &gather, sources).await;
+            }
+            self.conclude(duty).await
+        });
+        beside(gather.run(), join_all(tries)).await
+    }
+
+    fn has(&self, duty: Duty) -> bool {
+        let shelf = &self.cx.shelf;
+        match duty {
+            Duty::Shard(Area { block, share }) => {
+                matches!(shelf.attempts.borrow().get(&(self.id(block), share)), Some(Ok(_)))
+            }
+            _ => shelf.catalog.borrow().label(Name::Block(self.id(duty.block()))).is_some(),
+        }
+    }
+
+    /// Gives a step's receipt once it is flushed. Returns whether there is no more to do.
+    async fn conclude(&self, duty: Duty) -> bool {
+        let share = match duty {
+            Duty::Shard(area) => area.share,
+            _ if self.confirm(duty.block()).await => return true,
+            _ => Share::ALL,
+        };
+        match self.cx.shelf.attempts.borrow().get(&(self.id(duty.block()), share)) {
+            Some(attempt) => attempt.as_ref().err().is_none_or(|failure| failure.certain),
+            None => false,
+        }
+    }
+
+    /// Waits for a block that is being written, and gives its receipt if it was flushed.
+    pub(super) async fn confirm(&self, block: Block) -> bool {
+        let flushed = shelf::flushed(&self.cx, Name::Block(self.id(block))).await;
+        flushed.map(|label| self.report(BlockResult::Receipt(block, label.summary))).is_some()
+    }
+
+    async fn run_kernel(&self, duty: Duty, gather: &Gather<'_>, sources: &[Block]) {
+        let (id, shelf) = (self.id(duty.block()), &self.cx.shelf);
+        let inputs = async {
+            let kernel = self.cx.kernels.get(&self.cx, id.sim, &self.definition).await?;
+            let observations = self.cx.observations.rows(self, duty.area()).await;
+            let interior = sources.iter().all(|&source| gather.is_local(source));
+            Ok(Inputs { kernel, state: gather.parts(sources).await, observations, interior })
+        };
+        match duty {
+            Duty::Shard(Area { block, share }) => {
+                let trigger = |kernel: &dyn Kernel, input: &Input, _: &_| kernel.totals(input);
+                let totals = async { self.call(block, inputs.await?, trigger).await }.await;
+                shelf.attempts.borrow_mut().insert((id, share), totals);
+            }
+            Duty::Step(block, shards) => {
+                let stepped = async {
+                    let totals = self.totals(block, shards).await?;
+                    self.step(block, inputs.await?, totals).await
+                };
+                if let Err(failure) = stepped.await {
+                    self.report(BlockResult::Failure(block, failure.clone()));
+                    self.cx.outbox.hurry();
+                    shelf.attempts.borrow_mut().insert((id, Share::ALL), Err(failure));
+                }
+            }
+            Duty::Copy(_) => unreachable!("a copy is not computed"),
+        }
+        shelf.notify(Name::Block(id));
+    }
+
+    /// Each shard's totals, once. A name holds the number of shards, so no two can overlap.
+    async fn totals(&self, block: Block, shards: u32) -> Result<Vec<Totals>, Failure> {
+        let fetch = |index: u32| {
+            let runner = move |ledger: &Ledger| {
+                let placement = self.placement(ledger, self.state.iteration)?;
+                placement.shard_runner(placement.position(block)?, index as usize)
+            };
+            let want = move || Want::Totals(self.id(block), Share { index, of: shards });
+            let accept = |answer, _| match answer {
+                Answer::Totals(totals) => Some(Ok(totals)),
+                Answer::Failed(failure) => Some(Err(failure)),
+                _ => None,
+            };
+            fetch_one(&self.cx, move |ledger| runner(ledger).into_iter().collect(), want, accept)
+        };
+        try_join_all((0..shards).filter(|_| shards > 1).map(fetch)).await
+    }
+
+    async fn step(&self, block: Block, inputs: Inputs, shards: Vec<Totals>) -> Result<(), Failure> {
+        let (cx, id) = (&self.cx, self.id(block));
+        let history = History::for_disk(cx, id, self.chain_blocks);
+        // The digest and the coding follow in the same job, while the cells are in the cache.
+        let step = move |kernel: &dyn Kernel, input: &Input, definition: &Definition| {
+            let outcome = kernel.step(input, &shards)?;
+            let digest = Digest::of(input.grid, &outcome.cells);
+            let summary = Summary { digest, statistics: outcome.statistics };
+            let record = history.encode(&outcome.cells, &definition.model.state, summary);
+            Ok((outcome.cells, record))
+        };
+        let (cells, (label, payload)) = self.call(block, inputs, step).await?;
+        cx.meter.count(|counters| {
+            counters.steps += 1;
+            counters.cells += cells.region().volume() as u64;
+        });
+        cx.shelf.attempts.borrow_mut().remove(&(id, Share::ALL));
+        cx.shelf.memory.borrow_mut().put_cells(id, cells, cx.rt.now());
+        shelf::store(cx, Name::Block(id), label, payload);
+        Ok(())
+    }
+
+    /// Runs `work` on a block's inputs as a job, and accounts for it.
+    async fn call<T: Send + 'static>(
+        &self,
+        block: Block,
+        inputs: Inputs,
+        work: impl FnOnce(&dyn Kernel, &Input, &Definition) -> T + Send + 'static,
+    ) -> T {
+        let (cx, definition, iteration) = (&self.cx, self.definition.clone(), self.state.iteration);
+        let Inputs { kernel, state, observations, interior } = inputs;
+        let row_bytes = definition.row_format().row_bytes();
+        let rows: usize = observations.iter().map(|run| run.len() / row_bytes).sum();
+        let _busy = cx.meter.steps.enter();
+        let job = move || {
+            let (grid, state, observations) = (&definition.grid, &state, &observations);
+            let input = Input { grid, region: grid.region(block), iteration, state, observations };
+            work(&*kernel, &input, &definition)
+        };
+        let timed =
+            cx.rt.compute(Priority::Step { rank: self.rank, iteration, interior }, job).await;
+        cx.meter.usage.borrow_mut().stepping_s +=
+            timed.wall.as_secs_f64() / cx.config.threads as f64;
+        cx.meter.count(|counters| {
+            counters.observations += rows as u64;
+            counters.step_s += timed.cpu.as_secs_f64();
+        });
+        self.report(BlockResult::Cost(block, timed.cpu.as_secs_f32()));
+        timed.value
+    }
+}
+
+impl Duty {
+    fn block(self) -> Block {
+        match self {
+            Duty::Step(block, _) | Duty::Copy(block) | Duty::Shard(Area { block, .. }) => block,
+        }
+    }
+
+    /// The observations that it triggers.
+    fn area(self) -> Option<Area> {
+        match self {
+            Duty::Step(block, 0 | 1) => Some(Area { block, share: Share::ALL }),
+            Duty::Shard(area) => Some(area),
+            Duty::Step(..) | Duty::Copy(_) => None,
+        }
+    }
+}
