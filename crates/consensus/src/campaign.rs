@@ -1,0 +1,191 @@
+//! A voter without a leader canvasses the others, and stands only if it would win.
+//!
+//! Canvassing changes no term, so a voter that was cut off or paused disturbs nobody.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::ballot::Count;
+use crate::message::{Reply, Request};
+use crate::peers::{ASK_DEADLINE, FLUSH_DEADLINE, Replies};
+use crate::quorum::{Answer, Tally, majority, wide};
+use crate::standing::{ELECTION_TIMEOUT, STAGGER};
+use crate::status::Status;
+use crate::types::{Seat, StoredMembership, VoterId, lock};
+use crate::voter::Voter;
+
+/// Between canvasses that fail.
+const RETRY: Duration = Duration::from_millis(200);
+/// How long a wide quorum waits for the rest, each of whom allows for one more bad disk.
+const GRACE: Duration = Duration::from_millis(500);
+/// How long a restarted sole voter waits for silent seeds, which might show that its disk is old.
+const SOLE_GRACE: Duration = Duration::from_secs(5);
+
+/// Sets the time of an incarnation's first canvass.
+pub(crate) fn prepare(voter: &Voter) {
+    let voters = voter.me.log.membership().voter_ids().count();
+    let mut standing = lock(&voter.me.standing);
+    // Only by hearing from others can a sole voter learn that it no longer is one.
+    if !standing.proven {
+        standing.stand_after(if voters > 1 { RETRY } else { ELECTION_TIMEOUT });
+    }
+}
+
+pub(crate) async fn stand(voter: &Voter) -> io::Result<()> {
+    let me = &*voter.me;
+    let (stored, vote) = (me.log.membership(), me.log.vote());
+    lock(&me.standing).stand_after(RETRY);
+    let replies = canvass(voter, &stored).await;
+    if lock(&me.standing).is_led() || me.log.vote() != vote || !me.log.may_stand(me.peers.id) {
+        return Ok(());
+    }
+    let tally = tally(voter, &stored, &replies);
+    let outdated = is_outdated(voter, &tally, &replies);
+    lock(&me.standing).obstacle = obstacle(voter, &tally, outdated);
+    if !tally.has_quorum() {
+        reseat_partner(voter, &stored, &tally, &replies).await;
+        return Ok(());
+    }
+    if outdated || awaits_seeds(voter, &tally, &replies) {
+        return Ok(());
+    }
+    let positions = replies.values().filter_map(Reply::report).filter_map(|report| {
+        report.position.as_ref().filter(|_| report.voter_in(me.peers.cluster).is_some())
+    });
+    if let Some(term) = positions.map(|position| position.vote.leader_id.term).max() {
+        voter.raise_term(term).await?;
+    }
+    tracing::info!(voter = %me.peers.id, "standing for election");
+    // A ballot that fails brings this forward.
+    lock(&me.standing).stand_after(FLUSH_DEADLINE + ASK_DEADLINE);
+    voter.raft.trigger().elect(false).await.map_err(io::Error::other)
+}
+
+/// Also asks the seeds if it may have moved or missed changes, and so finds voters that moved.
+async fn canvass(voter: &Voter, stored: &StoredMembership) -> Replies {
+    let me = &*voter.me;
+    let proven = lock(&me.standing).proven;
+    let troubled = lock(&me.standing).obstacle.is_some();
+    let mut addresses = BTreeSet::from_iter(me.peers.locate_all(stored.membership()).into_values());
+    addresses.extend(me.peers.sightings().into_values());
+    if !proven || troubled {
+        addresses.extend(&voter.seeds);
+    }
+    let request = match me.log.may_stand(me.peers.id) {
+        true => Request::Canvass(me.log.last()),
+        false => Request::Ask,
+    };
+    let calls = addresses.into_iter().map(|address| (address, request.clone())).collect();
+    let patience = |replies: &Replies| match tally(voter, stored, replies) {
+        tally if tally.has_proven_majority() => Some(Duration::ZERO),
+        tally if proven && tally.has_heard(majority) => Some(STAGGER),
+        tally => (tally.has_heard(wide) && !is_sole(&tally)).then_some(GRACE),
+    };
+    me.peers.gather(calls, ASK_DEADLINE, patience).await
+}
+
+fn tally<'a>(voter: &'a Voter, stored: &'a StoredMembership, replies: &Replies) -> Tally<'a> {
+    let (cluster, last) = (voter.me.peers.cluster, voter.me.log.last());
+    Count::new(&voter.me, stored.membership()).tally(replies, |id, reply| {
+        Some(Answer::of(reply.report()?, cluster, id, |other| !other.led && other.last <= last))
+    })
+}
+
+fn is_sole(tally: &Tally) -> bool {
+    tally.membership.voter_ids().count() == 1
+}
+
+/// An old disk remembers old voters, so anyone who knows of a newer log has a veto.
+fn is_outdated(voter: &Voter, tally: &Tally, replies: &Replies) -> bool {
+    let me = &*voter.me;
+    let reports = replies.values().filter_map(Reply::report);
+    let newest = reports.map(|report| report.newest_in(me.peers.cluster)).max().flatten();
+    let mut standing = lock(&me.standing);
+    if is_sole(tally) && !standing.proven {
+        standing.must_reach = standing.must_reach.max(newest);
+    }
+    let last = me.log.last();
+    last < standing.must_reach || (last < newest && !tally.has_proven_majority())
+}
+
+fn awaits_seeds(voter: &Voter, tally: &Tally, replies: &Replies) -> bool {
+    let silent = |seed: &SocketAddr| *seed != voter.me.peers.address && !replies.contains_key(seed);
+    let mut standing = lock(&voter.me.standing);
+    let patient = !standing.proven && standing.clock.now() < SOLE_GRACE;
+    is_sole(tally) && patient && voter.seeds.iter().any(silent)
+}
+
+/// Two voters cannot replace a lost one, since that takes a majority. So the node at its address
+/// is given its seat, empty, which is no worse than a very old copy of its disk.
+///
+/// The survivor must be where it always was. Otherwise two voters that had both moved could each
+/// reseat the other.
+async fn reseat_partner(
+    voter: &Voter,
+    stored: &StoredMembership,
+    tally: &Tally<'_>,
+    replies: &Replies,
+) {
+    let (peers, membership) = (&voter.me.peers, stored.membership());
+    let at_home = |id: &VoterId| membership.get_node(id).filter(|&&at| peers.locate(*id, at) == at);
+    for pair in membership.get_joint_config().iter().filter(|voters| voters.len() == 2) {
+        let all_heard =
+            pair.iter().all(|id| tally.answers.contains_key(id) && at_home(id).is_some());
+        let lost =
+            Vec::from_iter(pair.iter().filter(|id| tally.answers.get(id) == Some(&Answer::Lost)));
+        let (true, &[&id]) = (all_heard, &lost[..]) else { continue };
+        let Some(&address) = at_home(&id) else { continue };
+        let Some(report) = replies.get(&address).and_then(Reply::report) else { continue };
+        let is_member = report.voter_in(peers.cluster).is_some_and(|id| at_home(&id).is_some());
+        let moved_on = replies.iter().any(|(from, reply)| {
+            let newest = reply.report().and_then(|report| report.newest_in(peers.cluster));
+            let is_voter = membership.voter_ids().any(|v| v != id && at_home(&v) == Some(from));
+            !is_voter && newest > voter.me.log.last()
+        });
+        if !is_member && !moved_on {
+            tracing::warn!(voter = %id, %address, "giving a lost voter's seat to its node");
+            let seat = Seat { cluster: peers.cluster, voter: Some(id), since: *stored.log_id() };
+            peers.call(address, Request::Seat(report.incarnation, seat), FLUSH_DEADLINE).await.ok();
+        }
+    }
+}
+
+/// What an operator should know, if the voters cannot help themselves.
+fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
+    use Answer::{Against, Lost, Proven, Unproven};
+    if outdated && is_sole(tally) {
+        return Some(Status::Refusing(
+            "this disk is from when its node was the only voter, and others hold a newer log. \
+             Start the other voters, which will catch it up"
+                .into(),
+        ));
+    }
+    let addresses = voter.me.peers.locate_all(tally.membership);
+    let list = |voters: &BTreeSet<VoterId>, answer: Option<&Answer>| {
+        let those = voters.iter().filter(|id| tally.answers.get(id) == answer);
+        Vec::from_iter(those.map(|id| addresses[id].to_string())).join(", ")
+    };
+    tally.membership.get_joint_config().iter().find_map(|voters| {
+        let (all, lost) = (voters.len(), tally.count(voters, &[Lost]));
+        let heard = tally.count(voters, &[Proven, Unproven, Lost, Against]);
+        let needed = if tally.count(voters, &[Unproven, Lost]) > 0 { wide } else { majority }(all);
+        if all - lost < majority(all) && (all, lost) != (2, 1) {
+            Some(Status::Refusing(format!(
+                "{lost} of {all} voters have lost their disks ({}), so committed entries may be \
+                 gone. Bring back the disks of at least {} voters",
+                list(voters, Some(&Lost)),
+                majority(all),
+            )))
+        } else if heard < needed && !tally.has_quorum() {
+            Some(Status::Waiting(format!(
+                "{heard} of {all} voters answer and {needed} must. Start the nodes at {}; one \
+                 whose disk is gone may start with an empty one",
+                list(voters, None),
+            )))
+        } else {
+            None
+        }
+    })
+}

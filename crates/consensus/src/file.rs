@@ -1,0 +1,166 @@
+//! A voter's durable state as a redb file, every value with its own checksum.
+//!
+//! The file is read once, when an incarnation begins, and then written afresh. After a failed
+//! flush the page cache can show bytes that the disk lacks; only a new write makes them durable.
+
+use std::io;
+
+use bytes::Bytes;
+use redb::backends::InMemoryBackend;
+use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::disk::Disk;
+use crate::types::{Entry, Seat, Snapshot, SnapshotMeta, Vote};
+
+type Table = TableDefinition<'static, u64, &'static [u8]>;
+
+const HEAD: Table = Table::new("head-1");
+const LOG: Table = Table::new("log-1");
+const SNAPSHOT: Table = Table::new("snapshot-1");
+
+const SEAT_KEY: u64 = 0;
+const VOTE_KEY: u64 = 1;
+const SNAPSHOT_KEY: u64 = 2;
+
+/// Entries are served from memory, so the cache need only hold the tree's inner pages.
+const CACHE_BYTES: usize = 1 << 20;
+/// redb rounds a value's space up to a power of two; this leaves room for the headers.
+const PIECE_BYTES: usize = (256 << 10) - 128;
+
+/// Everything in a file.
+#[derive(Clone)]
+pub(crate) struct Contents {
+    pub seat: Seat,
+    pub vote: Option<Vote>,
+    pub snapshot: Option<Snapshot>,
+    /// Consecutive, from just after the snapshot.
+    pub entries: Vec<Entry>,
+}
+
+pub(crate) enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    /// Drops this index and those after it.
+    Truncate(u64),
+    /// Also drops the entries that the snapshot covers.
+    Snapshot(Snapshot),
+}
+
+impl Contents {
+    pub fn blank(seat: Seat) -> Self {
+        Self { seat, vote: None, snapshot: None, entries: Vec::new() }
+    }
+
+    /// Works on a copy in memory, so any error means damage and the file is left as evidence.
+    pub fn parse(image: Vec<u8>) -> io::Result<Self> {
+        let backend = InMemoryBackend::new();
+        backend.set_len(image.len() as u64).map_err(io::Error::other)?;
+        backend.write(0, &image).map_err(io::Error::other)?;
+        drop(image);
+        let database = builder().set_check_integrity_on_open(true).create_with_backend(backend);
+        read(&database.map_err(io::Error::other)?).map_err(io::Error::other)
+    }
+
+    /// Atomically replaces the disk's file.
+    pub fn write(self, disk: &dyn Disk) -> io::Result<Database> {
+        let database = disk.draft(&builder())?;
+        let mut changes = Vec::from_iter(self.vote.map(Change::Vote));
+        changes.extend(self.snapshot.map(Change::Snapshot));
+        changes.push(Change::Append(self.entries));
+        commit(&database, Some(self.seat), changes).map_err(io::Error::other)?;
+        disk.publish()?;
+        Ok(database)
+    }
+}
+
+/// Makes all of `changes` durable, or none.
+pub(crate) fn change(database: &Database, changes: Vec<Change>) -> io::Result<()> {
+    commit(database, None, changes).map_err(io::Error::other)
+}
+
+type Failure = Box<dyn std::error::Error + Send + Sync>;
+
+fn builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES);
+    builder
+}
+
+fn commit(database: &Database, seat: Option<Seat>, changes: Vec<Change>) -> Result<(), Failure> {
+    let transaction = database.begin_write()?;
+    let mut head = transaction.open_table(HEAD)?;
+    let mut log = transaction.open_table(LOG)?;
+    let mut pieces = transaction.open_table(SNAPSHOT)?;
+    if let Some(seat) = seat {
+        head.insert(SEAT_KEY, &*seal(&seat)?)?;
+    }
+    for change in changes {
+        match change {
+            Change::Vote(vote) => drop(head.insert(VOTE_KEY, &*seal(&vote)?)?),
+            Change::Append(entries) => {
+                for entry in entries {
+                    log.insert(entry.log_id.index, &*seal(&entry)?)?;
+                }
+            }
+            Change::Truncate(from) => log.retain_in(from.., |_, _| false)?,
+            Change::Snapshot(Snapshot { meta, snapshot }) => {
+                pieces.retain(|_, _| false)?;
+                for (number, piece) in (0..).zip(snapshot.chunks(PIECE_BYTES)) {
+                    pieces.insert(number, &*seal(&snapshot.slice_ref(piece))?)?;
+                }
+                head.insert(SNAPSHOT_KEY, &*seal(&(&meta, snapshot.len()))?)?;
+                log.retain_in(..index_after(&meta), |_, _| false)?;
+            }
+        }
+    }
+    drop((head, log, pieces));
+    Ok(transaction.commit()?)
+}
+
+fn read(database: &Database) -> Result<Contents, Failure> {
+    let transaction = database.begin_read()?;
+    let head = transaction.open_table(HEAD)?;
+    let seat = unseal(head.get(SEAT_KEY)?.ok_or("it names no seat")?.value())?;
+    let mut contents = Contents::blank(seat);
+    contents.vote = head.get(VOTE_KEY)?.map(|vote| unseal(vote.value())).transpose()?;
+    if let Some(record) = head.get(SNAPSHOT_KEY)? {
+        let (meta, length): (SnapshotMeta, usize) = unseal(record.value())?;
+        let mut bytes = Vec::with_capacity(length);
+        for piece in transaction.open_table(SNAPSHOT)?.iter()? {
+            bytes.extend_from_slice(&unseal::<Bytes>(piece?.1.value())?);
+        }
+        if bytes.len() != length {
+            return Err("its snapshot is incomplete".into());
+        }
+        contents.snapshot = Some(Snapshot { meta, snapshot: bytes.into() });
+    }
+    let first = contents.snapshot.as_ref().map_or(0, |snapshot| index_after(&snapshot.meta));
+    for (index, record) in (first..).zip(transaction.open_table(LOG)?.range(first..)?) {
+        let entry: Entry = unseal(record?.1.value())?;
+        if entry.log_id.index != index {
+            return Err(format!("entry {index} is missing").into());
+        }
+        contents.entries.push(entry);
+    }
+    Ok(contents)
+}
+
+fn index_after(meta: &SnapshotMeta) -> u64 {
+    meta.last_log_id.map_or(0, |last| last.index + 1)
+}
+
+fn seal(value: &impl Serialize) -> Result<Vec<u8>, Failure> {
+    let mut bytes = postcard::to_stdvec(value)?;
+    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
+    Ok(bytes)
+}
+
+fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
+    match bytes.split_last_chunk() {
+        Some((body, sum)) if crc32fast::hash(body).to_le_bytes() == *sum => {
+            Ok(postcard::from_bytes(body)?)
+        }
+        _ => Err("a value fails its checksum".into()),
+    }
+}

@@ -1,0 +1,265 @@
+//! Takes a node from one incarnation to the next: opened, recruited, retired, or failed.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use openraft::EntryPayload;
+use redb::Database;
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+
+use crate::consensus::Config;
+use crate::disk::{Disk, on_disk};
+use crate::event::Herald;
+use crate::file::Contents;
+use crate::machine::State;
+use crate::message::{Envelope, Reply, Report, Request};
+use crate::peers::{Dial, Peers};
+use crate::status::Status;
+use crate::types::{ClusterId, Entry, Incarnation, LogId, Membership, Seat, VoterId, lock};
+use crate::voter::{Identity, Voter};
+
+/// Between attempts to open a disk that has failed.
+const REOPEN_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Clone)]
+pub(crate) enum Role {
+    Idle {
+        incarnation: Incarnation,
+        retired: Option<Seat>,
+        damage: Option<String>,
+    },
+    Voting(Arc<Voter>),
+    /// Between incarnations it answers nothing: to seem empty would be a claim.
+    Absent(Status),
+}
+
+/// Ends a voter's task, and waits until it has let go of the disk.
+struct Running {
+    stop: oneshot::Sender<()>,
+    task: JoinHandle<()>,
+}
+
+#[derive(Default)]
+pub(crate) struct Life {
+    running: Option<Running>,
+    stopped: bool,
+}
+
+pub(crate) struct Host {
+    pub config: Config,
+    pub disk: Arc<dyn Disk>,
+    pub dial: Dial,
+    pub new_state: fn() -> Box<dyn State>,
+    pub herald: Arc<Herald>,
+    pub role: Mutex<Role>,
+    /// Held for the whole of each change of incarnation.
+    pub life: tokio::sync::Mutex<Life>,
+}
+
+impl Role {
+    fn idle(retired: Option<Seat>, damage: Option<String>) -> Self {
+        Self::Idle { incarnation: Incarnation(rand::random()), retired, damage }
+    }
+
+    fn report(&self) -> io::Result<Report> {
+        match self {
+            &Self::Idle { incarnation, retired, .. } => {
+                Ok(Report { incarnation, seat: retired, position: None })
+            }
+            Self::Voting(voter) => Ok(voter.report()),
+            Self::Absent(status) => Err(io::Error::other(status.to_string())),
+        }
+    }
+}
+
+impl Host {
+    pub fn role(&self) -> Role {
+        lock(&self.role).clone()
+    }
+
+    /// Only a failure to found is an error. A voter whose disk fails keeps trying.
+    pub async fn start(self: &Arc<Self>) -> io::Result<()> {
+        let life = &mut *self.life.lock().await;
+        match self.open(life).await {
+            Ok(false) if self.config.found => self.begin(life, self.founding(), true).await,
+            Ok(_) => Ok(()),
+            Err(error) => {
+                self.fail(&error);
+                Ok(())
+            }
+        }
+    }
+
+    pub async fn stop(&self) {
+        let life = &mut *self.life.lock().await;
+        life.stopped = true;
+        self.end(life, Status::Idle).await;
+    }
+
+    fn founding(&self) -> Contents {
+        let cluster = ClusterId(rand::random());
+        let voters = std::collections::BTreeMap::from([(VoterId::FOUNDER, self.config.address)]);
+        let payload = EntryPayload::Membership(Membership::from(voters));
+        Contents {
+            entries: vec![Entry { log_id: LogId::new(0_u64.into(), 0), payload }],
+            ..Contents::blank(Seat { cluster, voter: Some(VoterId::FOUNDER), since: None })
+        }
+    }
+
+    /// Returns whether there was a file, sound or not.
+    async fn open(self: &Arc<Self>, life: &mut Life) -> io::Result<bool> {
+        let found = on_disk(&self.disk, |disk| Ok(disk.read()?.map(Contents::parse))).await?;
+        let existed = found.is_some();
+        match found {
+            None => *lock(&self.role) = Role::idle(None, None),
+            Some(Ok(contents)) => self.begin(life, contents, false).await?,
+            Some(Err(damage)) => {
+                tracing::error!(%damage, "the consensus log is damaged, and counts as empty");
+                *lock(&self.role) = Role::idle(None, Some(damage.to_string()));
+            }
+        }
+        Ok(existed)
+    }
+
+    async fn begin(
+        self: &Arc<Self>,
+        life: &mut Life,
+        contents: Contents,
+        proven: bool,
+    ) -> io::Result<()> {
+        let (seat, copy) = (contents.seat, contents.clone());
+        let Some(id) = seat.voter else {
+            on_disk(&self.disk, move |disk| copy.write(disk).map(drop)).await?;
+            *lock(&self.role) = Role::idle(Some(seat), None);
+            return Ok(());
+        };
+        let database = on_disk(&self.disk, move |disk| copy.write(disk)).await?;
+        let peers = Peers::new(seat.cluster, id, self.config.address, Arc::clone(&self.dial));
+        let me = Identity::new(Incarnation(rand::random()), contents, peers, proven);
+        let (herald, seeds) = (Arc::clone(&self.herald), self.config.seeds.clone());
+        let voter = Arc::new(Voter::new(me, (self.new_state)(), herald, seeds).await?);
+        *lock(&self.role) = Role::Voting(Arc::clone(&voter));
+        let (stop, stopped) = oneshot::channel();
+        let task = tokio::spawn(Arc::clone(self).serve(voter, database, stopped));
+        life.running = Some(Running { stop, task });
+        Ok(())
+    }
+
+    async fn serve(
+        self: Arc<Self>,
+        voter: Arc<Voter>,
+        database: Database,
+        stopped: oneshot::Receiver<()>,
+    ) {
+        let writer = &voter.me.log.writer;
+        let vote = async {
+            let failure = tokio::select! {
+                biased;
+                _ = stopped => None,
+                error = voter.run() => Some(error),
+            };
+            if let Some(error) = failure {
+                self.fail(&error);
+            }
+            writer.close();
+            voter.raft.shutdown().await.ok();
+        };
+        let write = async {
+            if let Err(error) = writer.run(&self.disk, database).await {
+                self.fail(&error);
+            }
+        };
+        futures_util::future::join(write, vote).await;
+    }
+
+    async fn end(&self, life: &mut Life, status: Status) {
+        *lock(&self.role) = Role::Absent(status);
+        if let Some(Running { stop, task }) = life.running.take() {
+            drop(stop);
+            task.await.expect("a broken invariant stops the node");
+            self.herald.reset().await;
+        }
+    }
+
+    /// Falls silent at once, and later starts a new incarnation from what the disk really holds.
+    fn fail(self: &Arc<Self>, error: &io::Error) {
+        let status = Status::Failing(error.to_string());
+        let before = std::mem::replace(&mut *lock(&self.role), Role::Absent(status.clone()));
+        if !matches!(before, Role::Absent(Status::Failing(_))) {
+            tracing::error!(%error, "the consensus log failed");
+            tokio::spawn(Arc::clone(self).recover(status));
+        }
+    }
+
+    fn recover(self: Arc<Self>, mut status: Status) -> BoxFuture<'static, ()> {
+        let attempts = async move {
+            loop {
+                let mut life = self.life.lock().await;
+                if life.stopped || !matches!(self.role(), Role::Absent(_)) {
+                    return;
+                }
+                let was_running = life.running.is_some();
+                self.end(&mut life, status.clone()).await;
+                if !was_running {
+                    match self.open(&mut life).await {
+                        Ok(_) => return,
+                        Err(error) => status = Status::Failing(error.to_string()),
+                    }
+                }
+                drop(life);
+                tokio::time::sleep(REOPEN_AFTER).await;
+            }
+        };
+        attempts.boxed()
+    }
+
+    pub async fn handle(self: &Arc<Self>, envelope: Envelope) -> io::Result<Reply> {
+        let Envelope { cluster, from, from_address, request } = envelope;
+        match (request, self.role()) {
+            (Request::Seat(incarnation, seat), _) => {
+                // In a task of its own, since the caller may give up half way.
+                let host = Arc::clone(self);
+                tokio::spawn(async move { host.reseat(incarnation, seat).await }).await??;
+                if let Role::Voting(voter) = self.role() {
+                    voter.me.peers.saw(from, from_address);
+                }
+                Ok(Reply::Done)
+            }
+            (request, Role::Voting(voter)) if voter.me.seat.cluster == cluster => {
+                voter.me.peers.saw(from, from_address);
+                voter.handle(request).await
+            }
+            (_, role) => role.report().map(Reply::Report),
+        }
+    }
+
+    async fn reseat(self: &Arc<Self>, incarnation: Incarnation, seat: Seat) -> io::Result<()> {
+        let mut life = self.life.try_lock().map_err(io::Error::other)?;
+        let role = self.role();
+        let report = role.report()?;
+        if report.incarnation != incarnation {
+            return Err(io::Error::other("the disk has been opened again"));
+        }
+        let foreign = report.seat.is_some_and(|held| held.cluster != seat.cluster);
+        if let (true, Role::Voting(voter)) = (foreign, &role)
+            && lock(&voter.me.standing).proven
+            && voter.me.log.membership().voter_ids().count() > 1
+        {
+            return Err(io::Error::other("it votes in another cluster that is running"));
+        }
+        tracing::info!(voter = ?seat.voter, foreign, "taking a new seat");
+        self.end(&mut life, Status::Abstaining).await;
+        let keep = foreign || matches!(role, Role::Idle { damage: Some(_), .. });
+        let seated = async {
+            if keep {
+                on_disk(&self.disk, |disk| disk.set_aside()).await?;
+            }
+            self.begin(&mut life, Contents::blank(seat), false).await
+        };
+        seated.await.inspect_err(|error| self.fail(error))
+    }
+}

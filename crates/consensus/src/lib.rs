@@ -1,0 +1,46 @@
+//! A replicated log of opaque commands: Raft, guarded against voters whose disks forget.
+//!
+//! Every node starts a [`Consensus`], which costs nothing until a leader recruits it as a voter.
+//! The node that leads hears of each committed command, in order, as an [`Event`].
+//!
+//! openraft replicates the log and changes membership. It assumes that a disk remembers what it
+//! flushed, and an old copy of a disk looks valid from inside. So this crate decides who may vote
+//! and acknowledge:
+//!
+//! - A disk holds a *seat*: a cluster and a voter id. An empty or damaged disk holds none.
+//! - Each opening of the disk is an *incarnation*, which starts out *unproven*.
+//! - An unproven voter counts only in a quorum so large that it overlaps every majority twice.
+//! - It takes entries only once it is *admitted*, by a leader that such a quorum, or a proven
+//!   majority, confirmed after the incarnation began. It is proven when it has caught up.
+//!
+//! `docs/consensus.md` gives the argument, and says how many bad disks are survived.
+
+mod ballot;
+mod campaign;
+mod consensus;
+mod disk;
+mod event;
+mod file;
+mod host;
+mod leader;
+mod log;
+mod machine;
+mod message;
+mod network;
+mod peers;
+mod proposals;
+mod quorum;
+mod roll;
+mod roster;
+mod standing;
+mod status;
+mod types;
+mod voter;
+mod writer;
+
+pub use consensus::{Config, Consensus};
+pub use disk::{Disk, Folder};
+pub use event::Event;
+pub use machine::StateMachine;
+pub use peers::Transport;
+pub use status::Status;

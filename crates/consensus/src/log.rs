@@ -1,0 +1,192 @@
+//! The log, the vote and the latest snapshot: read from memory, and written through to the disk.
+//!
+//! Snapshots keep the log short, so all of it fits.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::{Arc, Mutex};
+
+use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
+use openraft::{EntryPayload, RaftLogReader};
+
+use crate::file::{Change, Contents};
+use crate::types::{Entry, LogId, Snapshot, StoredMembership, Types, Vote, VoterId, lock};
+use crate::writer::Writer;
+
+/// One message carries this much of the log, and at most one entry more.
+pub(crate) const MESSAGE_BYTES: usize = 4 << 20;
+/// What an entry costs in memory, beyond its command.
+const ENTRY_BYTES: usize = 128;
+
+#[derive(Clone)]
+pub(crate) struct Log {
+    memory: Arc<Mutex<Memory>>,
+    pub writer: Arc<Writer>,
+}
+
+#[derive(Default)]
+struct Memory {
+    vote: Option<Vote>,
+    entries: BTreeMap<u64, Entry>,
+    /// Those among `entries`.
+    memberships: BTreeMap<u64, StoredMembership>,
+    purged: Option<LogId>,
+    snapshot: Option<Snapshot>,
+}
+
+impl Memory {
+    fn extend(&mut self, entries: Vec<Entry>) {
+        for entry in entries {
+            if let EntryPayload::Membership(membership) = &entry.payload {
+                let stored = StoredMembership::new(Some(entry.log_id), membership.clone());
+                self.memberships.insert(entry.log_id.index, stored);
+            }
+            self.entries.insert(entry.log_id.index, entry);
+        }
+    }
+
+    fn covered(&self) -> Option<LogId> {
+        self.snapshot.as_ref().and_then(|snapshot| snapshot.meta.last_log_id)
+    }
+
+    fn last(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// Newest first.
+    fn memberships(&self) -> impl Iterator<Item = &StoredMembership> {
+        let after = self.covered().map_or(0, |covered| covered.index + 1);
+        let logged = self.memberships.range(after..).rev().map(|(_, stored)| stored);
+        logged.chain(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
+    }
+}
+
+pub(crate) fn weigh(entry: &Entry) -> usize {
+    match &entry.payload {
+        EntryPayload::Normal(command) => ENTRY_BYTES + command.0.len(),
+        _ => ENTRY_BYTES,
+    }
+}
+
+impl Log {
+    pub fn new(Contents { vote, snapshot, entries, .. }: Contents) -> Self {
+        let mut memory = Memory { vote, snapshot, ..Memory::default() };
+        memory.purged = memory.covered();
+        memory.extend(entries);
+        Self { memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
+    }
+
+    /// At least as high as any that this incarnation has granted.
+    pub fn vote(&self) -> Vote {
+        lock(&self.memory).vote.unwrap_or(Vote::new(0, VoterId::NOBODY))
+    }
+
+    /// At least as late as any that this incarnation has sent or acknowledged.
+    pub fn last(&self) -> Option<LogId> {
+        let memory = lock(&self.memory);
+        memory.last().max(memory.covered())
+    }
+
+    /// The membership in force, which is the newest, committed or not.
+    pub fn membership(&self) -> StoredMembership {
+        lock(&self.memory).memberships().next().cloned().unwrap_or_default()
+    }
+
+    /// A voter that is being removed may hold the longest log, so it may still have to stand.
+    pub fn may_stand(&self, id: VoterId) -> bool {
+        lock(&self.memory).memberships().take(2).any(|stored| stored.voter_ids().any(|v| v == id))
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        lock(&self.memory).snapshot.clone()
+    }
+
+    pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
+        let flushed = {
+            let mut memory = lock(&self.memory);
+            // One that was built here can be overtaken by one from the leader.
+            if snapshot.meta.last_log_id < memory.covered() {
+                return Ok(());
+            }
+            memory.snapshot = Some(snapshot.clone());
+            self.writer.flush(Change::Snapshot(snapshot))
+        };
+        flushed.await
+    }
+}
+
+impl RaftLogReader<Types> for Log {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(lock(&self.memory).entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        let mut bytes = 0;
+        let memory = lock(&self.memory);
+        let fitting = memory.entries.range(start..end).take_while(|(_, entry)| {
+            let fits = bytes < MESSAGE_BYTES;
+            bytes += weigh(entry);
+            fits
+        });
+        Ok(fitting.map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(lock(&self.memory).vote)
+    }
+}
+
+impl RaftLogStorage<Types> for Log {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let memory = lock(&self.memory);
+        Ok(LogState { last_purged_log_id: memory.purged, last_log_id: memory.last() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let before = lock(&self.memory).vote.replace(*vote);
+        let flushed = self.writer.flush(Change::Vote(*vote));
+        // Neither a vote for nobody nor the news that its candidate won promises anything new.
+        // Not waiting for them takes two flushes out of an election; later changes queue behind.
+        let won = before.is_some_and(|before| before.leader_id == vote.leader_id);
+        if won || vote.leader_id.voted_for == VoterId::NOBODY { Ok(()) } else { flushed.await }
+    }
+
+    async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let entries = Vec::from_iter(entries);
+        let bytes = entries.iter().map(weigh).sum();
+        lock(&self.memory).extend(entries.clone());
+        self.writer.submit(Change::Append(entries), bytes, done)
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        let from = last.map_or(0, |last| last.index + 1);
+        let mut memory = lock(&self.memory);
+        memory.entries.split_off(&from);
+        memory.memberships.split_off(&from);
+        self.writer.submit(Change::Truncate(from), 0, IOFlushed::noop())
+    }
+
+    /// The file lost these entries when it gained the snapshot that covers them.
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        let mut memory = lock(&self.memory);
+        assert!(Some(last) <= memory.covered(), "only what a snapshot covers is purged");
+        memory.entries = memory.entries.split_off(&(last.index + 1));
+        memory.memberships = memory.memberships.split_off(&(last.index + 1));
+        memory.purged = Some(last);
+        Ok(())
+    }
+}

@@ -1,0 +1,188 @@
+//! Applies committed commands to the caller's state machine, and tells a leading node of them.
+
+use std::io;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use futures_util::{Stream, TryStreamExt};
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder};
+
+use crate::event::Herald;
+use crate::log::{Log, weigh};
+use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
+use crate::types::{Vote, VoterId, lock};
+
+/// What the commands are applied to. It lives in memory, and must be deterministic.
+pub trait StateMachine: Default + Send + 'static {
+    /// The log is compacted once it outweighs both this and the last snapshot.
+    const LOG_BYTES: usize = 8 << 20;
+
+    /// Indexes rise, with gaps.
+    fn apply(&mut self, index: u64, command: &[u8]);
+    /// The whole state.
+    fn snapshot(&self) -> Bytes;
+    /// The inverse of [`snapshot`](Self::snapshot).
+    fn restore(snapshot: &[u8]) -> io::Result<Self>;
+}
+
+/// A [`StateMachine`] without its type, which would otherwise spread to the whole crate.
+pub(crate) trait State: Send {
+    fn apply(&mut self, index: u64, command: &[u8]);
+    fn snapshot(&self) -> Bytes;
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()>;
+    fn log_bytes(&self) -> usize;
+}
+
+impl<M: StateMachine> State for M {
+    fn apply(&mut self, index: u64, command: &[u8]) {
+        StateMachine::apply(self, index, command);
+    }
+
+    fn snapshot(&self) -> Bytes {
+        StateMachine::snapshot(self)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
+        M::restore(snapshot).map(|restored| *self = restored)
+    }
+
+    fn log_bytes(&self) -> usize {
+        M::LOG_BYTES
+    }
+}
+
+pub(crate) struct Machine {
+    id: VoterId,
+    /// The term found on disk. Any leadership in it belonged to an earlier incarnation.
+    opening_term: u64,
+    /// Never contended: the lock spares callers a `Sync` bound that openraft asks for.
+    state: Mutex<Box<dyn State>>,
+    applied: SnapshotMeta,
+    log: Log,
+    herald: Arc<Herald>,
+    snapshot_bytes: usize,
+    bytes_since_snapshot: usize,
+    pub snapshot_due: Arc<AtomicBool>,
+}
+
+impl Machine {
+    pub fn new(
+        id: VoterId,
+        state: Box<dyn State>,
+        log: Log,
+        herald: Arc<Herald>,
+    ) -> io::Result<Self> {
+        let mut machine = Self {
+            id,
+            opening_term: log.vote().leader_id.term,
+            state: Mutex::new(state),
+            applied: SnapshotMeta::default(),
+            log,
+            herald,
+            snapshot_bytes: 0,
+            bytes_since_snapshot: 0,
+            snapshot_due: Arc::default(),
+        };
+        if let Some(snapshot) = machine.log.snapshot() {
+            machine.restore(&snapshot)?;
+        }
+        Ok(machine)
+    }
+
+    fn restore(&mut self, Snapshot { meta, snapshot }: &Snapshot) -> io::Result<()> {
+        lock(&self.state).restore(snapshot)?;
+        self.applied = meta.clone();
+        self.compacted(snapshot);
+        Ok(())
+    }
+
+    fn compacted(&mut self, snapshot: &Bytes) {
+        self.snapshot_bytes = snapshot.len();
+        self.bytes_since_snapshot = 0;
+        self.snapshot_due.store(false, Ordering::Relaxed);
+    }
+
+    async fn apply_one(&mut self, entry: Entry) {
+        let (term, index) = (entry.log_id.leader_id.term, entry.log_id.index);
+        self.applied.last_log_id = Some(entry.log_id);
+        self.bytes_since_snapshot += weigh(&entry);
+        match entry.payload {
+            // Each term opens with a blank entry.
+            EntryPayload::Blank => {
+                self.herald.end(term.saturating_sub(1)).await;
+                let won = Vote::new_committed(term, self.id);
+                if term > self.opening_term && self.log.vote() == won {
+                    let snapshot = lock(&self.state).snapshot();
+                    self.herald.leading(term, index, snapshot).await;
+                }
+            }
+            EntryPayload::Normal(command) => {
+                lock(&self.state).apply(index, &command.0);
+                self.herald.applied(term, index, command.0).await;
+            }
+            EntryPayload::Membership(membership) => {
+                self.applied.last_membership =
+                    StoredMembership::new(Some(entry.log_id), membership);
+            }
+        }
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Compaction;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            self.apply_one(entry).await;
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+        }
+        if self.bytes_since_snapshot > lock(&self.state).log_bytes().max(self.snapshot_bytes) {
+            self.snapshot_due.store(true, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Compaction {
+        let snapshot =
+            Snapshot { meta: self.applied.clone(), snapshot: lock(&self.state).snapshot() };
+        self.compacted(&snapshot.snapshot);
+        Compaction { log: self.log.clone(), snapshot }
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+        let snapshot = Snapshot { meta: meta.clone(), snapshot };
+        self.restore(&snapshot)?;
+        self.log.save_snapshot(snapshot).await
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.log.snapshot())
+    }
+}
+
+/// A snapshot on its way to the disk, while applying goes on.
+pub(crate) struct Compaction {
+    log: Log,
+    snapshot: Snapshot,
+}
+
+impl RaftSnapshotBuilder<Types> for Compaction {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        self.log.save_snapshot(self.snapshot.clone()).await?;
+        Ok(self.snapshot.clone())
+    }
+}

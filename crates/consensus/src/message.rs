@@ -1,0 +1,110 @@
+//! What voters say to each other.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, VoteRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::types::{ClusterId, Incarnation, LogId, Seat, SnapshotMeta, Types, Vote, VoterId};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    pub cluster: ClusterId,
+    pub from: VoterId,
+    pub from_address: SocketAddr,
+    pub request: Request,
+}
+
+/// Whatever acts on a voter names it, since the node at an address can change its disk.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Asks any node for a report.
+    Ask,
+    /// The same, from a voter that means to stand with this log. It takes the place of a pre-vote.
+    Canvass(Option<LogId>),
+    /// Replaces the disk's contents, unless it has been opened again since it reported.
+    Seat(Incarnation, Seat),
+    /// Lets an unproven voter take entries from this leader.
+    Admit(Incarnation, Admission),
+    /// The leader of this term has stepped down, and would like this voter to succeed it.
+    Resigned(u64, Option<VoterId>),
+    Vote(VoterId, VoteRequest<Types>),
+    Append(VoterId, AppendEntriesRequest<Types>),
+    Snapshot(VoterId, Piece),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Admission {
+    pub leader: Vote,
+    /// Covers all that an earlier incarnation may have acknowledged.
+    pub catch_up_to: Option<LogId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub leader: Vote,
+    pub meta: SnapshotMeta,
+    pub offset: usize,
+    pub last: bool,
+    pub bytes: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Report(Report),
+    /// The vote was granted, and is on disk. A refusal is a plain report.
+    Granted(Report),
+    /// Its disk matches the leader's log this far.
+    Matched(Option<LogId>),
+    /// It lacks this entry. Samples of its log help the leader to find where the two part.
+    Conflict(LogId, Option<Vec<LogId>>),
+    /// It has promised this higher vote.
+    Outvoted(Vote),
+    /// The receiver's vote, after it took a piece of a snapshot.
+    Received(Vote),
+    Done,
+    Refused(String),
+}
+
+/// A node's account of itself.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub incarnation: Incarnation,
+    pub seat: Option<Seat>,
+    /// Present if the seat is a voter's.
+    pub position: Option<Position>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub vote: Vote,
+    pub last: Option<LogId>,
+    pub proven: bool,
+    pub admitted_by: Option<Vote>,
+    /// It leads, or has lately heard from a leader, and so would refuse a vote.
+    pub led: bool,
+    /// Its own log makes it a voter.
+    pub may_stand: bool,
+}
+
+impl Report {
+    pub fn voter_in(&self, cluster: ClusterId) -> Option<VoterId> {
+        self.seat.filter(|seat| seat.cluster == cluster)?.voter
+    }
+
+    pub fn position_of(&self, cluster: ClusterId, id: VoterId) -> Option<&Position> {
+        self.position.as_ref().filter(|_| self.voter_in(cluster) == Some(id))
+    }
+
+    /// A log that ends before this is out of date, or has a rival with a better claim to lead.
+    pub fn newest_in(&self, cluster: ClusterId) -> Option<LogId> {
+        let seat = self.seat.filter(|seat| seat.cluster == cluster)?;
+        let rival = self.position.as_ref().filter(|position| position.may_stand);
+        seat.since.max(rival.and_then(|position| position.last))
+    }
+}
+
+pub(crate) fn encode(message: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(message).expect("messages are plain data").into()
+}

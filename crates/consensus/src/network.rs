@@ -1,0 +1,153 @@
+//! openraft's messages, over the caller's transport.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, Shared};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::{RPCOption, RaftNetworkFactory, v2::RaftNetworkV2};
+use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHint};
+use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
+
+use crate::ballot;
+use crate::log::{MESSAGE_BYTES, weigh};
+use crate::message::{Piece, Reply, Request};
+use crate::peers::FLUSH_DEADLINE;
+use crate::types::{Snapshot, Types, Vote, VoterId, lock};
+use crate::voter::Identity;
+
+/// A lost heartbeat must be followed by another well within the election timeout.
+const HEARTBEAT_DEADLINE: Duration = Duration::from_millis(400);
+/// Deadlines allow for a link or a disk as slow as this.
+const SLOWEST_BYTES_PER_S: f64 = 1e6;
+
+type Ballot = Shared<BoxFuture<'static, BTreeSet<VoterId>>>;
+
+#[derive(Clone)]
+pub(crate) struct Network {
+    me: Arc<Identity>,
+    /// openraft asks each voter separately, but a vote counts only as part of a whole ballot.
+    ballot: Arc<Mutex<Option<(Vote, Ballot)>>>,
+}
+
+impl Network {
+    pub fn new(me: Arc<Identity>) -> Self {
+        Self { me, ballot: Arc::default() }
+    }
+
+    fn client(&self, id: VoterId, recorded: SocketAddr, deadline: Duration) -> Client {
+        Client { network: self.clone(), id, recorded, deadline }
+    }
+
+    fn ballot(&self, request: VoteRequest<Types>) -> Ballot {
+        match &mut *lock(&self.ballot) {
+            Some((vote, ballot)) if *vote == request.vote => ballot.clone(),
+            latest => {
+                let (vote, me) = (request.vote, Arc::clone(&self.me));
+                let ballot = async move { ballot::hold(&me, request).await }.boxed().shared();
+                latest.insert((vote, ballot)).1.clone()
+            }
+        }
+    }
+}
+
+impl RaftNetworkFactory<Types> for Network {
+    type Network = Client;
+
+    async fn new_client(&mut self, id: VoterId, recorded: &SocketAddr) -> Client {
+        self.client(id, *recorded, FLUSH_DEADLINE)
+    }
+
+    async fn new_heartbeat_client(&mut self, id: VoterId, recorded: &SocketAddr) -> Client {
+        self.client(id, *recorded, HEARTBEAT_DEADLINE)
+    }
+}
+
+pub(crate) struct Client {
+    network: Network,
+    id: VoterId,
+    recorded: SocketAddr,
+    deadline: Duration,
+}
+
+fn unreachable(why: &str) -> Unreachable<Types> {
+    Unreachable::new(&io::Error::other(why))
+}
+
+impl Client {
+    async fn call(&self, request: Request, bytes: usize) -> Result<Reply, Unreachable<Types>> {
+        let peers = &self.network.me.peers;
+        let deadline = self.deadline + Duration::from_secs_f64(bytes as f64 / SLOWEST_BYTES_PER_S);
+        let reply = peers.call(peers.locate(self.id, self.recorded), request, deadline).await;
+        reply.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn send(&self, leader: Vote, snapshot: Snapshot) -> Result<Vote, Unreachable<Types>> {
+        let Snapshot { meta, snapshot } = snapshot;
+        let mut offset = 0;
+        loop {
+            let end = snapshot.len().min(offset + MESSAGE_BYTES);
+            let (last, bytes) = (end == snapshot.len(), snapshot.slice(offset..end));
+            // The reply to the last piece waits for all of them to be flushed.
+            let weight = if last { snapshot.len() } else { bytes.len() };
+            let piece = Piece { leader, meta: meta.clone(), offset, last, bytes };
+            match self.call(Request::Snapshot(self.id, piece), weight).await? {
+                Reply::Done if !last => offset = end,
+                Reply::Received(vote) => return Ok(vote),
+                _ => return Err(unreachable("another disk answers there")),
+            }
+        }
+    }
+}
+
+impl RaftNetworkV2<Types> for Client {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let bytes = request.entries.iter().map(weigh).sum();
+        match self.call(Request::Append(self.id, request), bytes).await? {
+            Reply::Matched(matched) => Ok(Ok(matched)),
+            Reply::Conflict(log_id, samples) => {
+                Ok(Err(AppendError::Conflict { log_id, hint: samples.map(ConflictHint::new) }))
+            }
+            Reply::Outvoted(vote) => Ok(Err(AppendError::HigherVote(vote))),
+            _ => Err(unreachable("another disk answers there").into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        let vote = request.vote;
+        if self.network.ballot(request).await.contains(&self.id) {
+            Ok(VoteResponse::new(vote, None, true))
+        } else {
+            Err(unreachable("its vote does not count").into())
+        }
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        leader: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            vote = self.send(leader, snapshot) => Ok(SnapshotResponse::new(vote?)),
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Calls to other nodes, and where each voter was last seen.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::message::{Envelope, Reply, Report, Request, encode};
+use crate::types::{ClusterId, Membership, VoterId, lock};
+
+/// Carries a request to [`Consensus::handle`](crate::Consensus::handle) on another node.
+///
+/// It may lose, delay or reorder calls, but must not alter them. A call that takes too long is
+/// dropped. A message holds at most 4 MiB and one command.
+pub trait Transport: Send + Sync + 'static {
+    /// Sends `request`, and waits for its reply.
+    fn call(
+        &self,
+        to: SocketAddr,
+        request: Bytes,
+    ) -> impl Future<Output = io::Result<Bytes>> + Send;
+}
+
+pub(crate) type Dial =
+    Arc<dyn Fn(SocketAddr, Bytes) -> BoxFuture<'static, io::Result<Bytes>> + Send + Sync>;
+
+pub(crate) fn dial(transport: impl Transport) -> Dial {
+    let transport = Arc::new(transport);
+    Arc::new(move |to, request| {
+        let transport = Arc::clone(&transport);
+        Box::pin(async move { transport.call(to, request).await })
+    })
+}
+
+/// For a question that is answered from memory.
+pub(crate) const ASK_DEADLINE: Duration = Duration::from_millis(1500);
+/// For one that waits for a flush.
+pub(crate) const FLUSH_DEADLINE: Duration = Duration::from_secs(4);
+/// Many times more voters than are ever alive at once.
+const SIGHTINGS: usize = 32;
+
+/// Replies by the address that gave them.
+pub(crate) type Replies = BTreeMap<SocketAddr, Reply>;
+
+pub(crate) struct Peers {
+    pub cluster: ClusterId,
+    pub id: VoterId,
+    pub address: SocketAddr,
+    dial: Dial,
+    /// Newer than the membership's addresses, which change only once there is a leader.
+    sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
+}
+
+impl Peers {
+    pub fn new(cluster: ClusterId, id: VoterId, address: SocketAddr, dial: Dial) -> Self {
+        Self { cluster, id, address, dial, sightings: Mutex::default() }
+    }
+
+    pub fn saw(&self, id: VoterId, address: SocketAddr) {
+        let mut sightings = lock(&self.sightings);
+        sightings.insert(id, address);
+        if sightings.len() > SIGHTINGS {
+            sightings.pop_first();
+        }
+    }
+
+    pub fn forget(&self, id: VoterId) {
+        lock(&self.sightings).remove(&id);
+    }
+
+    pub fn sightings(&self) -> BTreeMap<VoterId, SocketAddr> {
+        lock(&self.sightings).clone()
+    }
+
+    pub fn locate(&self, id: VoterId, recorded: SocketAddr) -> SocketAddr {
+        if id == self.id {
+            return self.address;
+        }
+        lock(&self.sightings).get(&id).copied().unwrap_or(recorded)
+    }
+
+    /// Where each voter and learner is thought to be.
+    pub fn locate_all(&self, membership: &Membership) -> BTreeMap<VoterId, SocketAddr> {
+        membership.nodes().map(|(&id, &recorded)| (id, self.locate(id, recorded))).collect()
+    }
+
+    /// A refusal is an error.
+    pub async fn call(
+        &self,
+        to: SocketAddr,
+        request: Request,
+        deadline: Duration,
+    ) -> io::Result<Reply> {
+        let envelope =
+            Envelope { cluster: self.cluster, from: self.id, from_address: self.address, request };
+        let reply = timeout(deadline, (self.dial)(to, encode(&envelope))).await??;
+        let reply = postcard::from_bytes(&reply).map_err(io::Error::other)?;
+        if let Reply::Refused(why) = reply {
+            return Err(io::Error::other(why));
+        }
+        if let Some(id) = reply.report().and_then(|report| report.voter_in(self.cluster)) {
+            self.saw(id, to);
+        }
+        Ok(reply)
+    }
+
+    /// Calls many at once. After each reply, `patience` may limit the wait for the rest.
+    pub async fn gather(
+        &self,
+        calls: BTreeMap<SocketAddr, Request>,
+        deadline: Duration,
+        patience: impl Fn(&Replies) -> Option<Duration>,
+    ) -> Replies {
+        let mut calls: FuturesUnordered<_> = calls
+            .into_iter()
+            .filter(|(to, _)| *to != self.address)
+            .map(|(to, request)| async move { (to, self.call(to, request, deadline).await) })
+            .collect();
+        let mut replies = Replies::new();
+        let mut until = Instant::now() + deadline;
+        while let Ok(Some((from, reply))) = timeout_at(until, calls.next()).await {
+            replies.extend(reply.map(|reply| (from, reply)));
+            match patience(&replies) {
+                Some(Duration::ZERO) => break,
+                Some(patience) => until = until.min(Instant::now() + patience),
+                None => {}
+            }
+        }
+        replies
+    }
+}
+
+impl Reply {
+    pub fn report(&self) -> Option<&Report> {
+        match self {
+            Self::Report(report) | Self::Granted(report) => Some(report),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What the node has asked of its leader, and the leader has not yet taken up.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+
+use crate::types::Command;
+
+/// A leader this far behind its proposals steps down, since dropping one would leave a gap.
+const QUEUED_BYTES: usize = 256 << 20;
+const QUEUED_COMMANDS: usize = 1 << 16;
+/// One batch is in flight at a time, so this bounds the uncommitted part of the log.
+const BATCH_BYTES: usize = 16 << 20;
+
+/// Lasts for one term.
+#[derive(Default)]
+pub(crate) struct Proposals {
+    pub term: u64,
+    pub wanted: Option<Vec<SocketAddr>>,
+    pub hand_over: bool,
+    pub overflowed: bool,
+    commands: Vec<Bytes>,
+    bytes: usize,
+}
+
+impl Proposals {
+    /// `None` for a term that is past.
+    pub fn of(&mut self, term: u64) -> Option<&mut Self> {
+        if term > self.term {
+            *self = Self { term, ..Self::default() };
+        }
+        (term == self.term).then_some(self)
+    }
+
+    pub fn push(&mut self, command: Bytes) {
+        self.overflowed |= self.bytes > QUEUED_BYTES || self.commands.len() >= QUEUED_COMMANDS;
+        if !self.overflowed {
+            self.bytes += command.len();
+            self.commands.push(command);
+        }
+    }
+
+    pub fn take_batch(&mut self) -> Vec<Command> {
+        let mut bytes = 0;
+        let fitting = self.commands.iter().take_while(|command| {
+            let fits = bytes < BATCH_BYTES;
+            bytes += if fits { command.len() } else { 0 };
+            fits
+        });
+        let count = fitting.count();
+        self.bytes -= bytes;
+        self.commands.drain(..count).map(Command).collect()
+    }
+}

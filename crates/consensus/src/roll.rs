@@ -1,0 +1,121 @@
+//! What a leader has lately heard from the nodes that concern it.
+//!
+//! A leader may have been replaced without knowing it. So it acts on a node's report only once a
+//! quorum, asked *after* that report arrived, has said that it has promised no later term.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use crate::message::{Position, Report};
+use crate::quorum::{Answer, Tally};
+use crate::types::{Membership, Vote, VoterId};
+use crate::voter::Identity;
+
+/// A report older than this says nothing. A leader without a quorum of newer ones steps down.
+pub(crate) const FRESH: Duration = Duration::from_secs(2);
+
+/// Orders questions and answers without a clock.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Moment(u64);
+
+struct Heard {
+    report: Report,
+    asked: Moment,
+    /// When its incarnation first reported.
+    met: Moment,
+    received_at: Duration,
+}
+
+pub(crate) struct Roll<'a> {
+    me: &'a Identity,
+    vote: Vote,
+    moment: Moment,
+    heard: BTreeMap<SocketAddr, Heard>,
+    /// When each member was first noticed. An earlier report may be from before it was seated.
+    joined: BTreeMap<VoterId, Moment>,
+}
+
+impl<'a> Roll<'a> {
+    pub fn new(me: &'a Identity, vote: Vote) -> Self {
+        Self {
+            me,
+            vote,
+            moment: Moment::default(),
+            heard: BTreeMap::new(),
+            joined: BTreeMap::new(),
+        }
+    }
+
+    pub fn next_moment(&mut self) -> Moment {
+        self.moment.0 += 1;
+        self.moment
+    }
+
+    pub fn record(&mut self, from: SocketAddr, asked: Moment, report: Report, now: Duration) {
+        let known = self.heard.get(&from).filter(|h| h.report.incarnation == report.incarnation);
+        let met = known.map(|heard| heard.met).unwrap_or_else(|| self.next_moment());
+        self.heard.insert(from, Heard { report, asked, met, received_at: now });
+    }
+
+    pub fn expire(&mut self, now: Duration, concerned: &BTreeSet<SocketAddr>) {
+        self.heard
+            .retain(|from, heard| now < heard.received_at + FRESH && concerned.contains(from));
+    }
+
+    pub fn enrol(&mut self, membership: &Membership) {
+        let now = self.next_moment();
+        let joined = |id: &VoterId| self.joined.get(id).copied().unwrap_or(now);
+        self.joined = membership.nodes().map(|(id, _)| (*id, joined(id))).collect();
+    }
+
+    /// When the latest report about this member was asked for.
+    fn asked_of(&self, id: VoterId, at: SocketAddr) -> Option<Moment> {
+        let (asked, joined) = (self.heard.get(&at)?.asked, *self.joined.get(&id)?);
+        (asked > joined || self.position(id, at).is_some()).then_some(asked)
+    }
+
+    pub fn position(&self, id: VoterId, at: SocketAddr) -> Option<&Position> {
+        self.heard.get(&at)?.report.position_of(self.me.peers.cluster, id)
+    }
+
+    /// Whether another disk answers where this member should be.
+    pub fn is_lost(&self, id: VoterId, at: SocketAddr) -> bool {
+        match at == self.me.peers.address {
+            true => id != self.me.peers.id,
+            false => self.asked_of(id, at).is_some() && self.position(id, at).is_none(),
+        }
+    }
+
+    pub fn has_quorum(&self, membership: &Membership) -> bool {
+        self.has_quorum_since(Moment::default(), membership)
+    }
+
+    /// The report from `address`, if this node still led after its incarnation began.
+    pub fn confirmed(&self, address: SocketAddr, membership: &Membership) -> Option<&Report> {
+        let heard = self.heard.get(&address)?;
+        self.has_quorum_since(heard.met, membership).then_some(&heard.report)
+    }
+
+    fn has_quorum_since(&self, since: Moment, membership: &Membership) -> bool {
+        let answer = |id: VoterId, at: SocketAddr| {
+            if at == self.me.peers.address {
+                let leads = self.me.log.vote() == self.vote;
+                return leads
+                    .then(|| if self.is_lost(id, at) { Answer::Lost } else { Answer::Proven });
+            }
+            self.asked_of(id, at).filter(|asked| *asked > since)?;
+            Some(match self.position(id, at) {
+                None => Answer::Lost,
+                Some(other) if other.vote.leader_id.term > self.vote.leader_id.term => {
+                    Answer::Against
+                }
+                // Its log may lag, but one that this leader admitted has no promise left to recall.
+                Some(other) => Answer::yes(other.proven || other.admitted_by == Some(self.vote)),
+            })
+        };
+        let members = self.me.peers.locate_all(membership).into_iter();
+        let answers = members.filter_map(|(id, at)| Some((id, answer(id, at)?))).collect();
+        Tally { membership, answers }.has_quorum()
+    }
+}

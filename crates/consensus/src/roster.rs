@@ -1,0 +1,111 @@
+//! The next step from the members there are towards the voters that are wanted.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+
+use crate::quorum::majority;
+use crate::types::VoterId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Health {
+    /// Answers, is proven and keeps up.
+    Ready,
+    /// Silent, or catching up.
+    Behind,
+    /// Another disk answers at its address.
+    Lost,
+}
+
+/// A voter or a learner.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Member {
+    pub id: VoterId,
+    pub address: SocketAddr,
+    pub votes: bool,
+    pub health: Health,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    Dismiss(VoterId),
+    SetVoters(BTreeSet<VoterId>),
+    /// A leader never removes itself. It leaves that to its successor.
+    HandOver,
+}
+
+/// The wanted addresses that need a recruit.
+pub(crate) fn vacancies(members: &[Member], wanted: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+    let held = |at| members.iter().any(|m| m.address == at && m.health != Health::Lost);
+    wanted.iter().copied().filter(|&at| !held(at)).collect()
+}
+
+/// No voter leaves before its successor is ready, and no change makes a set that cannot commit.
+pub(crate) fn next_step(
+    members: &[Member],
+    wanted: &BTreeSet<SocketAddr>,
+    leader: VoterId,
+) -> Option<Step> {
+    let is_wanted = |m: &Member| wanted.contains(&m.address) && m.health != Health::Lost;
+    if let Some(learner) = members.iter().find(|m| !m.votes && !is_wanted(m)) {
+        return Some(Step::Dismiss(learner.id));
+    }
+    let fills_seat = |m: &Member| is_wanted(m) && (m.votes || m.health == Health::Ready);
+    let filled = BTreeSet::from_iter(members.iter().filter(|m| fills_seat(m)).map(|m| m.address));
+    let complete = filled == *wanted;
+    let stays = |m: &Member| m.votes && !complete && !filled.contains(&m.address);
+    let target =
+        Vec::from_iter(members.iter().filter(|m| fills_seat(m) || stays(m) || m.id == leader));
+
+    let ids = BTreeSet::from_iter(target.iter().map(|m| m.id));
+    if members.iter().all(|m| m.votes == ids.contains(&m.id)) {
+        let leader_unwanted = members.iter().any(|m| m.id == leader && !is_wanted(m));
+        return (complete && leader_unwanted).then_some(Step::HandOver);
+    }
+    let ready = target.iter().filter(|m| m.health == Health::Ready).count();
+    (ready >= majority(target.len())).then_some(Step::SetVoters(ids))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Health::{Behind, Lost, Ready};
+    use super::*;
+
+    fn id(serial: u64) -> VoterId {
+        VoterId { term: 1, serial }
+    }
+
+    /// Members are (port, votes, health), numbered from 0, which leads.
+    fn step(members: &[(u16, bool, Health)], wanted: &[u16]) -> Option<Step> {
+        let at = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let members = (0..).zip(members).map(|(serial, &(port, votes, health))| Member {
+            id: id(serial),
+            address: at(port),
+            votes,
+            health,
+        });
+        next_step(&Vec::from_iter(members), &wanted.iter().map(|&port| at(port)).collect(), id(0))
+    }
+
+    fn voters(serials: &[u64]) -> Option<Step> {
+        Some(Step::SetVoters(serials.iter().map(|&serial| id(serial)).collect()))
+    }
+
+    #[test]
+    fn a_lost_voter_stays_until_its_successor_has_caught_up() {
+        let with =
+            |health| [(1, true, Ready), (2, true, Ready), (3, true, Lost), (3, false, health)];
+        assert_eq!(step(&with(Behind), &[1, 2, 3]), None);
+        assert_eq!(step(&with(Ready), &[1, 2, 3]), voters(&[0, 1, 3]));
+    }
+
+    #[test]
+    fn no_change_makes_a_set_that_cannot_commit() {
+        assert_eq!(step(&[(1, true, Ready), (2, true, Ready), (3, true, Behind)], &[1, 3]), None);
+    }
+
+    #[test]
+    fn an_unwanted_leader_seats_its_successor_and_then_hands_over() {
+        assert_eq!(step(&[(1, true, Ready), (2, false, Ready)], &[2]), voters(&[0, 1]));
+        assert_eq!(step(&[(1, true, Ready), (2, true, Ready)], &[2]), Some(Step::HandOver));
+    }
+}

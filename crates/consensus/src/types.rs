@@ -1,0 +1,84 @@
+//! Names for voters, and the types that openraft is instantiated with.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use openraft::impls::leader_id_std;
+use openraft::type_config::alias;
+use serde::{Deserialize, Serialize};
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Command,
+        R = (),
+        NodeId = VoterId,
+        Node = SocketAddr,
+        LeaderId = leader_id_std::LeaderId<u64, VoterId>,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, crate::machine::Machine>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+pub(crate) type Membership = openraft::Membership<VoterId, SocketAddr>;
+pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+
+/// Unique because a term has one leader, which numbers its recruits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct VoterId {
+    pub term: u64,
+    pub serial: u64,
+}
+
+impl VoterId {
+    /// A vote for nobody raises a voter's term, and promises nothing.
+    pub const NOBODY: Self = Self { term: 0, serial: 0 };
+    pub const FOUNDER: Self = Self { term: 0, serial: 1 };
+}
+
+impl fmt::Display for VoterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.term, self.serial)
+    }
+}
+
+/// Drawn at random when a cluster is founded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterId(pub u128);
+
+/// Drawn at random each time a disk is opened: a counter would go back with an old disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Incarnation(pub u128);
+
+/// Whose disk this is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Seat {
+    pub cluster: ClusterId,
+    /// `None` once retired. The seat stays, to tell an old disk that the cluster has moved on.
+    pub voter: Option<VoterId>,
+    /// How far the cluster's log had got when the seat was given or taken away.
+    pub since: Option<LogId>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Command(pub Bytes);
+
+impl fmt::Display for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("a broken invariant stops the node")
+}

@@ -1,0 +1,302 @@
+//! One incarnation of a voter: openraft, and the gate that messages pass to reach it.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest};
+use openraft::{ServerState, SnapshotPolicy};
+use tokio::sync::Notify;
+
+use crate::event::Herald;
+use crate::file::Contents;
+use crate::log::Log;
+use crate::machine::{Machine, State};
+use crate::message::{Piece, Position, Reply, Report, Request};
+use crate::network::Network;
+use crate::peers::Peers;
+use crate::proposals::Proposals;
+use crate::standing::{ELECTION_TIMEOUT, STAGGER, Standing};
+use crate::status::Status;
+use crate::types::{Incarnation, LogId, Raft, Seat, Snapshot, Types, Vote, VoterId, lock};
+use crate::{campaign, leader};
+
+pub(crate) const TICK: Duration = Duration::from_millis(25);
+
+/// The part of a voter that openraft's own tasks also need.
+pub(crate) struct Identity {
+    pub incarnation: Incarnation,
+    pub seat: Seat,
+    pub peers: Peers,
+    pub log: Log,
+    pub standing: Mutex<Standing>,
+}
+
+pub(crate) struct Voter {
+    pub me: Arc<Identity>,
+    pub raft: Raft,
+    pub herald: Arc<Herald>,
+    pub seeds: Vec<SocketAddr>,
+    pub proposals: Mutex<Proposals>,
+    pub proposed: Notify,
+    snapshot_due: Arc<AtomicBool>,
+    arriving: Mutex<Arriving>,
+    /// Makes checking the term and voting one step.
+    voting: tokio::sync::Mutex<()>,
+}
+
+/// A snapshot that is coming in pieces.
+#[derive(Default)]
+struct Arriving {
+    name: Option<(Vote, Option<LogId>)>,
+    received: Vec<u8>,
+}
+
+impl Identity {
+    pub fn new(incarnation: Incarnation, contents: Contents, peers: Peers, proven: bool) -> Self {
+        let seat = contents.seat;
+        let standing = Mutex::new(Standing::new(proven, seat.since));
+        Self { incarnation, seat, peers, log: Log::new(contents), standing }
+    }
+}
+
+/// openraft never starts an election or guards a lease here: `campaign` and `Standing` do both.
+fn raft_config() -> io::Result<Arc<openraft::Config>> {
+    const DAY_MS: u64 = 24 * 60 * 60 * 1000;
+    let config = openraft::Config {
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        election_timeout_min: DAY_MS - 1,
+        election_timeout_max: DAY_MS,
+        heartbeat_interval: 100,
+        backoff: Some("50ms 100ms 200ms ...400ms".into()),
+        allow_log_reversion: Some(true),
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: 16,
+        max_payload_entries: 4096,
+        api_channel_size: Some(256),
+        ..openraft::Config::default()
+    };
+    config.validate().map(Arc::new).map_err(io::Error::other)
+}
+
+impl Voter {
+    pub async fn new(
+        me: Identity,
+        state: Box<dyn State>,
+        herald: Arc<Herald>,
+        seeds: Vec<SocketAddr>,
+    ) -> io::Result<Self> {
+        let (id, me) = (me.peers.id, Arc::new(me));
+        let machine = Machine::new(id, state, me.log.clone(), Arc::clone(&herald))?;
+        let snapshot_due = Arc::clone(&machine.snapshot_due);
+        let network = Network::new(Arc::clone(&me));
+        let raft = Raft::new(id, raft_config()?, network, me.log.clone(), machine).await;
+        Ok(Self {
+            me,
+            raft: raft.map_err(io::Error::other)?,
+            herald,
+            seeds,
+            proposals: Mutex::default(),
+            proposed: Notify::new(),
+            snapshot_due,
+            arriving: Mutex::default(),
+            voting: tokio::sync::Mutex::default(),
+        })
+    }
+
+    /// Returns only if openraft stops, with the reason.
+    pub async fn run(&self) -> io::Error {
+        tokio::select! {
+            biased;
+            error = self.tick() => error,
+            error = self.steer() => error,
+        }
+    }
+
+    async fn tick(&self) -> io::Error {
+        loop {
+            if let Err(fatal) = &self.raft.metrics().borrow_watched().running_state {
+                return io::Error::other(fatal.to_string());
+            }
+            let led = lock(&self.me.standing).is_led();
+            self.herald.leader_is(self.leader().filter(|_| led)).await;
+            if self.snapshot_due.swap(false, Ordering::Relaxed) {
+                self.raft.trigger().snapshot().await.ok();
+            }
+            tokio::time::sleep(TICK).await;
+        }
+    }
+
+    async fn steer(&self) -> io::Error {
+        campaign::prepare(self);
+        loop {
+            let result = if let Some(term) = self.leading_term() {
+                leader::lead(self, term).await
+            } else if self.is_due_to_stand() {
+                campaign::stand(self).await
+            } else {
+                tokio::time::sleep(TICK).await;
+                Ok(())
+            };
+            if let Err(error) = result {
+                return error;
+            }
+        }
+    }
+
+    fn is_due_to_stand(&self) -> bool {
+        let (membership, leader) = (self.me.log.membership(), self.me.log.vote().leader_id);
+        let ahead = |id: &VoterId| *id < self.me.peers.id && *id != leader.voted_for;
+        let mut standing = lock(&self.me.standing);
+        standing.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
+        standing.is_due_to_stand()
+    }
+
+    pub fn leading_term(&self) -> Option<u64> {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let leads = metrics.state == ServerState::Leader && metrics.vote == self.me.log.vote();
+        leads.then_some(metrics.current_term)
+    }
+
+    pub fn leader(&self) -> Option<SocketAddr> {
+        let vote = self.me.log.vote();
+        let id = vote.committed.then_some(vote.leader_id.voted_for)?;
+        if id == self.me.peers.id {
+            return self.leading_term().map(|_| self.me.peers.address);
+        }
+        self.me.peers.sightings().get(&id).copied()
+    }
+
+    pub fn status(&self) -> Status {
+        let leading = self.leading_term().is_some();
+        let standing = lock(&self.me.standing);
+        match &standing.obstacle {
+            _ if leading => Status::Leading,
+            Some(obstacle) => obstacle.clone(),
+            None if standing.proven => Status::Following,
+            None => Status::Abstaining,
+        }
+    }
+
+    pub fn report(&self) -> Report {
+        let Identity { incarnation, seat, peers, log, standing } = &*self.me;
+        let mut standing = lock(standing);
+        let position = Position {
+            vote: log.vote(),
+            last: log.last(),
+            proven: standing.proven,
+            admitted_by: standing.admission.map(|admission| admission.leader),
+            led: standing.is_led(),
+            may_stand: log.may_stand(peers.id),
+        };
+        Report { incarnation: *incarnation, seat: Some(*seat), position: Some(position) }
+    }
+
+    /// Votes for nobody, which also ends any leadership in an earlier term.
+    pub async fn raise_term(&self, term: u64) -> io::Result<()> {
+        // Entries may be on their way to the log, so claim a log that none can beat.
+        let unbeatable = LogId::new(term.into(), u64::MAX - 1);
+        let request = VoteRequest::new(Vote::new(term, VoterId::NOBODY), Some(unbeatable));
+        self.cast(request).await.map(drop)
+    }
+
+    /// Grants only in a term that is new to it. A candidate whose disk went back could otherwise
+    /// win the same term twice, and give two entries one id.
+    async fn cast(&self, mut request: VoteRequest<Types>) -> io::Result<bool> {
+        let _voting = self.voting.lock().await;
+        // Unlike the log's copy, this reflects a request whose caller has given up.
+        let before = self.raft.with_raft_state(|state| *state.vote_ref()).await;
+        let before = before.map_err(io::Error::other)?;
+        if request.vote.leader_id.term <= before.leader_id.term {
+            return Ok(false);
+        }
+        request.leadership_transfer_from = Some(before);
+        Ok(self.raft.vote(request).await.map_err(io::Error::other)?.vote_granted)
+    }
+
+    /// Answers a member of the same cluster.
+    pub async fn handle(&self, request: Request) -> io::Result<Reply> {
+        let id = self.me.peers.id;
+        match request {
+            Request::Canvass(last) if last >= self.me.log.last() => {
+                lock(&self.me.standing).defer();
+            }
+            Request::Admit(incarnation, admission) if incarnation == self.me.incarnation => {
+                let mut standing = lock(&self.me.standing);
+                if standing.admission.is_none_or(|known| known.leader < admission.leader) {
+                    standing.admission = Some(admission);
+                }
+            }
+            Request::Resigned(term, heir) if term >= self.me.log.vote().leader_id.term => {
+                lock(&self.me.standing).leader_resigned(term, heir.is_none_or(|heir| heir == id));
+            }
+            Request::Vote(to, request) if to == id => return self.vote(request).await,
+            Request::Append(to, request) if to == id => return self.append(request).await,
+            Request::Snapshot(to, piece) if to == id => return self.receive(piece).await,
+            _ => {}
+        }
+        Ok(Reply::Report(self.report()))
+    }
+
+    async fn vote(&self, request: VoteRequest<Types>) -> io::Result<Reply> {
+        let led = lock(&self.me.standing).is_led();
+        if led || !self.cast(request).await? {
+            return Ok(Reply::Report(self.report()));
+        }
+        lock(&self.me.standing).stand_after(ELECTION_TIMEOUT);
+        Ok(Reply::Granted(self.report()))
+    }
+
+    fn pass_gate(&self, leader: Vote) -> io::Result<()> {
+        let mut standing = lock(&self.me.standing);
+        if leader >= self.me.log.vote() {
+            standing.heard_leader(leader.leader_id.term);
+        }
+        if standing.accepts_entries_from(leader) {
+            Ok(())
+        } else {
+            Err(io::Error::other("abstaining until admitted"))
+        }
+    }
+
+    async fn append(&self, request: AppendEntriesRequest<Types>) -> io::Result<Reply> {
+        let leader = request.vote;
+        self.pass_gate(leader)?;
+        let result = self.raft.append_entries(request).await.map_err(io::Error::other)?;
+        Ok(match result {
+            Ok(matched) => {
+                lock(&self.me.standing).flushed(leader, matched);
+                Reply::Matched(matched)
+            }
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Reply::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Reply::Outvoted(vote),
+        })
+    }
+
+    async fn receive(&self, piece: Piece) -> io::Result<Reply> {
+        let Piece { leader, meta, offset, last, bytes } = piece;
+        self.pass_gate(leader)?;
+        let whole = {
+            let Arriving { name, received } = &mut *lock(&self.arriving);
+            if offset == 0 {
+                (*name, *received) = (Some((leader, meta.last_log_id)), Vec::new());
+            }
+            if *name != Some((leader, meta.last_log_id)) || received.len() != offset {
+                return Err(io::Error::other("a piece of the snapshot is missing"));
+            }
+            received.extend_from_slice(&bytes);
+            last.then(|| std::mem::take(received))
+        };
+        let Some(whole) = whole else { return Ok(Reply::Done) };
+        let snapshot = Snapshot { meta, snapshot: whole.into() };
+        let response = self.raft.install_full_snapshot(leader, snapshot).await;
+        Ok(Reply::Received(response.map_err(io::Error::other)?.vote))
+    }
+}

@@ -1,0 +1,162 @@
+//! Consensus on real files and real time. The faults are in `simulation`.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratus_consensus::{Config, Consensus, Event, Folder, StateMachine, Status, Transport};
+use tokio::sync::mpsc;
+use tracing_subscriber::EnvFilter;
+
+/// Keeps the last 12 MB that it was given, so its snapshot takes several messages.
+#[derive(Default)]
+struct Tail(Vec<u8>);
+
+impl StateMachine for Tail {
+    fn apply(&mut self, _: u64, command: &[u8]) {
+        self.0.extend_from_slice(command);
+        self.0.drain(..self.0.len().saturating_sub(12_000_000));
+    }
+
+    fn snapshot(&self) -> Bytes {
+        self.0.clone().into()
+    }
+
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        Ok(Self(snapshot.to_vec()))
+    }
+}
+
+#[derive(Clone, Default)]
+struct Switchboard(Arc<RwLock<BTreeMap<SocketAddr, Consensus>>>);
+
+impl Transport for Switchboard {
+    async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
+        let node = self.0.read().expect("unpoisoned").get(&to).cloned();
+        Ok(node.ok_or(io::ErrorKind::ConnectionRefused)?.handle(request).await)
+    }
+}
+
+struct Cluster {
+    root: tempfile::TempDir,
+    nodes: Switchboard,
+    sender: mpsc::UnboundedSender<(u16, Event)>,
+    events: mpsc::UnboundedReceiver<(u16, Event)>,
+}
+
+fn address(node: u16) -> SocketAddr {
+    ([127, 0, 0, 1], node).into()
+}
+
+impl Cluster {
+    fn new() -> Self {
+        tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).try_init().ok();
+        let (sender, events) = mpsc::unbounded_channel();
+        let root = tempfile::tempdir().expect("a scratch folder");
+        Self { root, nodes: Switchboard::default(), sender, events }
+    }
+
+    fn folder(&self, node: u16) -> PathBuf {
+        self.root.path().join(node.to_string())
+    }
+
+    fn node(&self, node: u16) -> Consensus {
+        self.nodes.0.read().expect("unpoisoned")[&address(node)].clone()
+    }
+
+    async fn start(&self, node: u16, found: bool) {
+        let config = Config { address: address(node), found, seeds: Vec::new() };
+        let started =
+            Consensus::start::<Tail>(config, Folder::new(self.folder(node)), self.nodes.clone());
+        let (consensus, mut events) = started.await.expect("a working disk");
+        self.nodes.0.write().expect("unpoisoned").insert(address(node), consensus);
+        let sender = self.sender.clone();
+        tokio::spawn(async move {
+            while let Some(event) = events.recv().await {
+                sender.send((node, event)).ok();
+            }
+        });
+    }
+
+    async fn stop(&self, node: u16) {
+        self.node(node).stop().await;
+        self.nodes.0.write().expect("unpoisoned").remove(&address(node));
+    }
+
+    async fn until<T>(&mut self, pick: impl Fn(u16, Event) -> Option<T>) -> T {
+        let search = async {
+            loop {
+                let (node, event) = self.events.recv().await.expect("a sender");
+                if let Some(found) = pick(node, event) {
+                    return found;
+                }
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), search).await.expect("no hang")
+    }
+
+    async fn leader(&mut self) -> (u16, u64, Bytes) {
+        self.until(|node, event| match event {
+            Event::Leading { term, snapshot, .. } => Some((node, term, snapshot)),
+            _ => None,
+        })
+        .await
+    }
+
+    async fn voters(&mut self, wanted: &[SocketAddr]) {
+        self.until(|_, event| (event == Event::Voters(wanted.to_vec())).then_some(())).await;
+    }
+
+    async fn commit(&mut self, leader: u16, term: u64, command: Bytes) {
+        self.node(leader).propose(term, command);
+        self.until(|_, event| matches!(event, Event::Applied { .. }).then_some(())).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_not_recruited_has_no_file_and_no_task() {
+    let cluster = Cluster::new();
+    let config = Config { address: address(1), found: false, seeds: vec![address(2)] };
+    let started =
+        Consensus::start::<Tail>(config, Folder::new(cluster.folder(1)), cluster.nodes.clone());
+    let (consensus, _events) = started.await.unwrap();
+    assert_eq!(consensus.status(), Status::Idle);
+    assert_eq!(tokio::runtime::Handle::current().metrics().num_alive_tasks(), 0);
+    assert!(!cluster.folder(1).exists());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
+    let mut cluster = Cluster::new();
+    for node in 1..=3 {
+        cluster.start(node, node == 1).await;
+    }
+    let (leader, term, _) = cluster.leader().await;
+    let mut expected = Tail::default();
+    for number in 0..60 {
+        let command = Bytes::from(vec![number; 3_000_000]);
+        expected.apply(0, &command);
+        cluster.commit(leader, term, command).await;
+    }
+    let file_bytes = std::fs::metadata(cluster.folder(1).join("raft.redb")).unwrap().len();
+    assert!(file_bytes < 150_000_000, "180 MB of commands left {file_bytes} bytes");
+
+    let voters = [1, 2, 3].map(address);
+    cluster.node(leader).set_voters(term, voters.to_vec());
+    cluster.voters(&voters).await;
+    for node in 1..=3 {
+        cluster.stop(node).await;
+    }
+    std::fs::remove_dir_all(cluster.folder(1)).unwrap();
+    for node in 1..=3 {
+        cluster.start(node, false).await;
+    }
+    let (leader, _, snapshot) = cluster.leader().await;
+    assert_ne!(leader, 1);
+    assert!(snapshot == expected.0);
+    cluster.voters(&voters).await;
+}
