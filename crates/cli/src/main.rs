@@ -1,6 +1,7 @@
 //! `stratus-node`: the program that every Stratus node runs.
 
 mod cluster_folder;
+mod logs;
 mod reference;
 mod run;
 

@@ -3,9 +3,12 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
+use stratus_node::Handle;
+use tokio::net::TcpListener;
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::cluster_folder;
+use crate::{cluster_folder, logs};
 
 /// How to run a node.
 #[derive(clap::Args)]
@@ -43,15 +46,78 @@ pub struct Options {
     /// The disk space that the node may use, such as 20GB [default: most of what is free].
     #[arg(long, value_name = "BYTES", value_parser = bytes)]
     disk: Option<u64>,
+    /// How to write the log, which goes to stderr. STRATUS_LOG sets levels, such as `debug`.
+    #[arg(long, value_name = "FORMAT", default_value = "text", env = "STRATUS_LOG_FORMAT")]
+    log_format: logs::Format,
 }
 
 fn bytes(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 
-/// Runs a node until a signal stops it.
+/// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
-    cluster_folder::authority(&options.cluster)?;
-    cluster_folder::token(&options.cluster)?;
-    bail!("this build cannot run a node yet")
+    logs::init(options.log_format);
+    let runtime = stratus_node::runtime(options.threads)?;
+    let outcome = runtime.block_on(serve(options));
+    // Work on other threads is not waited for: nothing that was promised depends on it.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(options: Options) -> Result<()> {
+    let signals = Signals::listen()?;
+    let authority = cluster_folder::authority(&options.cluster)?;
+    let _token = cluster_folder::token(&options.cluster)?;
+    let listener = TcpListener::bind(options.http)
+        .await
+        .with_context(|| format!("cannot listen on {}", options.http))?;
+    let (driver, handle) = stratus_node::start(stratus_node::Config {
+        dir: options.dir,
+        authority,
+        listen: options.listen,
+        advertise: options.advertise,
+        url: format!("http://{}", listener.local_addr()?),
+        machine: options.machine,
+        join: options.join,
+        found: options.found,
+        threads: options.threads,
+        memory_bytes: options.memory,
+        disk_bytes: options.disk,
+    })
+    .await?;
+    tokio::select! {
+        outcome = driver.run() => outcome.map_err(anyhow::Error::msg)?,
+        () = signals.obey(&handle) => {}
+    }
+    tracing::info!("stopped");
+    Ok(())
+}
+
+struct Signals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl Signals {
+    fn listen() -> Result<Self> {
+        let terminate = signal(SignalKind::terminate())?;
+        Ok(Self { terminate, interrupt: signal(SignalKind::interrupt())? })
+    }
+
+    /// Starts a drain on SIGTERM, and returns when the node should stop at once.
+    async fn obey(mut self, handle: &Handle) {
+        loop {
+            tokio::select! {
+                _ = self.interrupt.recv() => return,
+                _ = self.terminate.recv() => {}
+            }
+            // A node that has not joined has nothing to hand over.
+            if !handle.ready() {
+                return;
+            }
+            tracing::info!("draining; SIGINT stops the node at once");
+            handle.drain();
+        }
+    }
 }

@@ -162,7 +162,7 @@ impl Errand for Gather<'_> {
         let (Answer::Cells, mut body) = call(self.cx, source, want, Bytes::new()).await? else {
             return None;
         };
-        (body.len() == blocks.iter().map(|block| self.bytes(block)).sum()).then_some(())?;
+        (body.len() == blocks.iter().map(|block| self.bytes(block)).sum::<usize>()).then_some(())?;
         for block in blocks {
             let (boxes, moved) = &self.wanted[block];
             let cut =

@@ -1,0 +1,216 @@
+//! The store's threads: one that writes whatever is queued with one flush, and readers beside it.
+
+use std::collections::HashSet;
+use std::io;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use stratus_protocol::{DiskError, Event, Op};
+use stratus_store::{Error, Record, Store};
+
+use crate::inbox::Inbox;
+use crate::pool::{Pool, task};
+
+const READERS_MAX: usize = 4;
+
+/// How often [`Disk::scrub`] should be called.
+pub(crate) const SCRUB_EVERY: Duration = Duration::from_secs(10);
+
+/// Every record is verified within about this many steps: ten minutes.
+const SCRUB_STEPS: u64 = 60;
+const SCRUB_BYTES_MIN: u64 = 256 << 10;
+
+enum Change {
+    Write(Op, Record),
+    Release(Vec<u8>),
+}
+
+/// Reads go before scrubbing.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reading {
+    Record(Op),
+    Scrub,
+}
+
+pub(crate) struct Disk {
+    store: Arc<Store>,
+    /// Bounded by the protocol, which counts every payload against its memory until it is flushed.
+    writer: mpsc::Sender<Vec<Change>>,
+    held: Vec<Change>,
+    readers: Pool<Reading>,
+    inbox: Inbox,
+}
+
+impl Disk {
+    pub fn new(store: Store, inbox: Inbox) -> io::Result<Self> {
+        let store = Arc::new(store);
+        let (sender, changes) = mpsc::channel();
+        let writer = Writer::new(store.clone(), inbox.clone());
+        std::thread::Builder::new().name("write".into()).spawn(move || writer.run(&changes))?;
+        let readers = Pool::new("read", READERS_MAX, 0);
+        Ok(Self { store, writer: sender, held: Vec::new(), readers, inbox })
+    }
+
+    /// Holds a write until [`Self::dispatch`].
+    pub fn write(&mut self, op: Op, record: stratus_protocol::Record) {
+        let stratus_protocol::Record { name, label, payload } = record;
+        self.held.push(Change::Write(op, Record { name, label, payload }));
+    }
+
+    /// Holds a release until [`Self::dispatch`].
+    pub fn release(&mut self, name: Vec<u8>) {
+        self.held.push(Change::Release(name));
+    }
+
+    /// Hands the writer all that is held, so that it shares one flush.
+    pub fn dispatch(&mut self) {
+        if !self.held.is_empty() {
+            let changes = std::mem::take(&mut self.held);
+            self.writer.send(changes).expect("the writer outlives its queue");
+        }
+    }
+
+    pub fn read(&self, op: Op, name: Vec<u8>) {
+        let (store, inbox) = (self.store.clone(), self.inbox.clone());
+        self.readers.run([task(Reading::Record(op), move || {
+            let result = store.read(&name);
+            if let Err(error @ (Error::Corrupt | Error::Failed(_))) = &result {
+                tracing::warn!("cannot read a record: {error}");
+            }
+            if matches!(result, Err(Error::Corrupt)) {
+                inbox.report(Event::Rotted(name));
+            }
+            inbox.report(Event::Loaded { op, result: result.map_err(|error| explain(&error)) });
+        })]);
+    }
+
+    /// Verifies the next few records, so that rot is found while other copies still exist.
+    pub fn scrub(&self) {
+        let (store, inbox) = (self.store.clone(), self.inbox.clone());
+        self.readers.run([task(Reading::Scrub, move || {
+            let bytes = (store.usage().used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
+            for name in store.scrub(bytes).lost {
+                tracing::warn!("a record has rotted, and will be repaired from another copy");
+                inbox.report(Event::Rotted(name));
+            }
+        })]);
+    }
+}
+
+fn explain(error: &Error) -> DiskError {
+    DiskError(error.to_string())
+}
+
+struct Writer {
+    store: Arc<Store>,
+    inbox: Inbox,
+    ops: Vec<Op>,
+    records: Vec<Record>,
+    names: HashSet<Vec<u8>>,
+    failing: bool,
+}
+
+impl Writer {
+    fn new(store: Arc<Store>, inbox: Inbox) -> Self {
+        let (ops, records, names) = Default::default();
+        Self { store, inbox, ops, records, names, failing: false }
+    }
+
+    fn run(mut self, queue: &mpsc::Receiver<Vec<Change>>) {
+        while let Ok(mut changes) = queue.recv() {
+            changes.extend(queue.try_iter().flatten());
+            changes.into_iter().for_each(|change| self.take(change));
+            self.flush();
+        }
+    }
+
+    fn take(&mut self, change: Change) {
+        let (Change::Write(_, Record { name, .. }) | Change::Release(name)) = &change;
+        // Changes to one name take effect in order. Other releases go first, and make room.
+        if self.names.contains(name) {
+            self.flush();
+        }
+        match change {
+            Change::Write(op, record) => {
+                self.names.insert(record.name.clone());
+                self.ops.push(op);
+                self.records.push(record);
+            }
+            Change::Release(name) => self.store.release(&name),
+        }
+    }
+
+    fn flush(&mut self) {
+        self.names.clear();
+        let (ops, records) = (std::mem::take(&mut self.ops), std::mem::take(&mut self.records));
+        if !ops.is_empty() {
+            self.write(&ops, &records);
+        }
+    }
+
+    fn write(&mut self, ops: &[Op], records: &[Record]) {
+        let result = self.store.write(records);
+        // A part may still fit, and may be what lets the cluster free the rest.
+        if matches!(result, Err(Error::Full)) && ops.len() > 1 {
+            let half = ops.len() / 2;
+            self.write(&ops[..half], &records[..half]);
+            return self.write(&ops[half..], &records[half..]);
+        }
+        match (std::mem::replace(&mut self.failing, result.is_err()), &result) {
+            (false, Err(error)) => tracing::error!("cannot write: {error}"),
+            (true, Ok(())) => tracing::info!("the disk takes writes again"),
+            _ => {}
+        }
+        let result = result.map_err(|error| explain(&error));
+        for &op in ops {
+            self.inbox.report(Event::Written { op, result: result.clone() });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratus_store::FileDisk;
+
+    use super::*;
+    use crate::inbox::Mail;
+
+    /// Dispatches `changes` as one group, and returns the store and which writes succeeded.
+    fn apply(budget_bytes: u64, changes: &[(&str, Option<usize>)]) -> (Arc<Store>, Vec<bool>) {
+        let folder = tempfile::tempdir().unwrap();
+        let file = FileDisk::open(&folder.path().join("records")).unwrap();
+        let (inbox, mut mail) = Inbox::new();
+        let mut disk = Disk::new(Store::open(file, 1, budget_bytes).unwrap().0, inbox).unwrap();
+        for (op, &(name, bytes)) in (0..).zip(changes) {
+            let Some(bytes) = bytes else {
+                disk.release(name.into());
+                continue;
+            };
+            let (name, payload) = (name.into(), vec![1; bytes].into());
+            disk.write(Op(op), stratus_protocol::Record { name, label: vec![], payload });
+        }
+        disk.dispatch();
+        let store = disk.store.clone();
+        drop(disk);
+        let written = std::iter::from_fn(|| match mail.blocking_recv()? {
+            Mail::Event(Event::Written { result, .. }) => Some(result.is_ok()),
+            _ => panic!("only writes were asked for"),
+        });
+        (store, written.collect())
+    }
+
+    #[test]
+    fn writes_and_releases_of_one_name_take_effect_in_order() {
+        let changes = [("a", Some(1)), ("b", Some(1)), ("a", None), ("b", None), ("b", Some(2))];
+        let (store, written) = apply(1 << 20, &changes);
+        assert_eq!(written, [true; 3]);
+        assert!(matches!(store.read(b"a"), Err(Error::Missing)));
+        assert_eq!(store.read(b"b").unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_record_that_does_not_fit_fails_alone() {
+        let (_, written) = apply(1 << 20, &[("a", Some(9)), ("b", Some(2 << 20)), ("c", Some(9))]);
+        assert_eq!(written, [true, false, true]);
+    }
+}

@@ -1,0 +1,167 @@
+//! The loop around the protocol: gather events, advance once, carry out the effects.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll};
+
+use stratus_consensus::Consensus;
+use stratus_protocol::{Effect, Event, Node, Ticket};
+use tokio::sync::mpsc;
+use tokio::task::{unconstrained, yield_now};
+use tokio::time::{Instant, Sleep, sleep_until};
+
+use crate::compute::Compute;
+use crate::disk::{Disk, SCRUB_EVERY};
+use crate::handle::{Client, Handle, View};
+use crate::inbox::Mail;
+use crate::peers::Peers;
+use crate::seeds::Seeds;
+use crate::voting;
+
+/// The most events taken from one source before the protocol advances, so that none is starved.
+const EVENTS_PER_TURN: usize = 256;
+
+/// All that the protocol acts through.
+pub(crate) struct Parts {
+    pub peers: Peers,
+    pub compute: Compute,
+    pub disk: Disk,
+    pub consensus: Consensus,
+    pub news: mpsc::Receiver<stratus_consensus::Event>,
+    pub mail: mpsc::UnboundedReceiver<Mail>,
+    pub seeds: Seeds,
+    pub handle: Handle,
+}
+
+/// Runs one node. It is not `Send`: poll it on the thread that started it.
+pub struct Driver {
+    node: Node,
+    parts: Parts,
+    clients: HashMap<Ticket, Client>,
+    started: Instant,
+    scrub_at: Instant,
+}
+
+impl Driver {
+    pub(crate) fn new(node: Node, parts: Parts) -> Self {
+        let started = Instant::now();
+        Self { node, parts, clients: HashMap::new(), started, scrub_at: started + SCRUB_EVERY }
+    }
+
+    /// Runs until the node has been drained, or else says why it cannot go on.
+    ///
+    /// Dropping the future, like a crash, is safe at any moment.
+    pub async fn run(mut self) -> Result<(), String> {
+        let mut alarm = pin!(sleep_until(self.started));
+        loop {
+            // tokio's own rationing would let the first source use up the turn of the others.
+            unconstrained(poll_fn(|context| self.gather(context, alarm.as_mut()))).await;
+            if let Some(outcome) = self.advance() {
+                self.parts.consensus.stop().await;
+                return outcome;
+            }
+            let wake_at = self.node.wake_at().and_then(|time| self.started.checked_add(time));
+            let wake_at = wake_at.map_or(self.scrub_at, |time| time.min(self.scrub_at));
+            if alarm.deadline() != wake_at {
+                alarm.as_mut().reset(wake_at);
+            }
+            // The links may share this thread, and have messages to send now.
+            yield_now().await;
+        }
+    }
+
+    /// Hands the protocol all that has happened, so that one advance covers it. Ready if anything
+    /// has, or if the alarm has gone off.
+    fn gather(&mut self, context: &mut Context<'_>, alarm: Pin<&mut Sleep>) -> Poll<()> {
+        let sources: [fn(&mut Self, &mut Context<'_>) -> Option<Event>; 4] = [
+            Self::poll_news,
+            Self::poll_mail,
+            |driver, context| driver.parts.peers.poll_answer(context),
+            |driver, context| driver.parts.peers.poll_question(context),
+        ];
+        let mut happened = alarm.poll(context).is_ready();
+        for source in sources {
+            for _ in 0..EVENTS_PER_TURN {
+                let Some(event) = source(self, context) else { break };
+                self.node.handle(event);
+                happened = true;
+            }
+        }
+        if happened { Poll::Ready(()) } else { Poll::Pending }
+    }
+
+    fn poll_news(&mut self, context: &mut Context<'_>) -> Option<Event> {
+        let Poll::Ready(news) = self.parts.news.poll_recv(context) else { return None };
+        news.map(voting::event)
+    }
+
+    fn poll_mail(&mut self, context: &mut Context<'_>) -> Option<Event> {
+        while let Poll::Ready(Some(mail)) = self.parts.mail.poll_recv(context) {
+            match mail {
+                Mail::Request(ticket, request, client) => {
+                    self.clients.insert(ticket, client);
+                    return Some(Event::Requested { ticket, request });
+                }
+                Mail::Event(Event::Abandoned(ticket)) => {
+                    if self.clients.remove(&ticket).is_some() {
+                        return Some(Event::Abandoned(ticket));
+                    }
+                }
+                Mail::Event(event @ Event::Computed { op, .. }) => {
+                    self.parts.compute.finished(op);
+                    return Some(event);
+                }
+                Mail::Event(event) => return Some(event),
+                Mail::Inspect(look) => {
+                    let (id, counters) = (self.node.id(), self.node.counters());
+                    look(&View { ledger: &self.node.ledger(), id, counters });
+                }
+            }
+        }
+        None
+    }
+
+    /// Returns how the node ended, if it has.
+    fn advance(&mut self) -> Option<Result<(), String>> {
+        let now = Instant::now();
+        if now >= self.scrub_at {
+            self.scrub_at = now + SCRUB_EVERY;
+            self.parts.disk.scrub();
+        }
+        let mut outcome = None;
+        for effect in self.node.advance(now - self.started) {
+            outcome = self.perform(effect).or(outcome);
+        }
+        self.parts.compute.dispatch();
+        self.parts.disk.dispatch();
+        outcome
+    }
+
+    fn perform(&mut self, effect: Effect) -> Option<Result<(), String>> {
+        let Parts { peers, compute, disk, consensus, seeds, handle, .. } = &mut self.parts;
+        match effect {
+            Effect::Ask { op, to, lane, parts } => peers.ask(op, to, lane, parts),
+            Effect::Answer { ticket, parts } => peers.answer(ticket, parts),
+            Effect::Respond { ticket, result } => {
+                drop(self.clients.remove(&ticket)?.reply.send(result));
+            }
+            Effect::Compute { op, priority, job } => compute.queue(op, priority, job),
+            Effect::Cancel(op) => {
+                peers.cancel(op);
+                compute.cancel(op);
+            }
+            Effect::Write { op, record } => disk.write(op, record),
+            Effect::Read { op, name } => disk.read(op, name),
+            Effect::Release(name) => disk.release(name),
+            Effect::Propose { term, entry } => consensus.propose(term.0, entry),
+            Effect::SetVoters { term, voters } => consensus.set_voters(term.0, voters),
+            Effect::HandOver => consensus.hand_over(),
+            Effect::LeaderIsGone(address) => consensus.leader_is_gone(address),
+            Effect::Remember(addresses) => seeds.remember(addresses),
+            Effect::Ready => handle.set_ready(),
+            Effect::Stop(outcome) => return Some(outcome),
+        }
+        None
+    }
+}

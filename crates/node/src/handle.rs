@@ -1,0 +1,122 @@
+//! What clients hold of a running node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use stratus_consensus::{Consensus, Status};
+use stratus_link::{Link, Traffic};
+use stratus_protocol::{Counters, Error, Event, Ledger, NodeId, Request, Response, Ticket};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use crate::inbox::{Inbox, Mail};
+
+/// The most requests that may be open at once, those that wait for a commit included.
+const REQUESTS_MAX: usize = 16_384;
+
+/// Requests are numbered from here, and questions from other nodes from zero.
+const FIRST_TICKET: u64 = 1 << 63;
+
+/// A running node. Clones are cheap, and work from any thread.
+#[derive(Clone)]
+pub struct Handle(Arc<Shared>);
+
+struct Shared {
+    inbox: Inbox,
+    link: Link,
+    consensus: Consensus,
+    room: Arc<Semaphore>,
+    tickets: AtomicU64,
+    ready: AtomicBool,
+}
+
+/// A node's state at one instant.
+pub struct View<'a> {
+    /// Its replica of the ledger, which may lag: [`Request::Sync`] brings it up to date.
+    pub ledger: &'a Ledger,
+    /// Its id, once it has joined.
+    pub id: Option<NodeId>,
+    /// What it has done since it started.
+    pub counters: Counters,
+}
+
+/// The driver's end of an open request.
+pub(crate) struct Client {
+    pub reply: oneshot::Sender<Result<Response, Error>>,
+    _room: OwnedSemaphorePermit,
+}
+
+/// Abandons a request unless it is disarmed first.
+struct Waiting<'a>(&'a Inbox, Option<Ticket>);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        if let Some(ticket) = self.1 {
+            self.0.report(Event::Abandoned(ticket));
+        }
+    }
+}
+
+impl Handle {
+    pub(crate) fn new(inbox: Inbox, link: Link, consensus: Consensus) -> Self {
+        Self(Arc::new(Shared {
+            inbox,
+            link,
+            consensus,
+            room: Arc::new(Semaphore::new(REQUESTS_MAX)),
+            tickets: AtomicU64::new(FIRST_TICKET),
+            ready: AtomicBool::new(false),
+        }))
+    }
+
+    /// Makes a request. Dropping the future abandons it, though it may still take effect.
+    pub async fn request(&self, request: Request) -> Result<Response, Error> {
+        let _room = self.0.room.clone().try_acquire_owned().map_err(|_| {
+            Error::Busy("this node has too many open requests: try again, or try another".into())
+        })?;
+        let ticket = Ticket(self.0.tickets.fetch_add(1, Relaxed));
+        let (reply, response) = oneshot::channel();
+        self.0.inbox.send(Mail::Request(ticket, request, Client { reply, _room }));
+        let mut waiting = Waiting(&self.0.inbox, Some(ticket));
+        let response = response.await;
+        waiting.1.take();
+        response.map_err(|_| stopping())?
+    }
+
+    /// Looks at the node's state. `look` runs on the protocol's thread, so it must be quick.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&View<'_>) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let (reply, seen) = oneshot::channel();
+        self.0.inbox.send(Mail::Inspect(Box::new(|view| drop(reply.send(look(view))))));
+        seen.await.map_err(|_| stopping())
+    }
+
+    /// Whether the node has joined and caught up.
+    pub fn ready(&self) -> bool {
+        self.0.ready.load(Relaxed)
+    }
+
+    pub(crate) fn set_ready(&self) {
+        self.0.ready.store(true, Relaxed);
+    }
+
+    /// What the node's links have carried.
+    pub fn traffic(&self) -> Traffic {
+        self.0.link.traffic()
+    }
+
+    /// The node's part in consensus. Its `Display` tells an operator what stands in the way.
+    pub fn voting(&self) -> Status {
+        self.0.consensus.status()
+    }
+
+    /// Has the node hand over its work and data, after which its driver returns.
+    pub fn drain(&self) {
+        self.0.inbox.report(Event::Drain);
+    }
+}
+
+fn stopping() -> Error {
+    Error::Unavailable("this node is stopping: try another".into())
+}

@@ -1,0 +1,33 @@
+//! How other threads and tasks reach the driver.
+
+use stratus_protocol::{Event, Request, Ticket};
+use tokio::sync::mpsc;
+
+use crate::handle::{Client, View};
+
+pub(crate) enum Mail {
+    Event(Event),
+    Request(Ticket, Request, Client),
+    Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
+}
+
+/// The channel has no bound of its own, so that a worker never blocks on it. It holds only the
+/// results of what the protocol asked for, which it limits, and requests that a handle admitted.
+#[derive(Clone)]
+pub(crate) struct Inbox(mpsc::UnboundedSender<Mail>);
+
+impl Inbox {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<Mail>) {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        (Self(sender), receiver)
+    }
+
+    /// Once the driver has stopped, mail is dropped.
+    pub fn send(&self, mail: Mail) {
+        drop(self.0.send(mail));
+    }
+
+    pub fn report(&self, event: Event) {
+        self.send(Mail::Event(event));
+    }
+}

@@ -1,0 +1,32 @@
+//! Drives a [`stratus_protocol::Node`] with real sockets, disks, threads and a clock.
+//!
+//! The protocol decides everything. This crate carries out its effects and brings back events:
+//!
+//! | thread | does | priority |
+//! |---|---|---|
+//! | the [`Driver`]'s | the protocol; on a small node also links, consensus and HTTP | normal |
+//! | `io` | links, consensus and HTTP, on a node with many cores | normal |
+//! | `write` | every record that is queued, with one flush | normal |
+//! | `read` | reads and scrubbing | normal |
+//! | `urgent` | short jobs that someone waits for | normal |
+//! | `step` | the models' arithmetic | low |
+//!
+//! The last three kinds start on demand and end when idle, so a thousand nodes fit on one machine.
+//! Clients reach the node through a [`Handle`].
+
+mod compute;
+mod disk;
+mod driver;
+mod handle;
+mod inbox;
+mod machine;
+mod peers;
+mod pool;
+mod seeds;
+mod start;
+mod voting;
+
+pub use driver::Driver;
+pub use handle::{Handle, View};
+pub use start::{Config, StartError, runtime, start};
+pub use stratus_link::Traffic;

@@ -1,0 +1,83 @@
+//! What the machine offers a node that was given no limits of its own.
+
+use std::fs;
+use std::io;
+use std::num::NonZeroUsize;
+use std::path::Path;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// The rest is left to the system, and to whatever else runs there.
+const SHARE_PERCENT: u64 = 80;
+
+pub(crate) fn host_name() -> String {
+    rustix::system::uname().nodename().to_string_lossy().into_owned()
+}
+
+/// The cores that this process may use, by its affinity and its cgroup.
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+pub(crate) fn memory_bytes() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limit = cgroup_limit_bytes(&groups, Path::new("/sys/fs/cgroup")).unwrap_or(u64::MAX);
+    system.total_memory().min(limit) / 100 * SHARE_PERCENT
+}
+
+/// The tightest limit on the way to the root: Slurm sets it on the job, above the task's group.
+fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
+    let limits = groups.lines().filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controllers {
+            "" => "memory.max",
+            "memory" => "memory.limit_in_bytes",
+            _ => return None,
+        };
+        let limit = |group| fs::read_to_string(mount.join(controllers).join(group).join(file));
+        Path::new(group).ancestors().filter_map(|at| limit(at).ok()?.trim().parse().ok()).min()
+    });
+    limits.min()
+}
+
+/// A share of the room that `file` has taken already and could still take.
+pub(crate) fn disk_bytes(file: &Path) -> io::Result<u64> {
+    let system = rustix::fs::statvfs(file)?;
+    let free_bytes = system.f_bavail.saturating_mul(system.f_frsize);
+    let taken_bytes = fs::metadata(file)?.len();
+    Ok((free_bytes.saturating_add(taken_bytes) / 100 * SHARE_PERCENT).max(taken_bytes))
+}
+
+/// A leader has a socket for every node, and the usual limit is 1,024 files.
+pub(crate) fn raise_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let raised = Rlimit { current: maximum.or(Some(1 << 20)), maximum };
+    if let Err(error) = setrlimit(Resource::Nofile, raised) {
+        tracing::warn!(limit = current, "cannot raise the limit on open files: {error}");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_limit_on_an_enclosing_cgroup_counts_in_either_version() {
+        let mount = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("job/task/memory.max", "max\n"),
+            ("job/memory.max", "4096\n"),
+            ("memory/job/memory.limit_in_bytes", "2048\n"),
+        ] {
+            let path = mount.path().join(file);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, limit).unwrap();
+        }
+        let limit = |groups| cgroup_limit_bytes(groups, mount.path());
+        assert_eq!(limit("0::/job/task\n"), Some(4096));
+        assert_eq!(limit("4:memory:/job/task\n1:cpu:/\n0::/\n"), Some(2048));
+        assert_eq!(limit("0::/\n"), None);
+    }
+}

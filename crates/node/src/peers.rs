@@ -1,0 +1,130 @@
+//! The protocol's questions to and from other nodes, on a link that it shares with consensus.
+
+use std::collections::HashMap;
+use std::net::SocketAddr;
+use std::task::{Context, Poll};
+
+use bytes::{Buf, Bytes};
+use futures_util::future::{AbortHandle, BoxFuture, abortable};
+use futures_util::stream::{FuturesUnordered, StreamExt};
+use stratus_consensus::Consensus;
+use stratus_link::{Arrival, Link, Payload, Responder};
+use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
+use tokio::sync::mpsc;
+
+/// The first byte of a question says whom it is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Service {
+    Protocol,
+    Consensus,
+}
+
+impl Service {
+    pub fn question(self, parts: impl IntoIterator<Item = Bytes>) -> Payload {
+        let tag: &[u8] = match self {
+            Self::Protocol => b"p",
+            Self::Consensus => b"c",
+        };
+        std::iter::once(Bytes::from_static(tag)).chain(parts).collect()
+    }
+
+    fn take_from(question: &mut Bytes) -> Option<Self> {
+        match question.try_get_u8().ok()? {
+            b'p' => Some(Self::Protocol),
+            b'c' => Some(Self::Consensus),
+            _ => None,
+        }
+    }
+}
+
+pub(crate) struct Peers {
+    link: Link,
+    consensus: Consensus,
+    arrivals: mpsc::Receiver<Arrival>,
+    asked: HashMap<Ticket, Responder>,
+    /// Each gives nothing if it was cancelled.
+    calls: FuturesUnordered<BoxFuture<'static, Option<Event>>>,
+    cancels: HashMap<Op, AbortHandle>,
+}
+
+impl Peers {
+    pub fn new(link: Link, arrivals: mpsc::Receiver<Arrival>, consensus: Consensus) -> Self {
+        let (asked, calls, cancels) = Default::default();
+        Self { link, consensus, arrivals, asked, calls, cancels }
+    }
+
+    pub fn ask(&mut self, op: Op, to: SocketAddr, lane: Lane, parts: Vec<Bytes>) {
+        let lane = match lane {
+            Lane::Control => stratus_link::Lane::Control,
+            Lane::Halo => stratus_link::Lane::Halo,
+            Lane::Bulk => stratus_link::Lane::Bulk,
+        };
+        let (call, cancel) = abortable(self.link.call(to, lane, Service::Protocol.question(parts)));
+        self.cancels.insert(op, cancel);
+        self.calls.push(Box::pin(async move {
+            Some(Event::Answered { op, result: call.await.ok()?.map_err(|why| verdict(&why)) })
+        }));
+    }
+
+    /// Cancels the question, if this is one.
+    pub fn cancel(&mut self, op: Op) {
+        if let Some(call) = self.cancels.remove(&op) {
+            call.abort();
+        }
+    }
+
+    pub fn answer(&mut self, ticket: Ticket, parts: Vec<Bytes>) {
+        if let Some(responder) = self.asked.remove(&ticket) {
+            responder.answer(Payload::from_iter(parts));
+        }
+    }
+
+    pub fn poll_answer(&mut self, context: &mut Context<'_>) -> Option<Event> {
+        while let Poll::Ready(Some(ended)) = self.calls.poll_next_unpin(context) {
+            if let Some(event @ Event::Answered { op, .. }) = ended {
+                self.cancels.remove(&op);
+                return Some(event);
+            }
+        }
+        None
+    }
+
+    pub fn poll_question(&mut self, context: &mut Context<'_>) -> Option<Event> {
+        while let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(context) {
+            if let Some(event) = self.route(arrival) {
+                return Some(event);
+            }
+        }
+        None
+    }
+
+    fn route(&mut self, arrival: Arrival) -> Option<Event> {
+        let (mut message, responder) = match arrival {
+            Arrival::Question(message, responder) => (message, responder),
+            Arrival::Abandoned(ticket) => {
+                let ticket = Ticket(ticket.0);
+                return self.asked.remove(&ticket).map(|_| Event::Abandoned(ticket));
+            }
+        };
+        match Service::take_from(&mut message)? {
+            Service::Protocol => {
+                let ticket = Ticket(responder.ticket().0);
+                self.asked.insert(ticket, responder);
+                Some(Event::Asked { ticket, message })
+            }
+            Service::Consensus => {
+                let consensus = self.consensus.clone();
+                tokio::spawn(async move { responder.answer(consensus.handle(message).await) });
+                None
+            }
+        }
+    }
+}
+
+/// The protocol takes `Closed` as proof that a process has ended, so any doubt counts as silence.
+fn verdict(error: &stratus_link::LinkError) -> LinkError {
+    match error {
+        stratus_link::LinkError::Gone => LinkError::Closed,
+        _ => LinkError::Silent,
+    }
+}

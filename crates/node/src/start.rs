@@ -1,0 +1,191 @@
+//! Opens a node's disk and sockets, and puts its parts together.
+
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use stratus_consensus::{Consensus, Folder};
+use stratus_link::{Authority, IdentityError, Link};
+use stratus_protocol::{DiskId, Found, Node};
+use stratus_store::{Entry, FileDisk, Store};
+use tokio::runtime::{Builder, Runtime};
+
+use crate::compute::Compute;
+use crate::disk::Disk;
+use crate::driver::Parts;
+use crate::inbox::Inbox;
+use crate::peers::Peers;
+use crate::seeds::Seeds;
+use crate::voting::{Replica, Voters};
+use crate::{Driver, Handle, machine};
+
+/// The version of the messages between nodes. Raise it with any change to their format.
+const WIRE_VERSION: u32 = 1;
+
+/// About as many compute threads as one thread's links and HTTP can keep busy.
+const THREADS_PER_IO_THREAD: usize = 8;
+
+/// How to run a node. What is left out is taken from the machine.
+#[derive(Clone)]
+pub struct Config {
+    /// The node's own folder.
+    pub dir: PathBuf,
+    /// The cluster's identity.
+    pub authority: Authority,
+    /// Where to listen for other nodes.
+    pub listen: SocketAddr,
+    /// The host and port at which other nodes reach it, if not `listen`.
+    pub advertise: Option<String>,
+    /// Where clients reach it.
+    pub url: String,
+    /// Its machine's label.
+    pub machine: Option<String>,
+    /// The hosts and ports of some other nodes.
+    pub join: Vec<String>,
+    /// Whether to start a new cluster.
+    pub found: bool,
+    /// How many steps to run at once.
+    pub threads: Option<NonZeroUsize>,
+    /// How much memory it may use.
+    pub memory_bytes: Option<u64>,
+    /// How much of the disk it may use.
+    pub disk_bytes: Option<u64>,
+}
+
+/// Why a node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The cluster folder is damaged.
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    /// The node's folder is in use, unreadable, or not this cluster's.
+    #[error("cannot use {}: {}", .0.display(), .1)]
+    Folder(PathBuf, stratus_store::Error),
+    /// The address is taken, or is not this machine's.
+    #[error("cannot listen on {0}: {1}")]
+    Listen(SocketAddr, io::Error),
+    /// A host name has no address.
+    #[error("cannot find the address of {0} (it should be HOST:PORT): {1}")]
+    Resolve(String, io::Error),
+    /// The system refused something else.
+    #[error(transparent)]
+    System(#[from] io::Error),
+}
+
+/// A runtime that suits a node with this many compute threads.
+///
+/// A small node does all its I/O on the driver's thread, where a message wakes no second thread.
+pub fn runtime(threads: Option<NonZeroUsize>) -> io::Result<Runtime> {
+    let mut builder = match threads_or_cores(threads) / THREADS_PER_IO_THREAD {
+        0 | 1 => Builder::new_current_thread(),
+        workers => {
+            let mut builder = Builder::new_multi_thread();
+            builder.worker_threads(workers);
+            builder
+        }
+    };
+    builder.thread_name("io").enable_all().build()
+}
+
+fn threads_or_cores(threads: Option<NonZeroUsize>) -> usize {
+    threads.map_or_else(machine::cores, NonZeroUsize::get)
+}
+
+/// Starts a node, which does its work while [`Driver::run`] is polled.
+///
+/// This blocks while it verifies every record on the disk. The node listens only afterwards, so
+/// that until then its peers know it to be gone and do not wait for it.
+pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
+    machine::raise_file_limit();
+    let (store, found, disk_bytes) = open_store(&config)?;
+    let links = stratus_link::Config::new(config.listen, config.authority.clone(), WIRE_VERSION);
+    let (link, arrivals) = Link::bind(&links).map_err(|e| StartError::Listen(config.listen, e))?;
+    let address = advertised(config.advertise.as_deref(), link.address())?;
+    let seeds = Seeds::load(&config.dir);
+
+    let protocol = stratus_protocol::Config {
+        address,
+        url: config.url,
+        machine: config.machine.unwrap_or_else(machine::host_name),
+        disk: DiskId(store.disk_id()),
+        process: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
+        seeds: all_seeds(&config.join, seeds.known(), address)?,
+        threads: threads_or_cores(config.threads),
+        memory_bytes: config.memory_bytes.unwrap_or_else(machine::memory_bytes),
+        disk_bytes,
+        loader: Arc::new(stratus_kernel::load),
+    };
+    let stratus_protocol::Config { threads, memory_bytes, machine, url, .. } = &protocol;
+    let records = found.len();
+    tracing::info!(%address, url, machine, threads, memory_bytes, disk_bytes, records, "starting");
+
+    let voting =
+        stratus_consensus::Config { address, found: config.found, seeds: protocol.seeds.clone() };
+    let (consensus, news) =
+        Consensus::start::<Replica>(voting, Folder::new(&config.dir), Voters(link.clone())).await?;
+    let (inbox, mail) = Inbox::new();
+    let handle = Handle::new(inbox.clone(), link.clone(), consensus.clone());
+    let parts = Parts {
+        peers: Peers::new(link, arrivals, consensus.clone()),
+        compute: Compute::new(protocol.threads, inbox.clone()),
+        disk: Disk::new(store, inbox)?,
+        consensus,
+        news,
+        mail,
+        seeds,
+        handle: handle.clone(),
+    };
+    Ok((Driver::new(Node::new(protocol, found), parts), handle))
+}
+
+/// The store, what it holds, and its budget. Its lock and its cluster id guard the whole folder.
+fn open_store(config: &Config) -> Result<(Store, Vec<Found>, u64), StartError> {
+    let path = config.dir.join("records");
+    let unusable = |error| StartError::Folder(config.dir.clone(), error);
+    let file = FileDisk::open(&path).map_err(unusable)?;
+    let budget_bytes = config.disk_bytes.map_or_else(|| machine::disk_bytes(&path), Ok)?;
+    let (store, entries) =
+        Store::open(file, config.authority.cluster_id()?, budget_bytes).map_err(unusable)?;
+    let found = |Entry { name, label, bytes }| Found { name, label, bytes };
+    Ok((store, entries.into_iter().map(found).collect(), budget_bytes))
+}
+
+fn advertised(advertise: Option<&str>, bound: SocketAddr) -> Result<SocketAddr, StartError> {
+    match advertise {
+        Some(name) => resolve(name, bound),
+        None if bound.ip().is_unspecified() => {
+            resolve(&format!("{}:{}", machine::host_name(), bound.port()), bound)
+        }
+        None => Ok(bound),
+    }
+}
+
+/// Those named and those remembered. A name that has gone stale matters only if it is the last.
+fn all_seeds(
+    join: &[String],
+    remembered: &[SocketAddr],
+    own: SocketAddr,
+) -> Result<Vec<SocketAddr>, StartError> {
+    let (mut seeds, mut failure) = (remembered.to_vec(), None);
+    for name in join {
+        match resolve(name, own) {
+            Ok(address) if seeds.contains(&address) => {}
+            Ok(address) => seeds.push(address),
+            Err(error) => {
+                tracing::warn!("{error}");
+                failure = Some(error);
+            }
+        }
+    }
+    failure.filter(|_| seeds.is_empty()).map_or(Ok(seeds), Err)
+}
+
+/// Prefers an address of the same family as `own`.
+fn resolve(name: &str, own: SocketAddr) -> Result<SocketAddr, StartError> {
+    let failed = |error| StartError::Resolve(name.to_owned(), error);
+    let addresses = name.to_socket_addrs().map_err(failed)?;
+    let best = addresses.min_by_key(|address| address.is_ipv4() != own.is_ipv4());
+    best.ok_or_else(|| failed(io::ErrorKind::NotFound.into()))
+}
