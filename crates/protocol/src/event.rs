@@ -38,6 +38,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// How much of the disk it may use.
     pub disk_bytes: u64,
+    /// Refuses a model that `loader` could never run. It is only called inside a [`Job`].
+    pub checker: fn(&Model) -> Result<(), Failure>,
     /// Makes models ready to run.
     pub loader: Loader,
 }

@@ -28,6 +28,7 @@ mod coordinator;
 mod event;
 mod fetch;
 mod ids;
+pub mod inspect;
 pub mod ledger;
 mod member;
 mod message;

@@ -69,6 +69,19 @@ impl Node {
         *self.cx.meter.counters.borrow()
     }
 
+    /// How many values of each kind it has in memory. With no simulations, it soon has none.
+    pub fn values_held(&self) -> [(&'static str, usize); 6] {
+        let Context { shelf, observations, kernels, outbox, .. } = &*self.cx;
+        [
+            ("records", shelf.catalog.borrow().len()),
+            ("decoded values", shelf.memory.borrow().len()),
+            ("totals and failures", shelf.attempts.borrow().len()),
+            ("runs of rows", observations.len()),
+            ("kernels", kernels.len()),
+            ("results", outbox.len()),
+        ]
+    }
+
     fn dispatch(&self, event: Event) {
         let cx = self.cx.clone();
         let coordinator = cx.coordinator.borrow().clone();

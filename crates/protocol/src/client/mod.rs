@@ -89,7 +89,8 @@ async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
 
 /// Refuses a model that no node could run, before it is in the log.
 async fn checked(cx: &Cx, definition: Definition) -> Result<Definition, Error> {
-    let check = move || stratus_kernel::check(&definition.model).map(|()| definition);
+    let checker = cx.config.checker;
+    let check = move || checker(&definition.model).map(|()| definition);
     cx.urgently(check).await.map_err(|failure| Error::Invalid(failure.to_string()))
 }
 

@@ -30,6 +30,10 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
+    pub fn len(&self) -> usize {
+        self.results.borrow().len()
+    }
+
     pub fn post(&self, run: RunId, iteration: Iteration, result: BlockResult) {
         self.results.borrow_mut().entry((run, iteration)).or_default().0.push(result);
     }

@@ -37,6 +37,10 @@ enum Need {
 }
 
 impl Memory {
+    pub fn len(&self) -> usize {
+        self.values.len()
+    }
+
     pub fn cells(&self, id: BlockId) -> Option<Cells> {
         match self.values.get(&Name::Block(id))? {
             (Value::Cells(cells), _) => Some(cells.clone()),

@@ -25,6 +25,10 @@ pub(crate) struct Kernels {
 }
 
 impl Kernels {
+    pub fn len(&self) -> usize {
+        self.slots.borrow().len()
+    }
+
     pub(super) async fn get(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) -> Loaded {
         let ready = || {
             self.prepare(cx, sim, definition);

@@ -50,6 +50,10 @@ struct Collection {
 }
 
 impl Observations {
+    pub fn len(&self) -> usize {
+        self.slots.borrow().len()
+    }
+
     /// Starts to fetch whatever `areas` lack for the stage's iteration.
     pub(super) fn request(&self, stage: &Stage, areas: &[Area]) {
         let (ledger, mut slots) = (stage.cx.ledger(), self.slots.borrow_mut());

@@ -1,0 +1,87 @@
+//! Events and effects as single lines, with their messages decoded, for a trace that people read.
+
+use std::fmt::Debug;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+
+use crate::ledger::{Decision, Entry};
+use crate::message::{self, Answer, Petition, Question, Reply};
+use crate::{Effect, Event, Name, Request};
+
+const MOST_CHARACTERS: usize = 400;
+
+/// What has happened.
+pub fn describe_event(event: &Event) -> String {
+    match event {
+        Event::Asked { ticket, message } => format!("{ticket:?} {}", question(message)),
+        Event::Answered { op, result: Ok(message) } => format!("{op:?} {}", answer(message)),
+        Event::Requested { ticket, request } => format!("{ticket:?} {}", describe_request(request)),
+        Event::Rotted(name) => format!("Rotted {}", record(name)),
+        Event::Leading { term, .. } => format!("Leading {term:?}"),
+        Event::Applied(_) => "Applied".into(),
+        other => brief(other),
+    }
+}
+
+/// What a node wants done.
+pub fn describe_effect(effect: &Effect) -> String {
+    match effect {
+        Effect::Ask { op, to, parts, .. } => format!("{op:?} to {to} {}", question(&parts[0])),
+        Effect::Answer { ticket, parts } => format!("{ticket:?} {}", answer(&parts[0])),
+        Effect::Write { op, record: it } => format!("{op:?} Write {}", record(&it.name)),
+        Effect::Read { op, name } => format!("{op:?} Read {}", record(name)),
+        Effect::Release(name) => format!("Release {}", record(name)),
+        Effect::Propose { term, .. } => format!("Propose {term:?}"),
+        other => brief(other),
+    }
+}
+
+/// What a client wants.
+pub fn describe_request(request: &Request) -> String {
+    match request {
+        Request::Load { sim, piece, .. } => format!("Load {sim:?} piece {piece}"),
+        Request::Observe { sim, id, .. } => format!("Observe {sim:?} {id}"),
+        other => brief(other),
+    }
+}
+
+/// An entry of the log.
+pub fn describe_entry(entry: &[u8]) -> String {
+    let Entry { basis, decisions, commands, .. } = Entry::decode(entry);
+    let decisions = decisions.iter().map(|decision| match decision {
+        Decision::Plan(run, plan) => format!("Plan({run:?}, {} blocks)", plan.assignments.len()),
+        other => brief(other),
+    });
+    let parts: Vec<_> = decisions.chain(commands.iter().map(brief)).collect();
+    format!("after {basis}: {}", parts.join("; "))
+}
+
+fn question(message: &Bytes) -> String {
+    head(message, |question| match question {
+        Question::ToLeader(Petition::Report(report)) => {
+            format!("Report {:?} {:?} {}", report.from, report.activity, brief(&report.results))
+        }
+        other => brief(&other),
+    })
+}
+
+fn answer(message: &Bytes) -> String {
+    head(message, |reply: Reply| match reply.answer {
+        Answer::Feed(_) => "Feed".into(),
+        Answer::Logged(outcome, _) => format!("Logged {}", brief(&outcome)),
+        other => brief(&other),
+    })
+}
+
+fn head<T: DeserializeOwned>(message: &Bytes, describe: impl Fn(T) -> String) -> String {
+    message::unpack(message).map_or("(malformed)".into(), |(head, _)| describe(head))
+}
+
+fn record(name: &[u8]) -> String {
+    postcard::from_bytes::<(Name, u8)>(name).map_or_else(|_| brief(&name), |name| brief(&name))
+}
+
+fn brief(value: &impl Debug) -> String {
+    format!("{value:?}").chars().take(MOST_CHARACTERS).collect()
+}
