@@ -37,6 +37,8 @@ def describe_wait(simulation: dict[str, Any], nodes: Sequence[dict[str, Any]]) -
     named = [
         f"node {wait['node']} on {machines.get(wait['node'], '?')} "
         f"({wait['blocks']} blocks, {wait['reason']})"
+        if wait["node"] is not None
+        else f"the cluster ({wait['reason']})"
         for wait in waits[:MOST_WAITS_NAMED]
     ]
     return ", ".join(named + ([f"{len(waits) - len(named)} more"] if waits[len(named) :] else []))

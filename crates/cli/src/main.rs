@@ -1,5 +1,6 @@
 //! `stratus-node`: the program that every Stratus node runs.
 
+mod clients;
 mod cluster_folder;
 mod logs;
 mod reference;
@@ -21,6 +22,9 @@ enum Command {
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
+    /// Decode one batch for the node that started this process.
+    #[command(name = clients::DECODE, hide = true)]
+    Decode,
     /// Run a model on the whole grid in this one process, as `stratus.reference` does.
     Reference,
 }
@@ -29,6 +33,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
+        Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
     };
     match outcome {

@@ -3,12 +3,11 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use stratus_node::Handle;
-use tokio::net::TcpListener;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::{cluster_folder, logs};
+use crate::{clients, cluster_folder, logs};
 
 /// How to run a node.
 #[derive(clap::Args)]
@@ -22,9 +21,8 @@ pub struct Options {
     /// Where to listen for other nodes. Outgoing links use this IP too, if it is a specific one.
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
-    /// Where to listen for clients.
-    #[arg(long, value_name = "IP:PORT")]
-    http: SocketAddr,
+    #[command(flatten)]
+    clients: clients::Options,
     /// Where other nodes reach this one, if that is not --listen.
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
@@ -68,16 +66,14 @@ pub fn run(options: Options) -> Result<()> {
 async fn serve(options: Options) -> Result<()> {
     let signals = Signals::listen()?;
     let authority = cluster_folder::authority(&options.cluster)?;
-    let _token = cluster_folder::token(&options.cluster)?;
-    let listener = TcpListener::bind(options.http)
-        .await
-        .with_context(|| format!("cannot listen on {}", options.http))?;
+    let token = cluster_folder::token(&options.cluster)?;
+    let door = options.clients.open(&authority, token, options.advertise.as_deref())?;
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,
         listen: options.listen,
         advertise: options.advertise,
-        url: format!("http://{}", listener.local_addr()?),
+        url: door.url,
         machine: options.machine,
         join: options.join,
         found: options.found,
@@ -88,6 +84,7 @@ async fn serve(options: Options) -> Result<()> {
     .await?;
     tokio::select! {
         outcome = driver.run() => outcome.map_err(anyhow::Error::msg)?,
+        never = stratus_http::serve(door.listener, handle.clone(), door.config) => match never {},
         () = signals.obey(&handle) => {}
     }
     tracing::info!("stopped");

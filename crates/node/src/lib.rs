@@ -28,5 +28,6 @@ mod voting;
 
 pub use driver::Driver;
 pub use handle::{Handle, View};
+pub use machine::host_name;
 pub use start::{Config, StartError, runtime, start};
 pub use stratus_link::Traffic;

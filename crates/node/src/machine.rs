@@ -10,7 +10,8 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 /// The rest is left to the system, and to whatever else runs there.
 const SHARE_PERCENT: u64 = 80;
 
-pub(crate) fn host_name() -> String {
+/// What this machine calls itself.
+pub fn host_name() -> String {
     rustix::system::uname().nodename().to_string_lossy().into_owned()
 }
 

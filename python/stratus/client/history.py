@@ -1,7 +1,6 @@
 """What a simulation has committed, and what went into it."""
 
 from dataclasses import dataclass
-from datetime import UTC, datetime
 from typing import TYPE_CHECKING, Any, Self
 
 if TYPE_CHECKING:
@@ -31,7 +30,6 @@ class Commit:
     iteration: int
     #: The same for the same state, on any number of nodes.
     digest: str
-    time: datetime
     #: The exact sums that the model declares, over this iteration's observations.
     statistics: dict[str, float]
     #: The ids of the batches that took part.
@@ -58,7 +56,6 @@ class History:
             Commit(
                 commit["iteration"],
                 commit["digest"],
-                datetime.fromtimestamp(commit["time_ms"] / 1000, UTC),
                 commit["statistics"],
                 inputs(commit["iteration"]),
                 tuple(tag for tag, at in tags.items() if at == commit["iteration"]),
@@ -74,7 +71,6 @@ class History:
         rows = [
             {
                 "digest": commit.digest,
-                "time": commit.time.replace(microsecond=0),
                 "batches": len(commit.inputs),
                 "tags": " ".join(commit.tags),
                 **commit.statistics,

@@ -1,0 +1,77 @@
+//! Tells Arrow streams, Arrow files and Parquet apart, and reads only the columns that count.
+
+use std::fmt::Display;
+use std::io::Cursor;
+use std::iter::from_fn;
+
+use arrow_array::{RecordBatch, RecordBatchReader};
+use arrow_ipc::reader::{FileReader, StreamDecoder, StreamReader};
+use arrow_schema::{Schema, SchemaRef};
+use bytes::Bytes;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+
+use super::{Refusal, Target};
+
+/// A table that is decoded a part at a time, so that one that is too long is refused early.
+pub(super) struct Table {
+    /// All its columns. The parts may have only those that the target names.
+    pub schema: SchemaRef,
+    pub parts: Box<dyn Iterator<Item = Result<RecordBatch, Refusal>>>,
+}
+
+pub(super) fn open(target: &Target, body: Bytes) -> Result<Table, Refusal> {
+    match body.first_chunk() {
+        Some(b"PAR1") => parquet(target, body),
+        Some(b"ARRO") => arrow_file(target, body),
+        Some([0xff, 0xff, 0xff, 0xff]) => arrow_stream(body),
+        _ => Err(Refusal::Malformed(
+            "the body is neither Arrow IPC nor Parquet (with curl, use --data-binary @FILE)".into(),
+        )),
+    }
+}
+
+fn parquet(target: &Target, body: Bytes) -> Result<Table, Refusal> {
+    // Without the writer's Arrow schema, a categorical column arrives as its plain values.
+    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    let file =
+        ParquetRecordBatchReaderBuilder::try_new_with_options(body, options).map_err(damaged)?;
+    target.check_rows(file.metadata().file_metadata().num_rows() as usize)?;
+    let schema = file.schema().clone();
+    let columns = ProjectionMask::roots(file.parquet_schema(), wanted(target, &schema));
+    let reader = file.with_projection(columns).with_batch_size(8192).build().map_err(damaged)?;
+    Ok(Table::new(schema, reader))
+}
+
+fn arrow_file(target: &Target, body: Bytes) -> Result<Table, Refusal> {
+    let read = |columns| FileReader::try_new(Cursor::new(body.clone()), columns).map_err(damaged);
+    let schema = read(None)?.schema();
+    let reader = read(Some(wanted(target, &schema)))?;
+    Ok(Table::new(schema, reader))
+}
+
+/// Borrows the columns from `body`, where they are aligned and not compressed.
+fn arrow_stream(body: Bytes) -> Result<Table, Refusal> {
+    let schema = StreamReader::try_new(&body[..], None).map_err(damaged)?.schema();
+    let (mut decoder, mut rest) = (StreamDecoder::new(), body.into());
+    let parts = from_fn(move || match decoder.decode(&mut rest).transpose() {
+        None => decoder.finish().err().map(|error| Err(damaged(error))),
+        Some(part) => Some(part.map_err(damaged)),
+    });
+    Ok(Table { schema, parts: Box::new(parts) })
+}
+
+impl Table {
+    fn new(schema: SchemaRef, reader: impl RecordBatchReader + 'static) -> Table {
+        Table { schema, parts: Box::new(reader.map(|part| part.map_err(damaged))) }
+    }
+}
+
+fn wanted(target: &Target, schema: &Schema) -> Vec<usize> {
+    let named = |name: &str| target.schema.0.iter().any(|field| field.name == name);
+    (0..schema.fields().len()).filter(|&column| named(schema.field(column).name())).collect()
+}
+
+fn damaged(error: impl Display) -> Refusal {
+    Refusal::Malformed(format!("the table is damaged or cut short: {:.300}", error.to_string()))
+}

@@ -1,0 +1,99 @@
+//! Turns a client's table into packed observations, or says exactly why not.
+
+mod formats;
+mod isolation;
+mod packer;
+#[cfg(test)]
+mod tests;
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_grid::{Grid, Origin, Schema};
+
+pub use isolation::{Decoder, run_decoder};
+
+/// The most that a batch may take, both as sent and as packed rows.
+pub const MOST_BATCH_BYTES: usize = 256 << 20;
+
+/// What a table has to become.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Target {
+    /// The grid that its observations must lie on.
+    pub grid: Grid,
+    /// How many of the grid's axes its owner sees. Positions along the others may be left out.
+    pub dimensions: usize,
+    /// The model's observation fields.
+    pub schema: Schema,
+}
+
+/// Why a table was refused.
+#[derive(Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// It could not be read, or it lacks a column of the right type.
+    #[error("{0}")]
+    Malformed(String),
+    /// It would pass a limit once decoded.
+    #[error("{0}; send it as several smaller batches")]
+    TooLarge(String),
+    /// Some of its values are unusable.
+    #[error("the batch was refused whole: {}; mend or drop those rows", list(.0))]
+    BadRows(Vec<BadRows>),
+}
+
+/// The rows of one column that have the same defect.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct BadRows {
+    reason: Defect,
+    column: String,
+    rows: u64,
+    first_row: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Defect {
+    Null,
+    NotFinite,
+    OutOfRange,
+    OffGrid,
+}
+
+/// Decodes Arrow IPC or Parquet in this process.
+///
+/// A hostile `body` can make the readers panic or exhaust memory, so a node uses a [`Decoder`].
+pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
+    let mut table = formats::open(target, body)?;
+    let mut packer = packer::Packer::new(target, &table.schema)?;
+    table.parts.try_for_each(|part| packer.push(&part?))?;
+    packer.finish()
+}
+
+impl Target {
+    fn check_rows(&self, rows: usize) -> Result<(), Refusal> {
+        let most = Origin::MOST_ROWS.min(MOST_BATCH_BYTES / self.schema.bytes());
+        match rows <= most {
+            true => Ok(()),
+            false => Err(Refusal::TooLarge(format!("the batch has more than {most} rows"))),
+        }
+    }
+}
+
+fn list(all: &[BadRows]) -> String {
+    all.iter().map(BadRows::to_string).collect::<Vec<_>>().join("; ")
+}
+
+impl fmt::Display for BadRows {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let BadRows { reason, column, rows, first_row } = self;
+        let defect = match reason {
+            Defect::Null => "null",
+            Defect::NotFinite => "not finite (NaN or infinite)",
+            Defect::OutOfRange => "too large for the model's type",
+            Defect::OffGrid => "off the grid",
+        };
+        write!(f, "'{column}' is {defect} in row {first_row}")?;
+        if *rows > 1 { write!(f, " and {} more", rows - 1) } else { Ok(()) }
+    }
+}

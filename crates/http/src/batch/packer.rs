@@ -1,0 +1,168 @@
+//! Casts columns to the model's types and interleaves them into rows, counting what is wrong.
+
+use std::collections::BTreeMap;
+
+use arrow_array::cast::AsArray;
+use arrow_array::types::*;
+use arrow_array::{Array, RecordBatch};
+use arrow_schema::{DataType, Schema};
+use num_traits::AsPrimitive;
+use stratus_grid::{Dtype, Field};
+
+use super::{BadRows, Defect, Refusal, Target};
+
+/// Rows are written once for each column, so this many at a time should stay in the cache.
+const STRIPE_ROWS: usize = 4096;
+
+pub(super) struct Packer<'a> {
+    target: &'a Target,
+    packed: Vec<u8>,
+    /// For each field and defect: how many rows have it, and the first that does.
+    defects: BTreeMap<(usize, Defect), (u64, u64)>,
+}
+
+/// Where one field's values go in a stripe of rows.
+struct Slots<'a> {
+    rows: &'a mut [u8],
+    row_bytes: usize,
+    offset: usize,
+    dtype: Dtype,
+    /// For a position, the end of its axis.
+    end: Option<f64>,
+}
+
+impl<'a> Packer<'a> {
+    /// Checks that `columns` can fill every field of the target.
+    pub fn new(target: &'a Target, columns: &Schema) -> Result<Packer<'a>, Refusal> {
+        for (index, field) in target.schema.0.iter().enumerate() {
+            check_column(field, index + target.dimensions < 3, columns)?;
+        }
+        Ok(Packer { target, packed: Vec::new(), defects: BTreeMap::new() })
+    }
+
+    pub fn push(&mut self, part: &RecordBatch) -> Result<(), Refusal> {
+        let (rows, before) = (part.num_rows(), self.packed.len() / self.target.schema.bytes());
+        self.target.check_rows(before.saturating_add(rows))?;
+        self.packed.reserve(rows * self.target.schema.bytes());
+        for first in (0..rows).step_by(STRIPE_ROWS) {
+            self.push_stripe(&part.slice(first, STRIPE_ROWS.min(rows - first)));
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Vec<u8>, Refusal> {
+        if self.defects.is_empty() {
+            return Ok(self.packed);
+        }
+        let bad_rows = self.defects.into_iter().map(|((field, reason), (rows, first_row))| {
+            BadRows { reason, column: self.target.schema.0[field].name.clone(), rows, first_row }
+        });
+        Err(Refusal::BadRows(bad_rows.collect()))
+    }
+
+    fn push_stripe(&mut self, stripe: &RecordBatch) {
+        let Target { grid, schema, .. } = self.target;
+        let (start, row_bytes) = (self.packed.len(), schema.bytes());
+        self.packed.resize(start + stripe.num_rows() * row_bytes, 0);
+        for (index, (field, offset)) in schema.offsets().enumerate() {
+            let Some(column) = stripe.column_by_name(&field.name) else { continue };
+            let end = (index < 3).then(|| grid.shape()[index] - u32::from(!grid.periodic()[index]));
+            let rows = &mut self.packed[start..];
+            let slots =
+                Slots { rows, row_bytes, offset, dtype: field.dtype, end: end.map(f64::from) };
+            slots.fill(column, &mut |row, defect| {
+                let row = (start / row_bytes + row) as u64;
+                self.defects.entry((index, defect)).or_insert((0, row)).0 += 1;
+            });
+        }
+    }
+}
+
+fn check_column(field: &Field, implied: bool, columns: &Schema) -> Result<(), Refusal> {
+    let Field { name, dtype } = field;
+    let mut named = columns.fields().iter().filter(|column| column.name() == name);
+    let floating = matches!(dtype, Dtype::F4 | Dtype::F8);
+    let problem = match (named.next().map(|column| column.data_type()), named.next()) {
+        (None, _) if implied => return Ok(()),
+        (None, _) => {
+            let names: Vec<_> = columns.fields().iter().take(40).map(|c| c.name()).collect();
+            format!("the column '{name}' is missing: the table has {:.1000}", format!("{names:?}"))
+        }
+        (_, Some(_)) => format!("the table has two columns named '{name}'"),
+        (Some(found), _) if found.is_integer() || found.is_floating() && floating => return Ok(()),
+        (Some(found), _) => {
+            let needed = if floating { "numbers" } else { "integers" };
+            format!("the column '{name}' has type {:.100}, and needs {needed}", found.to_string())
+        }
+    };
+    Err(Refusal::Malformed(problem))
+}
+
+impl Slots<'_> {
+    fn fill(self, column: &dyn Array, note: &mut dyn FnMut(usize, Defect)) {
+        match column.data_type() {
+            DataType::Float16 => self.cast::<Float16Type>(column, note),
+            DataType::Float32 => self.cast::<Float32Type>(column, note),
+            DataType::Float64 => self.cast::<Float64Type>(column, note),
+            DataType::Int8 => self.cast::<Int8Type>(column, note),
+            DataType::Int16 => self.cast::<Int16Type>(column, note),
+            DataType::Int32 => self.cast::<Int32Type>(column, note),
+            DataType::Int64 => self.cast::<Int64Type>(column, note),
+            DataType::UInt8 => self.cast::<UInt8Type>(column, note),
+            DataType::UInt16 => self.cast::<UInt16Type>(column, note),
+            DataType::UInt32 => self.cast::<UInt32Type>(column, note),
+            DataType::UInt64 => self.cast::<UInt64Type>(column, note),
+            other => unreachable!("a column of {other} passed the check of its type"),
+        }
+    }
+
+    /// Rounds once, straight from the column's type to the field's, as NumPy's `astype` does.
+    fn cast<T>(self, column: &dyn Array, note: &mut dyn FnMut(usize, Defect))
+    where
+        T: ArrowPrimitiveType,
+        T::Native: AsPrimitive<f32> + AsPrimitive<f64> + num_traits::ToPrimitive,
+    {
+        use num_traits::ToPrimitive;
+        match self.dtype {
+            Dtype::F4 => self.write::<T, 4>(column, note, |value| {
+                let value: f32 = value.as_();
+                value.is_finite().then(|| (value.to_le_bytes(), value.into()))
+            }),
+            Dtype::F8 => self.write::<T, 8>(column, note, |value| {
+                let value: f64 = value.as_();
+                value.is_finite().then(|| (value.to_le_bytes(), value))
+            }),
+            Dtype::I4 => self.write::<T, 4>(column, note, |value| {
+                value.to_i32().map(|value| (value.to_le_bytes(), value.into()))
+            }),
+            Dtype::I8 => self.write::<T, 8>(column, note, |value| {
+                value.to_i64().map(|value| (value.to_le_bytes(), value as f64))
+            }),
+        }
+    }
+
+    /// `convert` gives a value's bytes and their meaning, or `None` if the field cannot hold it.
+    fn write<T, const BYTES: usize>(
+        self,
+        column: &dyn Array,
+        note: &mut dyn FnMut(usize, Defect),
+        convert: impl Fn(T::Native) -> Option<([u8; BYTES], f64)>,
+    ) where
+        T: ArrowPrimitiveType<Native: AsPrimitive<f64>>,
+    {
+        let column = column.as_primitive::<T>();
+        let allowed = self.end.map_or(f64::MIN..=f64::MAX, |end| 0.0..=end);
+        let rows = self.rows.chunks_exact_mut(self.row_bytes);
+        for (index, (row, &value)) in rows.zip(column.values()).enumerate() {
+            match convert(value) {
+                _ if column.is_null(index) => note(index, Defect::Null),
+                Some((bytes, stored)) if allowed.contains(&stored) => {
+                    row[self.offset..][..BYTES].copy_from_slice(&bytes);
+                }
+                Some(_) => note(index, Defect::OffGrid),
+                None if value.as_().is_finite() => note(index, Defect::OutOfRange),
+                None => note(index, Defect::NotFinite),
+            }
+        }
+    }
+}

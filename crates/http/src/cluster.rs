@@ -1,0 +1,90 @@
+//! The cluster as this node sees it: requests with deadlines, and a ledger of known freshness.
+
+use std::time::{Duration, Instant};
+
+use stratus_node::Handle;
+use stratus_protocol::{Ledger, Request, Response};
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use crate::error::{Error, Kind, Result};
+
+/// Long enough for an election. After it, the client does better to try another node.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+/// Just under the five minutes after which common clients give up without a reason.
+const DATA_PATIENCE: Duration = Duration::from_secs(280);
+
+pub(crate) struct Cluster {
+    pub node: Handle,
+    /// The ledger has everything that was logged before this moment.
+    fresh_at: std::sync::Mutex<Option<Instant>>,
+    syncing: Mutex<()>,
+}
+
+impl Cluster {
+    pub fn new(node: Handle) -> Cluster {
+        Cluster { node, fresh_at: Default::default(), syncing: Mutex::new(()) }
+    }
+
+    /// A node that came back with an old or empty disk must not answer before it has caught up.
+    pub fn check_ready(&self) -> Result<()> {
+        if self.node.ready() {
+            return Ok(());
+        }
+        let voting = self.node.voting();
+        Err(Kind::Unavailable
+            .says(format!("this node has not joined and caught up yet ({voting})")))
+    }
+
+    pub async fn ask(&self, request: Request) -> Result<Response> {
+        let patience = match request {
+            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_PATIENCE,
+            _ => LEDGER_PATIENCE,
+        };
+        Ok(timeout(patience, self.node.request(request)).await.map_err(|_| no_answer())??)
+    }
+
+    /// Looks at this node's ledger, which can be behind. The node waits, so `look` must be brief.
+    pub async fn look<T: Send + 'static>(
+        &self,
+        look: impl FnOnce(&Ledger) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.node.inspect(|view| look(view.ledger)).await?
+    }
+
+    /// Like `look`, but believes that something is missing only of a ledger fresh at `moment`.
+    pub async fn find<T: Send + 'static>(
+        &self,
+        moment: Instant,
+        look: impl FnOnce(&Ledger) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<T> {
+        match self.look(look.clone()).await {
+            Err(error) if error.kind == Kind::NotFound => self.sync(moment).await?,
+            found => return found,
+        }
+        self.look(look).await
+    }
+
+    /// Brings the ledger up to `moment`. Requests that wait together share one entry of the log.
+    pub async fn sync(&self, moment: Instant) -> Result<()> {
+        let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
+        let is_fresh = || *fresh_at() > Some(moment);
+        if is_fresh() {
+            return Ok(());
+        }
+        let sync = async {
+            let _turn = self.syncing.lock().await;
+            if !is_fresh() {
+                let started = Instant::now();
+                self.node.request(Request::Sync).await?;
+                *fresh_at() = Some(started);
+            }
+            Ok(())
+        };
+        timeout(LEDGER_PATIENCE, sync).await.map_err(|_| no_answer())?
+    }
+}
+
+fn no_answer() -> Error {
+    Kind::Unavailable.says("the cluster did not answer this node in time; try again, or another")
+}

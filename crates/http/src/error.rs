@@ -1,0 +1,92 @@
+//! How a request fails.
+
+use axum::Json;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde_json::json;
+use stratus_protocol::Error as ProtocolError;
+
+use crate::batch::{BadRows, Refusal};
+
+/// Each kind's value is its status code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Kind {
+    Invalid = 400,
+    Unauthenticated = 401,
+    Forbidden = 403,
+    NotFound = 404,
+    WrongMethod = 405,
+    Conflict = 409,
+    Expired = 410,
+    TooLarge = 413,
+    Failed = 422,
+    Busy = 429,
+    Unavailable = 503,
+    NoRoom = 507,
+}
+
+#[derive(Debug, Serialize)]
+pub(crate) struct Error {
+    pub kind: Kind,
+    /// What was wrong, and what to do.
+    pub message: String,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    reasons: Vec<BadRows>,
+}
+
+pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Kind {
+    pub fn says(self, message: impl Into<String>) -> Error {
+        Error { kind: self, message: message.into(), reasons: Vec::new() }
+    }
+}
+
+impl From<ProtocolError> for Error {
+    fn from(error: ProtocolError) -> Error {
+        let kind = match error {
+            ProtocolError::Invalid(_) => Kind::Invalid,
+            ProtocolError::NotFound(_) => Kind::NotFound,
+            ProtocolError::Conflict(_) => Kind::Conflict,
+            ProtocolError::Expired(_) => Kind::Expired,
+            ProtocolError::Failed(_) => Kind::Failed,
+            ProtocolError::TooLarge(_) => Kind::NoRoom,
+            ProtocolError::Busy(_) => Kind::Busy,
+            ProtocolError::Unavailable(_) => Kind::Unavailable,
+        };
+        kind.says(error.to_string())
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        let message = refusal.to_string();
+        match refusal {
+            Refusal::Malformed(_) => Kind::Invalid.says(message),
+            Refusal::TooLarge(_) => Kind::TooLarge.says(message),
+            Refusal::BadRows(reasons) => Error { kind: Kind::Invalid, message, reasons },
+        }
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = StatusCode::from_u16(self.kind as u16).expect("each kind is a status code");
+        let advice = match self.kind {
+            Kind::Unauthenticated => Some((header::WWW_AUTHENTICATE, "Bearer")),
+            Kind::Busy | Kind::Unavailable => Some((header::RETRY_AFTER, "1")),
+            _ => None,
+        };
+        let advice = advice.map(|(name, value)| [(name, HeaderValue::from_static(value))]);
+        (status, advice, Json(json!({"error": self}))).into_response()
+    }
+}
+
+impl Error {
+    /// The same error, as a `to` if it was a `from`.
+    pub fn recast(self, from: Kind, to: Kind) -> Error {
+        Error { kind: if self.kind == from { to } else { self.kind }, ..self }
+    }
+}

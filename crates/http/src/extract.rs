@@ -1,0 +1,59 @@
+//! The parts of a request, refused with this interface's errors where they make no sense.
+
+use axum::extract::{self, FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+
+use crate::Shared;
+use crate::error::{Error, Kind, Result};
+
+const MOST_JSON_BYTES: usize = 16 << 20;
+const LONGEST_NAME: usize = 128;
+
+pub(crate) struct Path<T>(pub T);
+pub(crate) struct Query<T>(pub T);
+/// A JSON body, whatever its `Content-Type`: `curl -d` calls everything a form.
+pub(crate) struct Given<T>(pub T);
+
+impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for Path<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Shared) -> Result<Self> {
+        let path = extract::Path::from_request_parts(parts, server).await;
+        path.map(|path| Path(path.0)).map_err(|error| Kind::Invalid.says(error.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned> FromRequestParts<Shared> for Query<T> {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Shared) -> Result<Self> {
+        let query = extract::Query::try_from_uri(&parts.uri);
+        query.map(|query| Query(query.0)).map_err(|error| Kind::Invalid.says(error.body_text()))
+    }
+}
+
+impl<T: DeserializeOwned> FromRequest<Shared> for Given<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, server: &Shared) -> Result<Self> {
+        let upload = server.uploads.receive(request.into_body(), MOST_JSON_BYTES).await?;
+        serde_json::from_slice(&upload.parts.concat()).map(Given).map_err(|error| {
+            Kind::Invalid
+                .says(format!("the body is not what this takes: {:.500}", error.to_string()))
+        })
+    }
+}
+
+/// Checks the name of a simulation, tag, token or user. Such names are safe in a path or a log.
+pub(crate) fn check_name(name: &str) -> Result<()> {
+    let starts_well = name.starts_with(|first: char| first.is_ascii_alphanumeric());
+    let allowed = |letter: char| letter.is_ascii_alphanumeric() || "._-:".contains(letter);
+    if starts_well && name.len() <= LONGEST_NAME && name.chars().all(allowed) {
+        return Ok(());
+    }
+    Err(Kind::Invalid.says(format!(
+        "'{name:.200}' is not a name: use 1 to {LONGEST_NAME} of A-Z a-z 0-9 . _ - and :, \
+         starting with a letter or digit"
+    )))
+}

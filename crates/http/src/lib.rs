@@ -1,0 +1,70 @@
+//! What clients and browsers see of a node: Arrow and Parquet in, Zarr out.
+//!
+//! `docs/http.md` is the reference. This layer decides who may ask, bounds what a request can
+//! cost, and translates it into a [`stratus_protocol::Request`]. It keeps nothing that matters,
+//! so any node answers everything and a client may switch nodes between any two requests.
+//!
+//! `routes` lists every route with the role that it needs. Start there.
+
+mod access;
+pub mod batch;
+mod budget;
+mod cluster;
+mod connections;
+mod error;
+mod extract;
+mod metadata;
+mod metrics;
+mod routes;
+mod subject;
+mod tls;
+mod zarr;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratus_node::Handle;
+use tokio::net::TcpListener;
+
+pub use tls::{Tls, TlsError};
+
+use crate::batch::{Decoder, MOST_BATCH_BYTES};
+use crate::budget::Budget;
+
+/// How to serve a node.
+pub struct Config {
+    /// The secret of the built-in administrator.
+    pub admin_token: String,
+    /// With it HTTPS is served, and without it plain HTTP.
+    pub tls: Option<Tls>,
+    /// Decodes batches.
+    pub decoder: Decoder,
+}
+
+/// What all requests share.
+struct Server {
+    cluster: cluster::Cluster,
+    admin_hash: access::Hash,
+    decoder: Decoder,
+    /// Uploads and answers have a budget each, so that readers cannot hold up a cycle's batches.
+    uploads: Budget,
+    answers: Budget,
+    traffic: metrics::Traffic,
+}
+
+type Shared = Arc<Server>;
+
+/// Serves `node` to the clients of `listener`, until it is dropped.
+pub async fn serve(listener: TcpListener, node: Handle, config: Config) -> Infallible {
+    let server = Server {
+        cluster: cluster::Cluster::new(node),
+        admin_hash: access::hash(&config.admin_token),
+        decoder: config.decoder,
+        uploads: Budget::new(2 * MOST_BATCH_BYTES, Duration::from_secs(2)),
+        // Zarr readers do not retry, so they wait rather than being turned away.
+        answers: Budget::new(2 * routes::MOST_WINDOW_BYTES, Duration::from_secs(120)),
+        traffic: metrics::Traffic::default(),
+    };
+    connections::accept(listener, config.tls, routes::all(Arc::new(server))).await
+}

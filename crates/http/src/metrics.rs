@@ -1,0 +1,123 @@
+//! This node's metrics, for Prometheus.
+
+use std::time::Instant;
+
+use axum::Extension;
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use prometheus_client::encoding::text::encode;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+use serde_json::{Value, json};
+use stratus_protocol::Counters;
+
+use crate::Shared;
+use crate::access::Caller;
+use crate::error::Result;
+use crate::routes::nodes::{Listing, listings};
+use crate::routes::simulations::{Standing, readable};
+use crate::subject::Subject;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+type Labels<const N: usize> = [(&'static str, String); N];
+
+/// What clients have asked. Labels name routes and not paths, so a client cannot add series.
+pub(crate) struct Traffic {
+    requests: Family<Labels<2>, Counter>,
+    durations_s: Family<Labels<1>, Histogram>,
+}
+
+impl Default for Traffic {
+    fn default() -> Traffic {
+        let histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 9));
+        Traffic {
+            requests: Family::default(),
+            durations_s: Family::new_with_constructor(histogram),
+        }
+    }
+}
+
+pub(crate) async fn measure(
+    State(server): State<Shared>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let route = request.extensions().get().map_or("none", MatchedPath::as_str).to_owned();
+    let started = Instant::now();
+    let response = next.run(request).await;
+    let Traffic { requests, durations_s } = &server.traffic;
+    durations_s.get_or_create(&[("route", route.clone())]).observe(started.elapsed().as_secs_f64());
+    requests
+        .get_or_create(&[("route", route), ("status", response.status().as_str().into())])
+        .inc();
+    response
+}
+
+pub(crate) async fn scrape(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse> {
+    let counters = server.cluster.node.inspect(|view| view.counters).await?;
+    let members = server.cluster.look(|ledger| Ok(listings(ledger))).await?;
+    let simulations = readable(&server, &caller).await?;
+    let mut registry = Registry::with_prefix("stratus");
+    add_traffic(&mut registry, &server);
+    add_counters(&mut registry, &counters);
+    add_members(&mut registry, &members);
+    add_simulations(&mut registry, &simulations);
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("a string takes any text");
+    Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+fn add_traffic(registry: &mut Registry, server: &Shared) {
+    let Traffic { requests, durations_s } = &server.traffic;
+    let held = |budget: &crate::budget::Budget| ConstGauge::new(budget.used_bytes() as i64);
+    registry.register("http_requests", "Requests answered", requests.clone());
+    registry.register("http_request_seconds", "Time until an answer began", durations_s.clone());
+    registry.register("http_upload_bytes", "Memory held by uploads", held(&server.uploads));
+    registry.register("http_answer_bytes", "Memory held by answers", held(&server.answers));
+}
+
+/// Goes by the counters' own names, so that a new one cannot be forgotten here.
+fn add_counters(registry: &mut Registry, counters: &Counters) {
+    let Value::Object(counters) = json!(counters) else { return };
+    for (name, value) in counters {
+        let (help, value) = (format!("This process's {name}"), value.as_f64().unwrap_or_default());
+        match name.strip_suffix("_s") {
+            Some(time) => {
+                registry.register(format!("{time}_seconds"), help, ConstCounter::new(value))
+            }
+            None if name == "stored_bytes" => registry.register(name, help, ConstGauge::new(value)),
+            None => registry.register(name, help, ConstCounter::new(value)),
+        }
+    }
+}
+
+fn add_members(registry: &mut Registry, members: &[Listing]) {
+    let nodes = Family::<Labels<1>, Gauge>::default();
+    for status in ["up", "late", "draining", "down"] {
+        let count = members.iter().filter(|member| member.status == status).count();
+        nodes.get_or_create(&[("status", status.into())]).set(count as i64);
+    }
+    registry.register("nodes", "Members of the cluster", nodes);
+}
+
+fn add_simulations(registry: &mut Registry, simulations: &[(Subject, Standing)]) {
+    let mut add = |name, help, value: fn(&Standing) -> u64| {
+        let family = Family::<Labels<1>, Gauge>::default();
+        for (sim, standing) in simulations {
+            family.get_or_create(&[("simulation", sim.name.clone())]).set(value(standing) as i64);
+        }
+        registry.register(name, help, family);
+    };
+    add("simulation_committed", "The newest commit", |now| now.committed.unwrap_or(0));
+    add("simulation_until", "The highest iteration asked for", |now| now.until);
+    add("simulation_failed", "Whether its model failed", |now| (now.status == "failed").into());
+}

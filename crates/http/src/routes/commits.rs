@@ -1,0 +1,211 @@
+//! What comes out: committed iterations, pinned, tagged, and read as Zarr or as plain windows.
+
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response as HttpResponse};
+use axum::{Extension, Json};
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::json;
+use stratus_grid::{Cell, Digest, Region};
+use stratus_protocol::{Iteration, Request, Response, SimId};
+
+use super::{Answer, done};
+use crate::Shared;
+use crate::access::Caller;
+use crate::error::{Kind, Result};
+use crate::extract::{Given, Path, Query, check_name};
+use crate::subject::{Owned, Readable, Subject, on_three_axes};
+use crate::zarr::{Chunk, Store};
+
+pub(crate) const MOST_WINDOW_BYTES: usize = 256 << 20;
+const NEWEST: &str = "newest";
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Tagging {
+    iteration: Iteration,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Window {
+    low: Option<String>,
+    high: Option<String>,
+    field: Option<String>,
+}
+
+pub(super) async fn tag(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, tag)): Path<(String, String)>,
+    Given(Tagging { iteration }): Given<Tagging>,
+) -> Answer {
+    check_name(&tag)?;
+    if tag == NEWEST || tag.bytes().all(|letter| letter.is_ascii_digit()) {
+        return Err(Kind::Invalid.says("a tag can be neither a number nor 'newest'"));
+    }
+    done(&server, Request::Tag { sim: sim.id, tag, iteration }).await
+}
+
+pub(super) async fn untag(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, tag)): Path<(String, String)>,
+) -> Answer {
+    check_name(&tag)?;
+    done(&server, Request::Untag { sim: sim.id, tag }).await
+}
+
+pub(super) async fn pin(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(Subject { id, .. }): Readable,
+    Path((_, which)): Path<(String, String)>,
+) -> Answer {
+    let wanted = match which.parse() {
+        Ok(number) => Some(number),
+        Err(_) if which == NEWEST => None,
+        Err(_) => {
+            server.cluster.sync(caller.arrived).await?;
+            let missing = Kind::NotFound.says(format!("there is no tag '{which:.200}'"));
+            let tagged = server.cluster.look(move |ledger| {
+                ledger.simulation(id)?.tags.get(&which).copied().ok_or(missing)
+            });
+            Some(tagged.await?)
+        }
+    };
+    let iteration = lease(&server, id, wanted).await?;
+    Ok(Json(json!({
+        "iteration": iteration,
+        "digest": digest(&server, &caller, id, iteration).await?.to_string(),
+        "zarr": format!("/v1/simulations/~{id}/iterations/{iteration}/state.zarr"),
+    })))
+}
+
+pub(super) async fn lease(server: &Shared, sim: SimId, iteration: Option<u64>) -> Result<u64> {
+    match server.cluster.ask(Request::Pin { sim, iteration }).await? {
+        Response::Iteration(iteration) => Ok(iteration),
+        _ => unreachable!("a pin gives an iteration"),
+    }
+}
+
+pub(super) async fn zarr(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+    Path((name, iteration, key)): Path<(String, Iteration, String)>,
+) -> Result<HttpResponse> {
+    let Subject { id, definition, notes, .. } = &sim;
+    if !name.starts_with('~') {
+        let message = format!("a store's path has the simulation's id, ~{id}, and not its name");
+        return Err(Kind::Invalid.says(message));
+    }
+    let (grid, state) = (&definition.grid, &definition.model.state);
+    let store = Store { grid, dimensions: notes.dimensions, state };
+    if let Some(chunk) = store.chunk(&key) {
+        // A reader takes 404 to mean a chunk of fill values, and would show NaN without a word.
+        let values = read_chunk(&server, &caller, &sim, iteration, &store, chunk).await;
+        return values.map(binary).map_err(|error| error.recast(Kind::NotFound, Kind::Conflict));
+    }
+    let missing = || Kind::NotFound.says("the store has no such key");
+    if !key.ends_with("zarr.json") {
+        let values = store.coordinate(&key, &sim.metadata()).ok_or_else(missing)?;
+        return Ok(binary(values.into()));
+    }
+    let digest = digest(&server, &caller, *id, iteration).await?;
+    let provenance = [
+        ("stratus_simulation".into(), json!(sim.name)),
+        ("stratus_iteration".into(), json!(iteration)),
+        ("stratus_digest".into(), json!(digest.to_string())),
+    ];
+    let document = store.document(&key, &sim.metadata(), provenance.into_iter().collect());
+    Ok(Json(document.ok_or_else(missing)?).into_response())
+}
+
+async fn read_chunk(
+    server: &Shared,
+    caller: &Caller,
+    sim: &Subject,
+    iteration: Iteration,
+    store: &Store<'_>,
+    chunk: Chunk,
+) -> Result<Bytes> {
+    digest(server, caller, sim.id, iteration).await?;
+    let share = server.answers.reserve(store.chunk_bytes(&chunk)).await?;
+    let values = read(server, sim.id, iteration, chunk.region, Some(chunk.field)).await?;
+    Ok(share.attach(store.pad(&chunk, values)))
+}
+
+pub(super) async fn cells(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+    Path((_, iteration)): Path<(String, Iteration)>,
+    Query(window): Query<Window>,
+) -> Result<HttpResponse> {
+    let (region, field) = (window.region(&sim)?, window.field(&sim)?);
+    let state = &sim.definition.model.state;
+    let bytes = region.volume() * field.map_or(state.bytes(), |f| state.0[f].dtype.bytes());
+    if bytes > MOST_WINDOW_BYTES {
+        let message = format!("the window has {bytes} bytes; ask for {MOST_WINDOW_BYTES} at most");
+        return Err(Kind::TooLarge.says(message));
+    }
+    digest(&server, &caller, sim.id, iteration).await?;
+    let share = server.answers.reserve(bytes).await?;
+    Ok(binary(share.attach(read(&server, sim.id, iteration, region, field).await?)))
+}
+
+/// The digest of a commit that can be read, or else why it cannot.
+async fn digest(server: &Shared, caller: &Caller, id: SimId, iteration: u64) -> Result<Digest> {
+    let found = server.cluster.find(caller.arrived, move |ledger| {
+        let sim = ledger.simulation(id)?;
+        ledger.check_kept(sim, iteration)?;
+        Ok(sim.history[&iteration].digest)
+    });
+    found.await
+}
+
+/// Reads a commit that was known to exist, so one that is not found has been deleted.
+async fn read(
+    server: &Shared,
+    sim: SimId,
+    iteration: Iteration,
+    region: Region,
+    field: Option<usize>,
+) -> Result<Bytes> {
+    match server.cluster.ask(Request::Read { sim, iteration, region, field }).await {
+        Ok(Response::Cells(cells)) => Ok(cells),
+        Ok(_) => unreachable!("a read gives cells"),
+        Err(error) => Err(error.recast(Kind::NotFound, Kind::Expired)),
+    }
+}
+
+fn binary(bytes: Bytes) -> HttpResponse {
+    ([(header::CONTENT_TYPE, "application/octet-stream")], bytes).into_response()
+}
+
+impl Window {
+    fn region(&self, sim: &Subject) -> Result<Region> {
+        let whole = sim.definition.grid.whole();
+        let corner = |given: &Option<String>, default: Cell, unseen| {
+            let Some(given) = given else { return Some(default) };
+            let indices: Vec<u32> =
+                given.split(',').map(|i| i.parse().ok()).collect::<Option<_>>()?;
+            on_three_axes(&indices, unseen).filter(|_| indices.len() == sim.notes.dimensions)
+        };
+        let corners = corner(&self.low, whole.low, 0).zip(corner(&self.high, whole.high, 1));
+        let region = corners.map(|(low, high)| Region { low, high });
+        region.filter(|region| !region.is_empty() && whole.encloses(region)).ok_or_else(|| {
+            let shape = sim.seen(whole.high);
+            Kind::Invalid.says(format!("on each axis, 0 <= low < high <= {shape:?} must hold"))
+        })
+    }
+
+    fn field(&self, sim: &Subject) -> Result<Option<usize>> {
+        let Some(name) = &self.field else { return Ok(None) };
+        let position = sim.definition.model.state.0.iter().position(|field| &field.name == name);
+        let missing = || Kind::Invalid.says(format!("the state has no field '{name:.200}'"));
+        position.map(Some).ok_or_else(missing)
+    }
+}

@@ -1,0 +1,104 @@
+//! What goes in: pieces of the initial state, and batches of observations.
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::{Extension, Json};
+use serde_json::json;
+use stratus_grid::{Region, Schema};
+use stratus_protocol::{Request, Response};
+
+use super::{Answer, done, simulations};
+use crate::Shared;
+use crate::access::Caller;
+use crate::batch::{MOST_BATCH_BYTES, Target};
+use crate::budget::Upload;
+use crate::error::{Kind, Result};
+use crate::extract::Path;
+use crate::subject::{Owned, Readable, Subject};
+
+const LONGEST_ID_BYTES: usize = 256;
+
+pub(super) async fn pieces(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+) -> Answer {
+    server.cluster.sync(caller.arrived).await?;
+    let pieces = server.cluster.look(move |ledger| Ok(ledger.pieces(ledger.simulation(sim.id)?)));
+    let pieces = pieces.await?.into_iter().enumerate().map(|(index, (region, loaded))| {
+        let (low, high) = (sim.seen(region.low), sim.seen(region.high));
+        json!({"index": index, "low": low, "high": high, "loaded": loaded})
+    });
+    Ok(Json(json!({"pieces": pieces.collect::<Vec<_>>()})))
+}
+
+pub(super) async fn load(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, piece)): Path<(String, usize)>,
+    body: Body,
+) -> Answer {
+    let Upload { parts, share: _share } = server.uploads.receive(body, MOST_BATCH_BYTES).await?;
+    let region = server.cluster.look(move |ledger| {
+        let sim = ledger.simulation(sim.id)?;
+        let initial = ledger.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none());
+        let place = initial.and_then(|initial| initial.plan().assignments.get(piece));
+        Ok(place.map(|place| sim.definition.grid.region(place.block)))
+    });
+    let (region, id) = (region.await?, sim.id);
+    let checking = tokio::task::spawn_blocking(move || {
+        let cells = parts.concat();
+        region.map_or(Ok(()), |region| check_piece(&sim, region, &cells)).map(|()| cells.into())
+    });
+    let cells = checking.await.map_err(|_| Kind::Unavailable.says("this node is stopping"))??;
+    done(&server, Request::Load { sim: id, piece, cells }).await
+}
+
+fn check_piece(sim: &Subject, region: Region, cells: &[u8]) -> Result<()> {
+    let state = &sim.definition.model.state;
+    let (sent, needed) = (cells.len(), region.volume() * state.bytes());
+    if sent != needed {
+        return Err(Kind::Invalid.says(format!("the piece needs {needed} bytes, not {sent}")));
+    }
+    let Some((field, index)) = first_non_finite(state, cells) else { return Ok(()) };
+    let [_, ny, nx] = region.extent().map(|length| length as usize);
+    let offset = [index / nx / ny, index / nx % ny, index % nx];
+    let cell = sim.seen(std::array::from_fn(|axis| region.low[axis] as usize + offset[axis]));
+    Err(Kind::Invalid.says(format!("the initial '{field}' is not finite at cell {cell:?}")))
+}
+
+fn first_non_finite<'a>(state: &'a Schema, cells: &[u8]) -> Option<(&'a str, usize)> {
+    state.offsets().find_map(|(field, offset)| {
+        let is_bad = |cell: &[u8]| !field.dtype.read(&cell[offset..]).is_finite();
+        Some((field.name.as_str(), cells.chunks_exact(state.bytes()).position(is_bad)?))
+    })
+}
+
+pub(super) async fn observe(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Path((_, id)): Path<(String, String)>,
+    body: Body,
+) -> Answer {
+    if id.len() > LONGEST_ID_BYTES || id.contains(char::is_control) {
+        let message = format!("a batch id is up to {LONGEST_ID_BYTES} bytes of printable text");
+        return Err(Kind::Invalid.says(message));
+    }
+    let Upload { parts, mut share } = server.uploads.receive(body, MOST_BATCH_BYTES).await?;
+    let target = Target {
+        grid: sim.definition.grid,
+        dimensions: sim.notes.dimensions,
+        schema: sim.definition.model.observation.clone(),
+    };
+    let rows = server.decoder.decode(&target, &parts).await.map_err(|error| {
+        tracing::warn!(%error, "a decoder could not run");
+        Kind::Unavailable.says(format!("this node could not run a decoder: {error}"))
+    })??;
+    drop(parts);
+    server.uploads.grow(&mut share, rows.len())?;
+    let request = Request::Observe { sim: sim.id, id: id.clone(), rows };
+    let Response::Ack(ack) = server.cluster.ask(request).await? else {
+        unreachable!("a batch gets an acknowledgment")
+    };
+    Ok(Json(simulations::receipt(&id, &ack)))
+}

@@ -1,0 +1,91 @@
+//! Every route, under the role that it needs. A handler that takes a `Readable` or an `Owned`
+//! simulation has also had its caller's right to that simulation checked.
+
+mod commits;
+mod dashboard;
+mod definitions;
+mod inputs;
+pub(crate) mod nodes;
+pub(crate) mod simulations;
+mod status;
+mod tokens;
+
+use axum::middleware::from_fn_with_state;
+use axum::routing::{delete, get, post, put};
+use axum::{Json, Router};
+use serde_json::{Value, json};
+use stratus_protocol::ledger::Role;
+
+pub(crate) use commits::MOST_WINDOW_BYTES;
+
+use crate::access::{Freshness, guard};
+use crate::error::{Kind, Result};
+use crate::{Shared, metrics};
+
+type Answer = Result<Json<Value>>;
+
+pub(crate) fn all(server: Shared) -> Router {
+    let guarded = |role, freshness, routes: Router<Shared>| {
+        routes.route_layer(from_fn_with_state((server.clone(), role, freshness), guard))
+    };
+    dashboard::routes()
+        .route("/v1/health", get(nodes::health))
+        .merge(guarded(Role::Read, Freshness::Any, watching()))
+        .merge(guarded(Role::Read, Freshness::Recent, reading_often()))
+        .merge(guarded(Role::Read, Freshness::Now, reading()))
+        .merge(guarded(Role::Write, Freshness::Now, writing()))
+        .merge(guarded(Role::Admin, Freshness::Now, administering()))
+        .fallback(async || Kind::NotFound.says("there is no such route; see docs/http.md"))
+        .method_not_allowed_fallback(async || Kind::WrongMethod.says("see the Allow header"))
+        .layer(from_fn_with_state(server.clone(), metrics::measure))
+        .with_state(server)
+}
+
+fn watching() -> Router<Shared> {
+    Router::new()
+        .route("/metrics", get(metrics::scrape))
+        .route("/v1/nodes", get(nodes::list))
+        .route("/v1/status", get(status::cluster))
+        .route("/v1/whoami", get(tokens::whoami))
+}
+
+fn reading_often() -> Router<Shared> {
+    Router::new()
+        .route("/v1/simulations/{sim}/blocks", get(status::blocks))
+        .route("/v1/simulations/{sim}/iterations/{k}/cells", get(commits::cells))
+        .route("/v1/simulations/{sim}/iterations/{k}/state.zarr/{*key}", get(commits::zarr))
+}
+
+fn reading() -> Router<Shared> {
+    Router::new()
+        .route("/v1/simulations", get(simulations::list))
+        .route("/v1/simulations/{sim}", get(simulations::describe))
+        .route("/v1/simulations/{sim}/history", get(simulations::history))
+        .route("/v1/simulations/{sim}/iterations/{k}/pin", post(commits::pin))
+        .route("/v1/simulations/{sim}/pieces", get(inputs::pieces))
+        .route("/v1/simulations/{sim}/wait", get(simulations::wait))
+}
+
+fn writing() -> Router<Shared> {
+    Router::new()
+        .route("/v1/simulations/{sim}", put(definitions::create).delete(simulations::delete))
+        .route("/v1/simulations/{sim}/batches/{id}", post(inputs::observe).put(inputs::observe))
+        .route("/v1/simulations/{sim}/cancel", post(simulations::cancel))
+        .route("/v1/simulations/{sim}/fork", post(definitions::fork))
+        .route("/v1/simulations/{sim}/pieces/{index}", put(inputs::load))
+        .route("/v1/simulations/{sim}/run", post(simulations::run))
+        .route("/v1/simulations/{sim}/tags/{tag}", put(commits::tag).delete(commits::untag))
+}
+
+fn administering() -> Router<Shared> {
+    Router::new()
+        .route("/v1/nodes/{id}", delete(nodes::remove))
+        .route("/v1/nodes/{id}/drain", post(nodes::drain))
+        .route("/v1/tokens", get(tokens::list).post(tokens::grant))
+        .route("/v1/tokens/{name}", delete(tokens::revoke))
+}
+
+/// Carries out a request whose success has nothing to report.
+async fn done(server: &Shared, request: stratus_protocol::Request) -> Answer {
+    server.cluster.ask(request).await.map(|_| Json(json!({})))
+}

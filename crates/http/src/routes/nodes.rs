@@ -1,0 +1,75 @@
+//! The cluster's members.
+
+use axum::Json;
+use axum::extract::State;
+use serde::Serialize;
+use serde_json::json;
+use stratus_protocol::ledger::{Cause, Ledger, Presence};
+use stratus_protocol::{NodeId, Request};
+
+use super::{Answer, done};
+use crate::Shared;
+use crate::extract::Path;
+
+/// A member, as the ledger has it.
+#[derive(Serialize)]
+pub(crate) struct Listing {
+    pub id: NodeId,
+    url: String,
+    address: String,
+    machine: String,
+    pub status: &'static str,
+    /// Why it is late.
+    cause: Option<&'static str>,
+    voter: bool,
+    memory_bytes: u64,
+    disk_bytes: u64,
+    times_late: u32,
+    times_down: u32,
+}
+
+/// Every member but those that have gone for good.
+pub(crate) fn listings(ledger: &Ledger) -> Vec<Listing> {
+    let expected = ledger.members.iter().filter(|member| member.presence != Presence::Gone);
+    let listings = expected.map(|member| {
+        let (status, cause) = match member.presence {
+            Presence::Up if member.draining => ("draining", None),
+            Presence::Up => ("up", None),
+            Presence::Late(Cause::Disk) => ("late", Some("its disk is full or failing")),
+            Presence::Late(Cause::Slow) => ("late", Some("it is slow")),
+            Presence::Late(Cause::Cut) => ("late", Some("it cannot reach some nodes")),
+            Presence::Late(Cause::Silent) => ("late", Some("it is silent")),
+            Presence::Down | Presence::Gone => ("down", None),
+        };
+        Listing {
+            id: member.id,
+            url: member.url.clone(),
+            address: member.address.to_string(),
+            machine: member.machine.clone(),
+            status,
+            cause,
+            voter: ledger.voters.contains(&member.address),
+            memory_bytes: member.memory_bytes,
+            disk_bytes: member.disk_bytes,
+            times_late: member.times_late,
+            times_down: member.times_down,
+        }
+    });
+    listings.collect()
+}
+
+pub(super) async fn health(State(server): State<Shared>) -> Answer {
+    server.cluster.check_ready().map(|()| Json(json!({})))
+}
+
+pub(super) async fn list(State(server): State<Shared>) -> Answer {
+    Ok(Json(json!({"nodes": server.cluster.look(|ledger| Ok(listings(ledger))).await?})))
+}
+
+pub(super) async fn drain(State(server): State<Shared>, Path(id): Path<u32>) -> Answer {
+    done(&server, Request::Drain { node: NodeId(id) }).await
+}
+
+pub(super) async fn remove(State(server): State<Shared>, Path(id): Path<u32>) -> Answer {
+    done(&server, Request::Remove { node: NodeId(id) }).await
+}

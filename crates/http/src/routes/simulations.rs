@@ -1,0 +1,232 @@
+//! Describing, running and deleting simulations.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+use stratus_protocol::ledger::{Ack, Halt, Simulation};
+use stratus_protocol::{Iteration, Request, SimId};
+use tokio::time::sleep;
+
+use super::{Answer, done};
+use crate::Shared;
+use crate::access::Caller;
+use crate::error::{Kind, Result};
+use crate::extract::{Given, Query};
+use crate::subject::{Owned, Readable, Subject};
+
+const DEFAULT_WAIT_S: f64 = 20.0;
+const LONGEST_WAIT_S: f64 = 60.0;
+/// How often a wait looks for a cancel. A commit or a failure ends it at once.
+const CANCEL_CHECK: Duration = Duration::from_millis(500);
+
+/// How far a simulation has got.
+#[derive(Debug, Serialize)]
+pub(crate) struct Standing {
+    pub status: &'static str,
+    pub committed: Option<Iteration>,
+    digest: Option<String>,
+    pub until: Iteration,
+    oldest: Iteration,
+    tags: BTreeMap<String, Iteration>,
+    failure: Option<Failure>,
+}
+
+/// Why a simulation stopped, and which observation is to blame, if one is.
+#[derive(Debug, Serialize)]
+struct Failure {
+    iteration: Iteration,
+    message: String,
+    batch: Option<String>,
+    row: Option<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Running {
+    until: Iteration,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Waiting {
+    until: Iteration,
+    timeout_s: Option<f64>,
+}
+
+impl Standing {
+    pub fn of(sim: &Simulation) -> Standing {
+        let status = match sim.committed {
+            None => "loading",
+            _ if sim.halt.is_some() => "failed",
+            Some(committed) if committed < sim.until => "running",
+            Some(_) => "idle",
+        };
+        let newest = sim.committed.and_then(|committed| sim.history.get(&committed));
+        Standing {
+            status,
+            committed: sim.committed,
+            digest: newest.map(|summary| summary.digest.to_string()),
+            until: sim.until,
+            oldest: sim.oldest(),
+            tags: sim.tags.clone(),
+            failure: sim.halt.as_ref().map(|halt| Failure::of(sim, halt)),
+        }
+    }
+}
+
+impl Failure {
+    /// A kernel knows a batch only by its sequence, and says "row R of batch S". Users know ids.
+    fn of(sim: &Simulation, Halt { iteration, message }: &Halt) -> Failure {
+        let culprit = message.split_once(" of batch ").and_then(|(before, after)| {
+            let row = before.rsplit_once("row ")?.1.parse().ok()?;
+            let rest = after.trim_start_matches(|letter: char| letter.is_ascii_digit());
+            let sequence: u64 = after.strip_suffix(rest)?.parse().ok()?;
+            let (id, _) = sim.batches.iter().find(|(_, ack)| ack.sequence == sequence)?;
+            Some((format!("{before} of batch {id:?}{rest}"), Some(id.clone()), Some(row)))
+        });
+        let (message, batch, row) = culprit.unwrap_or_else(|| (message.clone(), None, None));
+        Failure { iteration: *iteration, message, batch, row }
+    }
+}
+
+/// Those that `caller` may read, as this node's ledger has them.
+pub(crate) async fn readable(server: &Shared, caller: &Caller) -> Result<Vec<(Subject, Standing)>> {
+    let all = server.cluster.look(|ledger| {
+        Ok(ledger.simulations.values().map(|sim| (Subject::of(sim), Standing::of(sim))).collect())
+    });
+    let mut all: Vec<(Subject, _)> = all.await?;
+    all.retain(|(sim, _)| sim.is_readable_by(caller));
+    Ok(all)
+}
+
+/// All of a simulation's description but its metadata.
+pub(super) fn outline(sim: &Subject, standing: &Standing) -> Value {
+    let Subject { id, name, definition, notes } = sim;
+    let (grid, model) = (&definition.grid, &definition.model);
+    let mut outline = json!(standing);
+    let fixed = json!({
+        "id": id, "name": name, "owner": definition.owner, "readers": notes.readers,
+        "priority": definition.priority, "retention": definition.retention,
+        "shape": sim.seen(grid.shape()), "periodic": sim.seen(grid.periodic()),
+        "model": {
+            "state": model.state, "observation": model.observation,
+            "transition": model.transition, "statistics": model.statistics,
+            "reach": model.reach, "lifetime": model.lifetime, "ordered": model.ordered,
+        },
+    });
+    if let (Value::Object(outline), Value::Object(fixed)) = (&mut outline, fixed) {
+        outline.extend(fixed);
+    }
+    outline
+}
+
+pub(super) async fn show(server: &Shared, id: SimId) -> Answer {
+    let found = server.cluster.look(move |ledger| {
+        Ok(ledger.simulation(id).map(|sim| (Subject::of(sim), Standing::of(sim)))?)
+    });
+    let (sim, standing) = found.await.map_err(|e| e.recast(Kind::NotFound, Kind::Expired))?;
+    let mut description = outline(&sim, &standing);
+    description["metadata"] = json!(sim.metadata());
+    Ok(Json(description))
+}
+
+pub(super) async fn list(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> Answer {
+    server.cluster.sync(caller.arrived).await?;
+    let all = readable(&server, &caller).await?;
+    let outlines: Vec<_> = all.iter().map(|(sim, standing)| outline(sim, standing)).collect();
+    Ok(Json(json!({"simulations": outlines})))
+}
+
+pub(super) async fn describe(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+) -> Answer {
+    server.cluster.sync(caller.arrived).await?;
+    show(&server, sim.id).await
+}
+
+pub(super) async fn run(
+    State(server): State<Shared>,
+    Owned(sim): Owned,
+    Given(Running { until }): Given<Running>,
+) -> Answer {
+    server.cluster.ask(Request::Run { sim: sim.id, until }).await?;
+    show(&server, sim.id).await
+}
+
+pub(super) async fn cancel(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
+    server.cluster.ask(Request::Cancel { sim: sim.id }).await?;
+    show(&server, sim.id).await
+}
+
+pub(super) async fn delete(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
+    done(&server, Request::Delete { sim: sim.id }).await
+}
+
+/// Syncs before it waits and not after, which keeps that delay out of a cycle's time.
+pub(super) async fn wait(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+    Query(Waiting { until, timeout_s }): Query<Waiting>,
+) -> Answer {
+    let patience =
+        Duration::try_from_secs_f64(timeout_s.unwrap_or(DEFAULT_WAIT_S).min(LONGEST_WAIT_S))
+            .map_err(|_| Kind::Invalid.says("'timeout_s' cannot be negative"))?;
+    server.cluster.sync(caller.arrived).await?;
+    tokio::select! {
+        _ = server.cluster.node.request(Request::Wait { sim: sim.id, iteration: until }) => {}
+        _ = cancelled(&server, sim.id) => {}
+        () = sleep(patience) => {}
+    }
+    show(&server, sim.id).await
+}
+
+/// Ends when the simulation's goal has been lowered.
+async fn cancelled(server: &Shared, id: SimId) -> Result<()> {
+    let mut highest = 0;
+    loop {
+        let until = server.cluster.look(move |ledger| Ok(ledger.simulation(id)?.until)).await?;
+        if until < highest {
+            return Ok(());
+        }
+        highest = until;
+        sleep(CANCEL_CHECK).await;
+    }
+}
+
+pub(super) async fn history(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+) -> Answer {
+    server.cluster.sync(caller.arrived).await?;
+    let record = server.cluster.look(move |ledger| {
+        Ok(ledger.simulation(sim.id).map(|sim| (sim.history.clone(), sim.batches.clone()))?)
+    });
+    let (commits, batches) = record.await?;
+    let commits = commits.into_iter().map(|(iteration, summary)| {
+        let declared = sim.definition.model.statistics.iter().zip(summary.statistics);
+        let statistics: Map<_, _> = declared
+            .map(|(each, quanta)| (each.name.clone(), json!(quanta as f64 * each.quantum)))
+            .collect();
+        json!({"iteration": iteration, "digest": summary.digest.to_string(), "statistics": statistics})
+    });
+    let mut batches: Vec<_> = batches.into_iter().collect();
+    batches.sort_by_key(|(_, ack)| ack.sequence);
+    let batches: Vec<_> = batches.iter().map(|(id, ack)| receipt(id, ack)).collect();
+    Ok(Json(json!({"commits": commits.collect::<Vec<_>>(), "batches": batches})))
+}
+
+pub(super) fn receipt(id: &str, ack: &Ack) -> Value {
+    let Ack { sequence, first_iteration, rows, .. } = ack;
+    json!({"id": id, "sequence": sequence, "first_iteration": first_iteration, "rows": rows})
+}

@@ -1,0 +1,109 @@
+//! What the cluster is doing: this node's ledger, joined with what the coordinator sees.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::{Extension, Json};
+use serde_json::{Value, json};
+use stratus_protocol::ledger::Member;
+use stratus_protocol::{Activity, NodeStatus, Progress, Request, Response, Status};
+use tokio::time::timeout;
+
+use super::Answer;
+use super::nodes::{Listing, listings};
+use super::simulations::{Standing, outline, readable};
+use crate::Shared;
+use crate::access::Caller;
+use crate::error::{Kind, Result};
+use crate::subject::{Readable, Subject};
+
+/// Without the coordinator, the ledger alone still says a great deal.
+const COORDINATOR_PATIENCE: Duration = Duration::from_secs(3);
+
+pub(super) async fn cluster(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> Answer {
+    let view = coordinators_view(&server).await.ok();
+    let leader = view.as_ref().and_then(|view| view.leader);
+    let reports: BTreeMap<_, _> = view.iter().flat_map(|v| &v.nodes).map(|r| (r.node, r)).collect();
+    let members = server.cluster.look(|ledger| {
+        let total = |of: fn(&Member) -> u32| ledger.members.iter().map(of).sum::<u32>();
+        Ok((listings(ledger), total(|member| member.times_late), total(|member| member.times_down)))
+    });
+    let (members, late, dead) = members.await?;
+    let nodes = members
+        .iter()
+        .map(|member| node(member, leader == Some(member.id), reports.get(&member.id).copied()));
+    let simulations = readable(&server, &caller).await?.into_iter().map(|(sim, standing)| {
+        let progress = view.iter().flat_map(|view| &view.simulations).find(|p| p.sim == sim.id);
+        simulation(&sim, &standing, progress)
+    });
+    Ok(Json(json!({
+        "node": server.cluster.node.inspect(|view| view.id).await?,
+        "leader": leader,
+        "planning_s": view.as_ref().map(|view| view.planning_s),
+        "declared_late": late,
+        "declared_dead": dead,
+        "nodes": nodes.collect::<Vec<_>>(),
+        "simulations": simulations.collect::<Vec<_>>(),
+    })))
+}
+
+pub(super) async fn blocks(State(server): State<Shared>, Readable(sim): Readable) -> Answer {
+    let view = coordinators_view(&server).await?;
+    let blocks = view.simulations.iter().filter(|p| p.sim == sim.id).flat_map(|p| &p.blocks);
+    let blocks = blocks.map(|block| {
+        let (low, high) = (sim.seen(block.region.low), sim.seen(block.region.high));
+        json!({"low": low, "high": high, "node": block.runner, "cost": block.cpu_s})
+    });
+    Ok(Json(json!({"blocks": blocks.collect::<Vec<_>>()})))
+}
+
+async fn coordinators_view(server: &Shared) -> Result<Box<Status>> {
+    let silent = |_| Kind::Unavailable.says("the coordinator does not answer this node");
+    let asking = timeout(COORDINATOR_PATIENCE, server.cluster.ask(Request::Status));
+    match asking.await.map_err(silent)?? {
+        Response::Status(view) => Ok(view),
+        _ => unreachable!("asking for the status gives it"),
+    }
+}
+
+fn node(member: &Listing, leads: bool, report: Option<&NodeStatus>) -> Value {
+    let mut node = json!(member);
+    node["leader"] = json!(leads);
+    node["counters"] = report.map_or(json!({}), |report| json!(report.counters));
+    let Some(report) = report else { return node };
+    let (activity, waits_for) = match &report.activity {
+        Activity::Idle => ("idle", &[][..]),
+        Activity::Computing => ("computing", &[][..]),
+        Activity::Flushing => ("flushing", &[][..]),
+        Activity::Waiting(nodes) => ("waiting", &nodes[..]),
+    };
+    node["activity"] = json!(activity);
+    node["waits_for"] = json!(waits_for);
+    node["silent_s"] = json!(report.silent_s);
+    node["load"] = json!(report.load);
+    node["speed"] = json!(report.speed);
+    node
+}
+
+fn simulation(sim: &Subject, standing: &Standing, progress: Option<&Progress>) -> Value {
+    let iterations = progress.iter().flat_map(|progress| &progress.iterations_s);
+    let iterations = iterations.map(|(k, time_s)| json!({"iteration": k, "duration_s": time_s}));
+    let waiting_for = progress.and_then(|progress| {
+        let holdup = progress.holdup.as_ref()?;
+        let its_blocks = progress.blocks.iter().filter(|block| block.runner == holdup.node);
+        Some(json!({
+            "node": holdup.node,
+            "blocks": its_blocks.count(),
+            "reason": holdup.why,
+            "waited_s": holdup.waited_s,
+        }))
+    });
+    let mut entry = outline(sim, standing);
+    entry["iterations"] = iterations.collect();
+    entry["waiting_for"] = waiting_for.into_iter().collect();
+    entry
+}

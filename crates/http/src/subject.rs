@@ -1,0 +1,121 @@
+//! The simulation that a request is about. Finding it checks that the caller may touch it.
+
+use std::sync::Arc;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use stratus_protocol::SimId;
+use stratus_protocol::ledger::{Definition, Simulation};
+
+use crate::access::Caller;
+use crate::error::{Error, Kind, Result};
+use crate::extract::Path;
+use crate::metadata::Metadata;
+use crate::{Server, Shared};
+
+/// What this layer keeps in a definition's `attributes`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Notes {
+    /// How many of the grid's three axes its owner sees.
+    pub dimensions: usize,
+    pub readers: Vec<String>,
+    /// A [`Metadata`], which can be long and is seldom needed.
+    pub metadata: Box<RawValue>,
+}
+
+/// What never changes about a simulation.
+#[derive(Clone, Debug)]
+pub(crate) struct Subject {
+    pub id: SimId,
+    pub name: String,
+    pub definition: Arc<Definition>,
+    pub notes: Notes,
+}
+
+/// The simulation in the path, which the caller may read.
+pub(crate) struct Readable(pub Subject);
+/// The simulation in the path, which the caller may change.
+pub(crate) struct Owned(pub Subject);
+
+impl Notes {
+    pub fn to_attributes(&self) -> String {
+        serde_json::to_string(self).expect("notes are plain data")
+    }
+}
+
+impl Subject {
+    pub fn of(sim: &Simulation) -> Subject {
+        let notes =
+            serde_json::from_str(&sim.definition.attributes).expect("this layer wrote them");
+        Subject { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone(), notes }
+    }
+
+    pub fn is_readable_by(&self, caller: &Caller) -> bool {
+        caller.may_read(&self.definition.owner, &self.notes.readers)
+    }
+
+    pub fn metadata(&self) -> Metadata {
+        serde_json::from_str(self.notes.metadata.get()).expect("it was checked at creation")
+    }
+
+    /// The entries of `all` for the axes that the owner sees.
+    pub fn seen<T: Clone>(&self, all: [T; 3]) -> Vec<T> {
+        all[3 - self.notes.dimensions..].to_vec()
+    }
+
+    pub fn refusal(&self, deed: &str) -> Error {
+        let Subject { name, definition, .. } = self;
+        let owner = &definition.owner;
+        Kind::Forbidden
+            .says(format!("{name:?} belongs to {owner}, and this token may not {deed} it"))
+    }
+
+    async fn find(server: &Server, caller: &Caller, name: String) -> Result<Subject> {
+        let cluster = &server.cluster;
+        if let Some(id) = name.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
+            let found =
+                cluster.find(caller.arrived, move |ledger| Ok(Subject::of(ledger.simulation(id)?)));
+            return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
+        }
+        // In a ledger that is behind, the name may still belong to one that was deleted.
+        cluster.sync(caller.arrived).await?;
+        let missing = Kind::NotFound.says(format!("there is no simulation named '{name:.200}'"));
+        cluster.look(move |ledger| ledger.named(&name).map(Subject::of).ok_or(missing)).await
+    }
+}
+
+/// Puts `value` on the axes that the owner of a grid does not see.
+pub(crate) fn on_three_axes<T: Copy>(seen: &[T], value: T) -> Option<[T; 3]> {
+    [[value; 3].get(seen.len()..)?, seen].concat().try_into().ok()
+}
+
+async fn in_path(parts: &mut Parts, server: &Shared) -> Result<(Subject, Caller)> {
+    #[derive(Deserialize)]
+    struct Named {
+        sim: String,
+    }
+    let Path(Named { sim }) = Path::from_request_parts(parts, server).await?;
+    let caller = parts.extensions.get::<Caller>().expect("the route is guarded").clone();
+    Ok((Subject::find(server, &caller, sim).await?, caller))
+}
+
+impl FromRequestParts<Shared> for Readable {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Shared) -> Result<Self> {
+        let (sim, caller) = in_path(parts, server).await?;
+        if sim.is_readable_by(&caller) { Ok(Readable(sim)) } else { Err(sim.refusal("read")) }
+    }
+}
+
+impl FromRequestParts<Shared> for Owned {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, server: &Shared) -> Result<Self> {
+        let (sim, caller) = in_path(parts, server).await?;
+        let allowed = caller.may_change(&sim.definition.owner);
+        if allowed { Ok(Owned(sim)) } else { Err(sim.refusal("change")) }
+    }
+}

@@ -1,0 +1,211 @@
+//! A committed iteration as a Zarr v3 store: its documents, and the cells behind each chunk.
+
+use std::array::from_fn;
+
+use bytes::Bytes;
+use serde_json::{Map, Value, json};
+use stratus_grid::{Dtype, Grid, Region, Schema};
+
+use crate::metadata::{Attributes, Metadata};
+use crate::subject::on_three_axes;
+
+/// A smaller chunk wastes less round a window's edges; a larger one needs fewer requests.
+const MOST_CHUNK_CELLS: u64 = 1 << 17;
+/// People read columns, so a grid of up to this many levels has them all in each chunk.
+const MOST_CHUNK_LEVELS: u32 = 128;
+
+/// The arrays of one simulation. They follow from its definition, never from its blocks.
+pub(crate) struct Store<'a> {
+    pub grid: &'a Grid,
+    pub dimensions: usize,
+    pub state: &'a Schema,
+}
+
+/// One field's values in one box of the chunk grid.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Chunk {
+    /// The field's place in the state.
+    pub field: usize,
+    /// The cells that exist: at the grid's edge, fewer than the chunk has room for.
+    pub region: Region,
+}
+
+impl Store<'_> {
+    /// The chunk at `key`, such as `u/c/0/3/4`.
+    pub fn chunk(&self, key: &str) -> Option<Chunk> {
+        let (name, indices) = key.split_once("/c/")?;
+        let field = self.state.0.iter().position(|field| field.name == name)?;
+        let indices = indices.split('/').map(str::parse).collect::<Result<Vec<u32>, _>>().ok()?;
+        let indices: [u32; 3] =
+            on_three_axes(&indices, 0).filter(|_| indices.len() == self.dimensions)?;
+        let size = self.chunk_shape();
+        let low = from_fn(|axis| indices[axis].saturating_mul(size[axis]));
+        let high = from_fn(|axis| low[axis].saturating_add(size[axis]));
+        Some(Chunk { field, region: Region { low, high }.intersect(&self.grid.whole())? })
+    }
+
+    /// Lays out a chunk's `values` in the full chunk shape, as Zarr requires at the edges too.
+    pub fn pad(&self, chunk: &Chunk, values: Bytes) -> Bytes {
+        let (low, size) = (chunk.region.low, self.chunk_shape());
+        let full = Region { low, high: from_fn(|axis| low[axis] + size[axis]) };
+        if full == chunk.region {
+            return values;
+        }
+        let value_bytes = self.state.0[chunk.field].dtype.bytes();
+        let runs = values.chunks_exact(chunk.region.extent()[2] as usize * value_bytes);
+        let mut padded = vec![0; full.volume() * value_bytes];
+        for (first, run) in chunk.region.rows().zip(runs) {
+            padded[full.index_of(first) * value_bytes..][..run.len()].copy_from_slice(run);
+        }
+        padded.into()
+    }
+
+    /// The size of a chunk once it is padded.
+    pub fn chunk_bytes(&self, chunk: &Chunk) -> usize {
+        let full = Region { low: [0; 3], high: self.chunk_shape() };
+        full.volume() * self.state.0[chunk.field].dtype.bytes()
+    }
+
+    /// The values at `key`, if it names a coordinate's one chunk.
+    pub fn coordinate(&self, key: &str, metadata: &Metadata) -> Option<Vec<u8>> {
+        let (name, chunk) = key.split_once('/')?;
+        let coordinate = metadata.coordinates.get(name)?;
+        let only_chunk = format!("c{}", "/0".repeat(coordinate.dimensions.len()));
+        coordinate.bytes().filter(|_| chunk == only_chunk)
+    }
+
+    /// The group's document, whose attributes gain `provenance`, or an array's.
+    pub fn document(
+        &self,
+        key: &str,
+        metadata: &Metadata,
+        provenance: Attributes,
+    ) -> Option<Value> {
+        match key.strip_suffix("zarr.json")? {
+            "" => Some(self.group(metadata, provenance)),
+            folder => self.arrays(metadata).remove(folder.strip_suffix('/')?),
+        }
+    }
+
+    fn chunk_shape(&self) -> [u32; 3] {
+        let shape = self.grid.shape();
+        let mut size = shape.map(u32::next_power_of_two);
+        size[0] = shape[0].div_ceil(shape[0].div_ceil(MOST_CHUNK_LEVELS));
+        let clipped = |size: [u32; 3]| from_fn(|axis| size[axis].min(shape[axis]));
+        while clipped(size).map(u64::from).iter().product::<u64>() > MOST_CHUNK_CELLS {
+            size[if size[1] >= size[2] { 1 } else { 2 }] /= 2;
+        }
+        clipped(size)
+    }
+
+    /// A server over HTTP cannot be listed, so without the consolidated copy of the arrays'
+    /// documents, xarray would find an empty dataset.
+    fn group(&self, metadata: &Metadata, provenance: Attributes) -> Value {
+        let mut attributes = metadata.attributes.clone();
+        let mut others: Vec<&str> = metadata.coordinates.keys().map(String::as_str).collect();
+        others.retain(|name| !metadata.dimensions.iter().any(|dimension| dimension == name));
+        if !others.is_empty() {
+            attributes.insert("coordinates".into(), others.join(" ").into());
+        }
+        attributes.extend(provenance);
+        let arrays = self.arrays(metadata);
+        json!({
+            "zarr_format": 3,
+            "node_type": "group",
+            "attributes": attributes,
+            "consolidated_metadata": {"kind": "inline", "must_understand": false, "metadata": arrays},
+        })
+    }
+
+    fn arrays(&self, metadata: &Metadata) -> Map<String, Value> {
+        let seen = |all: [u32; 3]| all[3 - self.dimensions..].to_vec();
+        let (shape, chunk) = (seen(self.grid.shape()), seen(self.chunk_shape()));
+        let fields = self.state.0.iter().map(|field| {
+            let attributes = metadata.fields.get(&field.name).cloned().unwrap_or_default();
+            (
+                field.name.clone(),
+                array(field.dtype, &metadata.dimensions, &shape, &chunk, attributes),
+            )
+        });
+        let coordinates = metadata.coordinates.iter().filter_map(|(name, coordinate)| {
+            let (shape, attributes) =
+                (metadata.shape_of(coordinate, &shape)?, coordinate.attributes.clone());
+            Some((
+                name.clone(),
+                array(coordinate.dtype, &coordinate.dimensions, &shape, &shape, attributes),
+            ))
+        });
+        fields.chain(coordinates).collect()
+    }
+}
+
+fn array(
+    dtype: Dtype,
+    dimensions: &[String],
+    shape: &[u32],
+    chunk_shape: &[u32],
+    mut attributes: Attributes,
+) -> Value {
+    // No value is ever missing, and xarray cannot open an array that has a number here.
+    attributes.remove("_FillValue");
+    let (data_type, fill_value) = match dtype {
+        Dtype::F4 => ("float32", json!("NaN")),
+        Dtype::F8 => ("float64", json!("NaN")),
+        Dtype::I4 => ("int32", json!(0)),
+        Dtype::I8 => ("int64", json!(0)),
+    };
+    json!({
+        "zarr_format": 3,
+        "node_type": "array",
+        "shape": shape,
+        "data_type": data_type,
+        "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": chunk_shape}},
+        "chunk_key_encoding": {"name": "default", "configuration": {"separator": "/"}},
+        "fill_value": fill_value,
+        "codecs": [{"name": "bytes", "configuration": {"endian": "little"}}],
+        "attributes": attributes,
+        "dimension_names": dimensions,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use stratus_grid::Field;
+
+    use super::*;
+
+    fn state() -> Schema {
+        Schema(vec![Field { name: "n".into(), dtype: Dtype::I4 }])
+    }
+
+    #[test]
+    fn keys_beyond_the_grid_or_of_the_wrong_rank_are_not_chunks() {
+        let grid = Grid::new([1, 1000, 1000], [false; 3]).unwrap();
+        let store = Store { grid: &grid, dimensions: 2, state: &state() };
+        assert!(store.chunk("n/c/3/1").is_some());
+        for key in ["n/c/4/1", "n/c/0", "n/c/0/0/0", "m/c/0/0", "n/c/4294967295/0", "n/c/-1/0"] {
+            assert_eq!(store.chunk(key), None, "{key}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn every_cell_is_where_a_reader_looks_for_it(
+            shape in [1..300u32, 1..3000u32, 1..3000u32],
+            pick in any::<[u32; 3]>(),
+        ) {
+            let (grid, state) = (Grid::new(shape, [false; 3]).unwrap(), state());
+            let store = Store { grid: &grid, dimensions: 3, state: &state };
+            let (cell, size) = (from_fn(|axis| pick[axis] % shape[axis]), store.chunk_shape());
+            let [k, j, i] = from_fn(|axis| cell[axis] / size[axis]);
+            let chunk = store.chunk(&format!("n/c/{k}/{j}/{i}")).unwrap();
+            let mut values = vec![0; chunk.region.volume() * 4];
+            values[chunk.region.index_of(cell) * 4] = 1;
+            let padded = store.pad(&chunk, values.into());
+            let full = Region { low: [0; 3], high: size };
+            prop_assert_eq!(padded.len(), full.volume() * 4);
+            prop_assert_eq!(padded[full.index_of(from_fn(|a| cell[a] % size[a])) * 4], 1);
+        }
+    }
+}
