@@ -1,0 +1,152 @@
+//! Whole nodes, each on a thread of its own, with real sockets and files.
+
+#![allow(clippy::unwrap_used)]
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::Path;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use stratus_link::Authority;
+use stratus_node::{Config, Handle, StartError, View};
+use stratus_protocol::{Request, SimId};
+use tokio::sync::oneshot;
+
+struct Node {
+    config: Config,
+    handle: Handle,
+    crash: oneshot::Sender<()>,
+    thread: JoinHandle<Option<Result<(), String>>>,
+}
+
+fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
+    Config {
+        dir: dir.join(name),
+        authority: authority.clone(),
+        listen: "127.0.0.1:0".parse().unwrap(),
+        advertise: None,
+        url: format!("http://{name}"),
+        machine: Some(name.into()),
+        join: Vec::new(),
+        found: false,
+        threads: Some(NonZeroUsize::MIN),
+        memory_bytes: None,
+        disk_bytes: None,
+    }
+}
+
+impl Node {
+    async fn start(config: Config) -> Result<Node, StartError> {
+        let ((started, handle), (crash, crashed)) = (oneshot::channel(), oneshot::channel());
+        let own = config.clone();
+        let thread = std::thread::spawn(move || {
+            stratus_node::runtime(own.threads).unwrap().block_on(async {
+                let (driver, handle) = match stratus_node::start(own).await {
+                    Ok(both) => both,
+                    Err(error) => return started.send(Err(error)).ok().and(None),
+                };
+                started.send(Ok(handle)).ok()?;
+                tokio::select! {
+                    outcome = driver.run() => Some(outcome),
+                    _ = crashed => None,
+                }
+            })
+        });
+        Ok(Node { config, handle: handle.await.unwrap()?, crash, thread })
+    }
+
+    async fn until<T: Send + 'static>(&self, find: fn(&View<'_>) -> Option<T>) -> T {
+        loop {
+            if let Some(found) = self.handle.inspect(find).await.unwrap() {
+                return found;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn address(&self) -> SocketAddr {
+        self.until(|view| Some(view.ledger.member(view.id?).address)).await
+    }
+
+    /// Stops it with no warning, and returns how to start it again with no word of the others.
+    async fn crash(self) -> Config {
+        let listen = self.address().await;
+        drop((self.crash, self.handle));
+        self.thread.join().unwrap();
+        Config { listen, join: Vec::new(), found: false, ..self.config }
+    }
+
+    /// Starts it again, once the threads that it left behind have let go of its folder.
+    async fn restart(config: Config) -> Node {
+        loop {
+            match Node::start(config.clone()).await {
+                Err(StartError::Folder(_, stratus_store::Error::Locked)) => {}
+                other => return other.unwrap(),
+            }
+        }
+    }
+}
+
+/// Nodes that have all joined, the first three of them as voters.
+async fn cluster(dir: &Path, count: usize) -> Vec<Node> {
+    let authority = Authority::generate().unwrap();
+    let founder = Config { found: true, ..config(dir, "0", &authority) };
+    let mut nodes = vec![Node::start(founder).await.unwrap()];
+    let join = vec![nodes[0].address().await.to_string()];
+    for number in 1..count {
+        let joiner = Config { join: join.clone(), ..config(dir, &number.to_string(), &authority) };
+        let node = Node::start(joiner).await.unwrap();
+        node.address().await;
+        nodes.push(node);
+    }
+    for node in &nodes {
+        node.until(|view| (view.ledger.voters.len() == 3).then_some(())).await;
+        assert!(node.handle.ready());
+    }
+    nodes
+}
+
+#[tokio::test]
+async fn the_log_goes_on_when_the_leader_crashes_and_it_finds_its_way_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = cluster(dir.path(), 3).await;
+    let id = nodes[0].until(|view| view.id).await;
+    let config = nodes.remove(0).crash().await;
+    nodes[0].handle.request(Request::Sync).await.unwrap();
+    assert_eq!(Node::restart(config).await.until(|view| view.id).await, id);
+}
+
+#[tokio::test]
+async fn a_node_that_never_voted_finds_the_cluster_again_by_itself() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = cluster(dir.path(), 4).await;
+    while !nodes[3].config.dir.join("seeds").exists() {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    let node = Node::restart(nodes.remove(3).crash().await).await;
+    node.handle.request(Request::Sync).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_drained_leader_hands_over_and_stops() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = cluster(dir.path(), 4).await;
+    let leader = nodes.remove(0);
+    leader.handle.drain();
+    assert_eq!(leader.thread.join().unwrap(), Some(Ok(())));
+    assert!(leader.handle.request(Request::Cancel { sim: SimId(1) }).await.is_err());
+    nodes[0].handle.request(Request::Sync).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_folder_that_is_in_use_or_is_another_clusters_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let ours = Config { found: true, ..config(dir.path(), "0", &Authority::generate().unwrap()) };
+    let node = Node::start(ours.clone()).await.unwrap();
+    let refusal = async |config| Node::start(config).await.err().unwrap().to_string();
+    assert!(refusal(ours.clone()).await.contains("another process"));
+    node.crash().await;
+    let theirs = Config { authority: Authority::generate().unwrap(), ..ours };
+    while !refusal(theirs.clone()).await.contains("its own cluster") {}
+}
