@@ -13,7 +13,7 @@ from stratus import binary
 from stratus.client.initial import InitialLike
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid
-from stratus.model import Model
+from stratus.model import Model, plain
 from stratus.model.problem import Problem
 from stratus.progress import bar
 
@@ -28,15 +28,18 @@ def reference(
     shape: Sequence[int] | None = None,
     periodic: bool | Sequence[bool] | None = None,
     grid: Grid | None = None,
+    compiled: bool = True,
     progress: bool | None = None,
 ) -> xr.Dataset:
     """Runs a model in one process, on the whole grid, with no blocks and no halos.
 
     Args:
-        model: The model. It runs compiled, with the same math functions as on a node.
+        model: The model.
         initial: The state of iteration `start`, in any form that `cluster.simulation` takes.
         batches: `(ack.first_iteration, table)` for each batch, in the order of `ack.sequence`.
         until: The iteration to stop at.
+        compiled: If false, Python itself runs the functions, so that you can step through them.
+            That is slow, and the last bits of `math` functions may then differ from a node's.
 
     Returns:
         That iteration's state. `attrs["statistics"]` maps each declared statistic to a list of its
@@ -45,7 +48,18 @@ def reference(
     if not 0 <= start <= until:
         raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
     problem = Problem.gather(model, initial, batches, shape, periodic, grid)
-    job, pipe = _job(problem, int(start), int(until)), subprocess.PIPE
+    if compiled:
+        cells, statistics = _run(problem, int(start), int(until), progress)
+    else:
+        cells, statistics = plain.run(problem, start, until)
+    return problem.dataset(cells, until, statistics)
+
+
+def _run(
+    problem: Problem, start: int, until: int, progress: bool | None
+) -> tuple[np.ndarray, list[list[int]]]:
+    """Runs in the node's program, which has the same math functions on every machine."""
+    job, pipe = _job(problem, start, until), subprocess.PIPE
     with subprocess.Popen([binary.path(), "reference"], stdin=pipe, stdout=pipe) as process:
         assert process.stdin is not None
         assert process.stdout is not None
@@ -62,8 +76,7 @@ def reference(
             raise
     if process.returncode != 0:
         raise Error(f"The reference ended with status {process.returncode}. Is memory short?")
-    cells = np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape)
-    return problem.dataset(cells, until, statistics)
+    return np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape), statistics
 
 
 def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:

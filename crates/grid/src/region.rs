@@ -22,11 +22,13 @@ pub struct Region {
 
 impl Region {
     /// The length along each axis.
+    #[inline]
     pub fn extent(&self) -> [u32; 3] {
         from_fn(|axis| self.high[axis].saturating_sub(self.low[axis]))
     }
 
     /// The number of cells.
+    #[inline]
     pub fn volume(&self) -> usize {
         self.extent().iter().map(|&length| length as usize).product()
     }
@@ -37,11 +39,13 @@ impl Region {
     }
 
     /// Whether `cell` is inside.
+    #[inline]
     pub fn contains(&self, cell: Cell) -> bool {
         (0..3).all(|axis| self.low[axis] <= cell[axis] && cell[axis] < self.high[axis])
     }
 
     /// Whether all of `other` is inside.
+    #[inline]
     pub fn encloses(&self, other: &Region) -> bool {
         (0..3).all(|axis| self.low[axis] <= other.low[axis] && other.high[axis] <= self.high[axis])
     }
@@ -64,6 +68,7 @@ impl Region {
     }
 
     /// The position of `cell` when the region is laid out in C order.
+    #[inline]
     pub fn index_of(&self, cell: Cell) -> usize {
         let [_, ny, nx] = self.extent().map(|length| length as usize);
         let [z, y, x] = from_fn(|axis| (cell[axis] - self.low[axis]) as usize);
@@ -71,6 +76,7 @@ impl Region {
     }
 
     /// The first cell of each run along x, in C order.
+    #[inline]
     pub fn rows(&self) -> impl Iterator<Item = Cell> + use<> {
         let Region { low, high } = *self;
         (low[0]..high[0]).flat_map(move |z| (low[1]..high[1]).map(move |y| [z, y, low[2]]))

@@ -8,6 +8,9 @@ from stratus.model.folds import Fold, Ordered, Sum
 
 AXES = ("z", "y", "x")
 
+#: An origin is a batch's number, followed by this many bits of row number.
+ROW_BITS = 24
+
 #: A distance in cells along z, y and x.
 Margin = tuple[int, ...]
 

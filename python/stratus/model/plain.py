@@ -1,8 +1,205 @@
-"""Runs a model as plain Python."""
+"""A model run by Python itself, where breakpoints and `print` work. It suits only tiny grids.
 
-from typing import Any
+It shares no code with the compiler or with the nodes, so it is also a check on both.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from stratus.errors import ModelError
+from stratus.model.folds import Max, Min, Sum
+from stratus.model.layout import AXES, ROW_BITS
+
+if TYPE_CHECKING:
+    from stratus.model.problem import Problem
+
+Index = tuple[int, ...]
 
 
 def nearby(obs: Any) -> list[Any]:
-    """The cells of the grid within the model's reach of an observation's nearest cell."""
-    return obs._nearby()
+    """The cells of the grid within the model's reach of an observation's nearest cell, in C order.
+
+    Each is `(k, j, i)`, `(j, i)` or `i`, as the grid has 3, 2 or 1 dimensions. Along a periodic
+    axis they run past the edge, so that `i - obs.x` is still the distance.
+    """
+    return [cell if len(cell) > 1 else cell[0] for cell in obs._surroundings.cells()]
+
+
+class _Surroundings:
+    """The cells within some reach of a centre."""
+
+    def __init__(self, problem: "Problem", centre: Index, reach: Sequence[int]) -> None:
+        self.grid, self.centre, self.reach = problem.grid, centre, tuple(reach[-len(centre) :])
+        sides = zip(self.grid.shape, self.grid.periodic, strict=True)
+        self.edges = [(-math.inf, math.inf) if wraps else (0, n - 1) for n, wraps in sides]
+
+    def cells(self) -> Iterator[Index]:
+        spans = (range(c - r, c + r + 1) for c, r in zip(self.centre, self.reach, strict=True))
+        return (cell for cell in itertools.product(*spans) if self.clamp(cell) == cell)
+
+    def require(self, place: Any, verb: str) -> Any:
+        """`place`, which may be a number, numbers or one tuple, as a tuple within reach."""
+        place = tuple(np.ravel(place).tolist())
+        offset = [p - c for p, c in zip(place, self.centre, strict=True)]
+        if not all(abs(cells) <= most for cells, most in zip(offset, self.reach, strict=True)):
+            raise IndexError(f"{verb} a cell {offset} away, beyond its reach of {list(self.reach)}")
+        return place
+
+    def clamp(self, place: Any) -> Any:
+        return tuple(
+            min(max(p, low), high) for p, (low, high) in zip(place, self.edges, strict=True)
+        )
+
+    def wrap(self, cell: Index) -> Index:
+        return tuple(index % n for index, n in zip(cell, self.grid.shape, strict=True))
+
+
+class _State:
+    def __init__(self, step: "_Step", near: _Surroundings) -> None:
+        self._cells, self._near = step.cells, near
+        self.iteration, self.shape = step.iteration, step.cells.shape
+        self.parameters = step.model.parameters
+
+    def __getitem__(self, index: Any) -> SimpleNamespace:
+        return SimpleNamespace(**self._fields(self._near.clamp(self._near.require(index, "read"))))
+
+    def _fields(self, cell: Index) -> dict[str, Any]:
+        return _as_python(self._cells[self._near.wrap(cell)])
+
+    def interpolate(self, *place: Any) -> SimpleNamespace:
+        near = self._near
+        position = getattr(place[0], "_position", None) or near.clamp(near.require(place, "read"))
+
+        def along(outer: Index) -> dict[str, float]:
+            if len(outer) == len(position):
+                return {name: float(value) for name, value in self._fields(outer).items()}
+            p, (first, last) = position[len(outer)], near.edges[len(outer)]
+            low = int(max(min(math.floor(p), last - 1), first))
+            a, b = along((*outer, low)), along((*outer, int(min(low + 1, last))))
+            return {name: a[name] + (p - low) * (b[name] - a[name]) for name in a}
+
+        return SimpleNamespace(**along(()))
+
+
+class _Emit:
+    def __init__(self, step: "_Step", near: _Surroundings) -> None:
+        self._step, self._near = step, near
+
+    def __call__(self, *index: Any, **values: float) -> None:
+        cell = self._near.require(index, "emitted to")
+        if self._near.clamp(cell) == cell:
+            checked = _checked(values, self._step.model.transition)
+            self._step.received[self._near.wrap(cell)].append(checked)
+
+    def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
+        for cell in self._near.cells():
+            along = zip(itertools.cycle(windows), cell, obs._position)
+            weight = math.prod(float(window(abs(index - p))) for window, index, p in along)
+            self(*cell, **{name: weight * value for name, value in values.items()})
+
+    def statistics(self, **values: float) -> None:
+        for name, quanta in _checked(values, self._step.model.statistics).items():
+            self._step.statistics[name] += quanta
+
+
+class _Step:
+    """One iteration."""
+
+    def __init__(self, problem: "Problem", cells: np.ndarray, iteration: int) -> None:
+        self.problem, self.model, self.cells = problem, problem.model, cells
+        self.layout, self.iteration = self.model.layout(cells.ndim), iteration
+        self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
+        self.statistics = dict.fromkeys(self.model.statistics, 0)
+
+    def trigger(self, row: np.void) -> None:
+        obs = SimpleNamespace(**_as_python(row))
+        obs._position = tuple(float(getattr(obs, axis)) for axis in AXES[-self.cells.ndim :])
+        centre = tuple(math.floor(p + 0.5) for p in obs._position)
+        obs._surroundings = _Surroundings(self.problem, centre, self.layout.emit)
+        state = _State(self, _Surroundings(self.problem, centre, self.layout.read))
+        sequence, number = divmod(obs._origin, 1 << ROW_BITS)
+        with self._blaming(f"the trigger of the observation in row {number} of batch {sequence}"):
+            if self.model.trigger_function:
+                self.model.trigger_function(obs, state, _Emit(self, obs._surroundings))
+
+    def aggregate(self, index: Index, new: np.ndarray) -> None:
+        place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
+        cell = SimpleNamespace(**_as_python(self.cells[index]), **place, iteration=self.iteration)
+        state = _State(self, _Surroundings(self.problem, index, self.layout.neighbours))
+        function: Any = self.model.aggregate_function
+        with self._blaming("the aggregate of cell (z={z}, y={y}, x={x})".format(**place)):
+            function(*[cell, self._total(index), state][: function.__code__.co_argcount])
+            with np.errstate(over="ignore"):
+                new[index] = tuple(getattr(cell, name) for name in self.model.state)
+            _checked(_as_python(new[index]), dict.fromkeys(self.model.state))
+
+    def _total(self, index: Index) -> Any:
+        received, folds = self.received[index], self.model.transition
+        if self.layout.ordered:
+            records = [tuple(values.get(name, 0) for name in folds) for values in received]
+            return np.array(records, [(name, "f8") for name in folds]).view(np.recarray)
+        total = SimpleNamespace()
+        for name, fold in folds.items():
+            setattr(total, name, _fold(name, fold, [got[name] for got in received if name in got]))
+        return total
+
+    @contextmanager
+    def _blaming(self, culprit: str) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:
+            message = f"The model failed in iteration {self.iteration}, in {culprit}: {error!r}"
+            # With the original frames, a debugger opens at the line that failed.
+            raise ModelError(message).with_traceback(error.__traceback__) from None
+
+
+def _as_python(record: Any) -> dict[str, Any]:
+    return dict(zip(record.dtype.names, record.item(), strict=True))
+
+
+def _checked(values: dict[str, Any], folds: dict[str, Any]) -> dict[str, Any]:
+    """The values as floats; for a sum, as whole quanta."""
+    checked: dict[str, Any] = {}
+    for name, value in values.items():
+        fold, checked[name] = folds[name], float(value)
+        if not math.isfinite(value):
+            raise ValueError(f"`{name}` is {value}, which is not finite")
+        if isinstance(fold, Sum):
+            checked[name] = round(float(value) / fold.quantum)
+            if abs(checked[name]) >= 2**63:
+                raise OverflowError(f"`{name}` is {value}, which overflows its sum")
+    return checked
+
+
+def _fold(name: str, fold: Any, values: list[Any]) -> float:
+    def signed_zeros_differ(value: float) -> tuple[float, float]:
+        return value, math.copysign(1, value)
+
+    if isinstance(fold, Min):
+        return min(values, default=math.inf, key=signed_zeros_differ)
+    if isinstance(fold, Max):
+        return max(values, default=-math.inf, key=signed_zeros_differ)
+    if not -(2**63) <= sum(values) < 2**63:
+        raise OverflowError(f"the total of `{name}` overflowed")
+    return float(sum(values)) * fold.quantum
+
+
+def run(problem: "Problem", start: int, until: int) -> tuple[np.ndarray, list[list[int]]]:
+    """The cells of iteration `until`, and each iteration's statistics in quanta."""
+    cells, statistics, lifetime = problem.cells, [], problem.model.lifetime or math.inf
+    for iteration in range(start + 1, until + 1):
+        step, cells = _Step(problem, cells, iteration), np.empty_like(cells)
+        for first_iteration, rows in problem.batches:
+            for row in rows if 0 <= iteration - first_iteration < lifetime else ():
+                step.trigger(row)
+        for index in np.ndindex(cells.shape):
+            step.aggregate(index, cells)
+        statistics.append(list(step.statistics.values()))
+    return cells, statistics

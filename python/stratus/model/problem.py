@@ -14,10 +14,7 @@ from stratus.client.initial import Initial, InitialLike
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 from stratus.model.definition import Model
-from stratus.model.layout import AXES, record_dtype
-
-#: An origin is a batch's number, followed by this many bits of row number.
-ROW_BITS = 24
+from stratus.model.layout import AXES, ROW_BITS, record_dtype
 
 
 @dataclass(frozen=True)

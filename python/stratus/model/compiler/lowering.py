@@ -38,7 +38,8 @@ class ModelLower(lowering.Lower):
         if not self.is_users or isinstance(inst, ir.Return):
             return super().lower_inst(inst)
         if isinstance(inst, ir.Print):
-            raise Mistake("nodes cannot print. Use `stratus.step` to run it as Python.", self.loc)
+            advice = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
+            raise Mistake(advice, self.loc)
         if isinstance(inst, RAISES):
             self._fail(self._site(_describe_raise(inst)))
             return self.builder.unreachable()

@@ -1,0 +1,89 @@
+//! Times the storm's step on one core, for blocks of several sizes and densities.
+//!
+//! `cargo run --release -p stratus-kernel --example speed [-- storm_in_a_loop]`
+//!
+//! A transition's time is the whole step's, over 125 for each observation that lies in the block.
+//! So it includes aggregating, and the observations that are gathered from round about.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use stratus_grid::{Cells, Grid, Origin, Region};
+use stratus_kernel::{Input, Kernel, Model};
+
+/// As many as the main job has batches in a cycle.
+const RUNS: usize = 12;
+/// Observations to a cell in the main job.
+const IN_THE_STORM: f64 = 6.0;
+const IN_THE_CALM: f64 = 0.03;
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let name = std::env::args().nth(1).unwrap_or_else(|| "storm".into());
+    let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
+    let model: Model = serde_json::from_slice(&std::fs::read(path)?)?;
+    let started = Instant::now();
+    let kernel = stratus_kernel::load(&model)?;
+    println!("loaded in {:.1?}", started.elapsed());
+    println!("block          observations a cell   ms a step   ns a cell   ns a transition");
+    for (extent, rim, density) in [
+        ([6; 3], 8, IN_THE_STORM),
+        ([16; 3], 8, IN_THE_STORM),
+        ([46; 3], 8, IN_THE_STORM),
+        ([46; 3], 0, IN_THE_STORM),
+        ([50, 90, 70], 8, IN_THE_CALM),
+        ([50, 90, 70], 8, 0.0),
+    ] {
+        let grid = Grid::new(extent.map(|cells| cells + 2 * rim), [false; 3])?;
+        let region = Region { low: [rim; 3], high: extent.map(|cells| cells + rim) };
+        let ns = fastest_step_ns(&*kernel, &grid, region, density)?;
+        let cell_ns = ns / region.volume() as f64;
+        let label = if rim == 0 { "whole grid".into() } else { format!("{extent:?}") };
+        let (ms, transition_ns) = (ns / 1e6, cell_ns / density / 125.0);
+        println!("{label:14} {density:19} {ms:11.3} {cell_ns:11.2} {transition_ns:17.3}");
+    }
+    Ok(())
+}
+
+fn fastest_step_ns(
+    kernel: &dyn Kernel,
+    grid: &Grid,
+    region: Region,
+    density: f64,
+) -> Result<f64, stratus_kernel::Failure> {
+    let mut seed = 1_u64;
+    let mut random = || {
+        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (seed >> 40) as f32 / (1 << 24) as f32
+    };
+    let values = (0..4 * grid.whole().volume()).flat_map(|_| (20.0 * random()).to_le_bytes());
+    let state = &[Cells::new(grid.whole(), Vec::from_iter(values))];
+    let near = grid.surroundings(&region, [2; 3])[0];
+    let count = (density * grid.whole().volume() as f64) as usize / RUNS;
+    let observations = &[(); RUNS].map(|()| run(grid, near, count, &mut random));
+
+    let (input, started) =
+        (Input { grid, region, iteration: 1, state, observations }, Instant::now());
+    let mut fastest = f64::INFINITY;
+    while started.elapsed().as_secs() < 1 {
+        let step = Instant::now();
+        kernel.step(&input, &[])?;
+        fastest = fastest.min(step.elapsed().as_nanos() as f64);
+    }
+    Ok(fastest)
+}
+
+/// Those of `count` uniform observations that lie in `near`, in key order.
+fn run(grid: &Grid, near: Region, count: usize, random: &mut impl FnMut() -> f32) -> Bytes {
+    let mut rows = Vec::new();
+    for _ in 0..count {
+        let place = grid.shape().map(|cells| random() * (cells - 1) as f32);
+        let cell = place.map(|along| (f64::from(along) + 0.5) as u32);
+        let fields = place.into_iter().chain([0.1, 0.6, 0.8, 20.0 * random(), 50.0 * random()]);
+        let row = Origin::new(0, 0).to_bytes().into_iter().chain(fields.flat_map(f32::to_le_bytes));
+        if near.contains(cell) {
+            rows.push((grid.key(cell), Vec::from_iter(row)));
+        }
+    }
+    rows.sort();
+    rows.into_iter().flat_map(|(_, row)| row).collect()
+}

@@ -1,0 +1,131 @@
+//! A module that no compiler of ours would write can fail its own step, and do nothing else.
+#![cfg(feature = "wasm")]
+
+use proptest::prelude::*;
+use stratus_grid::{Cells, Dtype, Field, Grid, Origin};
+use stratus_kernel::{Failure, Input, Model, Outcome, check, load};
+
+const IMPORTS: &str = r#"
+    (import "env" "__linear_memory" (memory 0))
+    (import "env" "flush" (func $flush (param i32)))
+    (import "env" "fail" (func $fail (param i32 i32 i64 i64 i64)))"#;
+/// The address of the log, or of the cells to be made.
+const OUTPUT: &str = "(i32.load offset=176 (local.get 0))";
+
+fn storm() -> Model {
+    serde_json::from_str(include_str!("specimens/storm.json")).expect("the specimen is a model")
+}
+
+fn module(extra: &str, trigger: &str, aggregate: &str) -> Model {
+    let text = format!(
+        r#"(module {IMPORTS} {extra}
+            (func $trigger (export "trigger") (param i32) (result i32) {trigger} {OUTPUT})
+            (func (export "aggregate") (param i32) {aggregate}))"#
+    );
+    Model { module: wat::parse_str(text).expect("the text is valid").into(), ..storm() }
+}
+
+fn step(model: &Model) -> Result<Outcome, Failure> {
+    let grid = &Grid::new([3, 4, 5], [false, false, true]).expect("the shape is small");
+    let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
+    let observations = &[[&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into()];
+    load(model)?.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
+}
+
+#[track_caller]
+fn assert_fails(model: &Model, certain: bool, saying: &str) {
+    let failure = step(model).expect_err("it must fail");
+    assert!(failure.certain == certain && failure.message.contains(saying), "{failure:?}");
+}
+
+#[test]
+fn an_endless_loop_is_stopped_but_not_for_certain() {
+    let model = module("", "(loop (br 0))", "");
+    assert_fails(&model, false, "row 9 of batch 4 did not return");
+}
+
+#[test]
+fn a_trap_is_a_certain_failure() {
+    assert_fails(&module("", "", "(i32.store (i32.const -4) (i32.const 1))"), true, "crashed");
+    assert_fails(&module("", "unreachable", ""), true, "in iteration 3, the trigger");
+    assert_fails(&module("", "(drop (call $trigger (local.get 0)))", ""), true, "recursed");
+}
+
+#[test]
+fn a_module_cannot_grow_its_memory() {
+    let grown = "(if (i32.ne (memory.grow (i32.const 1)) (i32.const -1)) (then unreachable))";
+    step(&module("", grown, "")).unwrap();
+}
+
+#[test]
+fn a_module_is_refused_if_it_wants_the_host_or_a_state_of_its_own() {
+    for extra in [
+        r#"(import "wasi_snapshot_preview1" "fd_write" (func))"#,
+        r#"(import "env" "system" (func))"#,
+        r#"(import "env" "__indirect_function_table" (table 100000000 funcref))"#,
+        "(global (mut i32) (i32.const 0))",
+        "(table 1 funcref)",
+        "(memory 1)",
+        "(func $first) (start $first)",
+    ] {
+        assert!(check(&module(extra, "", "")).is_err(), "{extra}");
+    }
+    assert_fails(&module(r#"(import "env" "exp" (func))"#, "", ""), true, "not valid");
+}
+
+#[test]
+fn a_nan_never_reaches_the_state() {
+    let model = module("", "", &format!("(f32.store offset=20 {OUTPUT} (f32.const nan))"));
+    assert_fails(&model, true, "cell (z=0, y=0, x=1) left `v` as NaN");
+}
+
+#[test]
+fn impossible_arguments_to_the_host_are_failures() {
+    assert_fails(&module("", "(call $flush (i32.const -1))", ""), true, "malformed");
+    assert_fails(&module("", "(return (i32.const 0))", ""), true, "malformed");
+    let fail = "(i64.store (local.get 0) (i64.const -1))
+        (call $fail (i32.const 99) (i32.const -1) (i64.const 0) (i64.const 0) (i64.const 0))";
+    assert_fails(&module("", fail, ""), true, "failed");
+    assert_fails(&module("", "", fail), true, "failed");
+}
+
+#[test]
+fn a_declaration_that_makes_no_sense_is_refused() {
+    let changes: [fn(&mut Model); 8] = [
+        |model| model.state.0.clear(),
+        |model| model.state.0.push(Field { name: "u".into(), dtype: Dtype::F4 }),
+        |model| model.state.0[0].name = "../u".into(),
+        |model| model.observation.0.truncate(2),
+        |model| model.reach.read[1] = u32::MAX,
+        |model| model.ordered = true,
+        |model| model.lifetime = Some(0),
+        |model| model.statistics[0].quantum = f64::NAN,
+    ];
+    for change in changes {
+        let mut model = storm();
+        change(&mut model);
+        assert!(check(&model).unwrap_err().certain);
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_log_can_crash_the_host(
+        words in prop::collection::vec(
+            prop_oneof![0..3_i64, any::<i64>(), any::<f64>().prop_map(|x| x.to_bits() as i64)],
+            0..64,
+        ),
+    ) {
+        let store = |(n, word)| format!("(i64.store offset={} {OUTPUT} (i64.const {word}))", 8 * n);
+        let stores: String = words.iter().enumerate().map(store).collect();
+        let end = format!("(return (i32.add {OUTPUT} (i32.const {})))", 8 * words.len());
+        let _ = step(&module("", &(stores + &end), ""));
+    }
+
+    #[test]
+    fn no_damaged_module_can_crash_the_host(place: prop::sample::Index, byte: u8) {
+        let mut module = storm().module.to_vec();
+        *place.get_mut(&mut module) = byte;
+        let _ = load(&Model { module: module.into(), ..storm() });
+    }
+}

@@ -1,0 +1,151 @@
+"""Models that between them use every feature. The kernel crate's tests run them, compiled.
+
+After changing one, or the compiler's output: `python tests/model/specimens.py`.
+"""
+
+import copy
+import json
+from pathlib import Path
+
+from stratus import Max, Min, Model, Ordered, Sum, nearby
+from stratus.models.storm import storm, window
+
+storm_in_a_loop = copy.copy(storm)
+
+
+@storm_in_a_loop.trigger
+def _(obs, state, emit):
+    here = state.interpolate(obs)
+    miss = obs.vr - ((obs.ex * here.u + obs.ey * here.v) + obs.ez * here.w)
+    u, v, w, dbz = miss * obs.ex, miss * obs.ey, miss * obs.ez, obs.dbz - here.dbz
+    for k, j, i in nearby(obs):
+        wt = (window(abs(k - obs.z)) * window(abs(j - obs.y))) * window(abs(i - obs.x))
+        emit(k, j, i, u=wt * u, v=wt * v, w=wt * w, dbz=wt * dbz, weight=wt)
+    emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
+
+
+def slope(distance):
+    return 1.5 - distance
+
+
+#: Every fold and type, unequal reaches, and reads by both functions.
+mixed = Model(
+    state={"count": "i4", "low": "f8", "high": "f4", "mean": "f8", "seen": "i8"},
+    observation={"x": "f8", "value": "f4", "kind": "i4"},
+    transition={"count": Sum(1), "low": Min(), "high": Max(), "pull": Sum(0.001)},
+    statistics={"count": Sum(1), "value": Sum()},
+    reach=(1, 2, 3),
+    read=(2, 2, 3),
+    neighbours=(3, 1, 2),
+    lifetime=None,
+)
+
+
+@mixed.trigger
+def _(obs, state, emit):
+    emit.statistics(count=1, value=obs.value)
+    for k, j, i in nearby(obs):
+        emit(k, j, i, count=1, low=obs.value - state[k + 1, j, i].mean)
+    if obs.kind % 2:
+        emit.spread(obs, slope, window, slope, high=obs.value, pull=state.interpolate(obs).high)
+
+
+@mixed.aggregate
+def _(cell, total, state):
+    k, j, i = cell.z, cell.y, cell.x
+    cell.count = int(total.count)
+    cell.low, cell.high = min(cell.low, total.low), max(-1.0, total.high)
+    upstream = state.interpolate(k + 0.25, j - 1, i - 1.5).mean
+    cell.mean = (upstream + state[k - 3, j + 1, i + 2].low + total.pull) / 3
+    cell.seen += cell.iteration * (k + 10 * j + 100 * i) + state[k + 3, j, i].count
+
+
+#: A turn of its loop depends on those before, through a list, so no block may skip any.
+running = Model({"t": "f8"}, {"value": "f4"}, {"t": Sum()}, reach=(2, 1, 1))
+
+
+@running.trigger
+def _(obs, state, emit):
+    turns = [0]
+    for k, j, i in nearby(obs):
+        turns[0] += 1
+        emit(k, j, i, t=turns[0])
+
+
+@running.aggregate
+def _(cell, total):
+    cell.t += total.t
+
+
+#: Each of these loops has some other reason why it must not be clipped to a block.
+carrying = copy.copy(running)
+
+
+@carrying.trigger
+def _(obs, state, emit):
+    left, last = obs.value, 0
+    for k, j, i in nearby(obs):
+        left *= 0.9
+        emit(k, j, i, t=left)
+    for k, j, i in nearby(obs):
+        if k > obs.z and i > obs.x:
+            break
+        emit(k, j, i, t=1)
+    for k, j, i in nearby(obs):
+        emit(k, i - int(obs.x + 0.5) + int(obs.y + 0.5), i, t=j - obs.y)
+    for cell in nearby(obs):
+        last = cell[2]
+        emit(cell, t=2)
+    for k, j, i in nearby(obs):
+        emit(k, j, i, t=last - obs.x)
+        for cell in nearby(obs):
+            emit(cell, t=0.125 * (i - cell[2]))
+
+
+#: Any change in the order of a cell's transitions changes its answer.
+ordered = Model({"t": "f8"}, {"value": "f4"}, {"value": Ordered(), "gain": Ordered()}, (1, 2, 1))
+
+
+@ordered.trigger
+def _(obs, state, emit):
+    for k, j, i in nearby(obs):
+        emit(k, j, i, value=obs.value + (i - obs.x), gain=0.3)
+    emit.spread(obs, slope, value=obs.value, gain=0.1)
+
+
+@ordered.aggregate
+def _(cell, total):
+    for transition in total:
+        cell.t += transition.gain * (transition.value - cell.t)
+
+
+#: With values from -1 to 1, its partial sums often overflow, and its totals sometimes do.
+brimming = Model({"t": "f8"}, {"value": "f4"}, {"t": Sum(2**-62)}, reach=1)
+
+
+@brimming.trigger
+def _(obs, state, emit):
+    emit.spread(obs, lambda distance: 1.0, t=obs.value)
+
+
+@brimming.aggregate
+def _(cell, total):
+    cell.t = total.t
+
+
+SPECIMENS = {
+    "storm": storm,
+    "storm_in_a_loop": storm_in_a_loop,
+    "mixed": mixed,
+    "running": running,
+    "carrying": carrying,
+    "ordered": ordered,
+    "brimming": brimming,
+}
+
+if __name__ == "__main__":
+    folder = Path(__file__).parents[2] / "crates/kernel/tests/specimens"
+    for name, model in SPECIMENS.items():
+        compiled = model.compile().to_json()
+        del compiled["source"]
+        (folder / f"{name}.json").write_text(json.dumps(compiled) + "\n")
