@@ -20,16 +20,18 @@ use crate::voter::Voter;
 const RETRY: Duration = Duration::from_millis(200);
 /// How long a wide quorum waits for the rest, each of whom allows for one more bad disk.
 const GRACE: Duration = Duration::from_millis(500);
-/// How long a restarted sole voter waits for silent seeds, which might show that its disk is old.
+/// A restarted sole voter can learn that it no longer is one only from others. Any that is
+/// running calls within this time, whether it leads, is canvassing or is about to.
+const SOLE_WAIT: Duration = ELECTION_TIMEOUT.saturating_mul(2);
+/// How long it waits for seeds that are silent.
 const SOLE_GRACE: Duration = Duration::from_secs(5);
 
 /// Sets the time of an incarnation's first canvass.
 pub(crate) fn prepare(voter: &Voter) {
     let voters = voter.me.log.membership().voter_ids().count();
     let mut standing = lock(&voter.me.standing);
-    // Only by hearing from others can a sole voter learn that it no longer is one.
     if !standing.proven {
-        standing.stand_after(if voters > 1 { RETRY } else { ELECTION_TIMEOUT });
+        standing.stand_after(if voters > 1 { RETRY } else { SOLE_WAIT });
     }
 }
 
@@ -159,6 +161,12 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
         return Some(Status::Refusing(
             "this disk is from when its node was the only voter, and others hold a newer log. \
              Start the other voters, which will catch it up"
+                .into(),
+        ));
+    }
+    if outdated && tally.has_quorum() {
+        return Some(Status::Waiting(
+            "another node knows of a newer log than this one. Start every node that has voted"
                 .into(),
         ));
     }

@@ -6,14 +6,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures_util::future::BoxFuture;
+use redb::StorageBackend;
+use redb::backends::FileBackend;
 use tokio::sync::oneshot;
 
 /// Holds one redb file, which is replaced atomically. Every method but `run` may block.
 pub trait Disk: Send + Sync + 'static {
     /// The whole file, if there is one.
     fn read(&self) -> io::Result<Option<Vec<u8>>>;
-    /// Starts an empty database beside the file, in place of any earlier draft.
-    fn draft(&self, builder: &redb::Builder) -> io::Result<redb::Database>;
+    /// Starts an empty file beside it, in place of any earlier draft.
+    fn draft(&self) -> io::Result<Box<dyn StorageBackend>>;
     /// Durably makes the draft, which stays open, the file.
     fn publish(&self) -> io::Result<()>;
     /// Keeps the file's present contents for an operator, since they are about to be replaced.
@@ -59,11 +61,11 @@ impl Disk for Folder {
         unless_missing(fs::read(self.0.join(Self::FILE)))
     }
 
-    fn draft(&self, builder: &redb::Builder) -> io::Result<redb::Database> {
+    fn draft(&self) -> io::Result<Box<dyn StorageBackend>> {
         fs::create_dir_all(&self.0)?;
         let path = self.0.join(Self::DRAFT);
         unless_missing(fs::remove_file(&path))?;
-        builder.create(path).map_err(io::Error::other)
+        Ok(Box::new(FileBackend::new(File::create_new(path)?)))
     }
 
     fn publish(&self) -> io::Result<()> {

@@ -11,6 +11,7 @@ use redb::{Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefin
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::disk::Disk;
+use crate::pages::Pages;
 use crate::types::{Entry, Seat, Snapshot, SnapshotMeta, Vote};
 
 type Table = TableDefinition<'static, u64, &'static [u8]>;
@@ -64,7 +65,8 @@ impl Contents {
 
     /// Atomically replaces the disk's file.
     pub fn write(self, disk: &dyn Disk) -> io::Result<Database> {
-        let database = disk.draft(&builder())?;
+        let database = builder().create_with_backend(Pages::new(disk.draft()?));
+        let database = database.map_err(io::Error::other)?;
         let mut changes = Vec::from_iter(self.vote.map(Change::Vote));
         changes.extend(self.snapshot.map(Change::Snapshot));
         changes.push(Change::Append(self.entries));

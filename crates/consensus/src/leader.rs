@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use futures_util::future::{BoxFuture, OptionFuture};
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
-use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
-use openraft::raft::{Precondition, WriteOption};
+use openraft::raft::WriteOption;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::message::{Admission, Reply, Request};
-use crate::peers::{ASK_DEADLINE, FLUSH_DEADLINE};
+use crate::peers::ASK_DEADLINE;
+use crate::reshape::{Change, Reshape};
 use crate::roll::{FRESH, Moment, Roll};
 use crate::roster::{self, Health, Member, Step};
 use crate::standing::ELECTION_TIMEOUT;
@@ -79,7 +79,7 @@ struct Leader<'a> {
     /// One call at a time goes to each address, so its reports arrive in order.
     calling: BTreeSet<SocketAddr>,
     /// The one change of membership in progress.
-    change: Option<BoxFuture<'a, ()>>,
+    change: Option<Change<'a>>,
     recruits: u64,
     /// The commit at each of the latest calls of the roll, oldest first.
     commits: Vec<Option<LogId>>,
@@ -213,57 +213,23 @@ impl<'a> Leader<'a> {
         let membership = stored.membership();
         let moved = members.iter().filter(|m| membership.get_node(&m.id) != Some(&m.address));
         let moved = BTreeMap::from_iter(moved.map(|member| (member.id, member.address)));
-        let change = if let [_, .., goal] = &membership.get_joint_config()[..] {
-            ChangeMembers::ReplaceAllVoters(goal.clone())
+        let reshape = Reshape { voter: self.voter, term: self.term, from: stored.clone() };
+        self.change = if let [_, goal] = &membership.get_joint_config()[..] {
+            Some(reshape.finish_change_to(goal.clone()))
         } else if !moved.is_empty() {
-            ChangeMembers::SetNodes(moved)
+            Some(reshape.readdress(moved))
         } else {
             match roster::next_step(members, wanted, self.voter.me.peers.id) {
                 Some(Step::HandOver) => return true,
-                Some(Step::Dismiss(id)) => ChangeMembers::RemoveNodes([id].into()),
-                Some(Step::SetVoters(ids)) => ChangeMembers::ReplaceAllVoters(ids),
+                Some(Step::Dismiss(id)) => Some(reshape.dismiss(id)),
+                Some(Step::SetVoters(goal)) => Some(reshape.start_change_to(goal)),
                 None => {
-                    self.recruit(stored, roster::vacancies(members, wanted), committed);
-                    return false;
+                    let vacant = roster::vacancies(members, wanted);
+                    reshape.recruit(vacant, &self.roll, &mut self.recruits, committed)
                 }
             }
         };
-        self.change = Some(commit(self.voter, self.term, *stored.log_id(), change).boxed());
         false
-    }
-
-    /// Seats the vacant nodes that answer, and makes them learners.
-    fn recruit(
-        &mut self,
-        stored: &StoredMembership,
-        vacant: Vec<SocketAddr>,
-        since: Option<LogId>,
-    ) {
-        let (voter, term, cluster) = (self.voter, self.term, self.voter.me.peers.cluster);
-        let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
-        for address in vacant {
-            let Some(report) = self.roll.confirmed(address, stored.membership()) else { continue };
-            if report.voter_in(cluster).is_none_or(|id| stored.membership().get_node(&id).is_none())
-            {
-                self.recruits += 1;
-                let id = VoterId { term, serial: self.recruits };
-                let seat = Seat { cluster, voter: Some(id), since };
-                ids.insert(address, id);
-                calls.insert(address, Request::Seat(report.incarnation, seat));
-            }
-        }
-        if calls.is_empty() {
-            return;
-        }
-        let after = *stored.log_id();
-        let recruit = async move {
-            let seated = voter.me.peers.gather(calls, FLUSH_DEADLINE, |_| None).await;
-            let learners = BTreeMap::from_iter(seated.into_keys().map(|at| (ids[&at], at)));
-            if !learners.is_empty() {
-                commit(voter, term, after, ChangeMembers::AddNodes(learners)).await;
-            }
-        };
-        self.change = Some(recruit.boxed());
     }
 
     /// `settled` is the commit, if membership is at rest.
@@ -329,22 +295,5 @@ async fn let_catch_up(voter: &Voter, heir: VoterId) {
     let until = Instant::now() + ELECTION_TIMEOUT / 2;
     while matched(voter, heir) < voter.me.log.last() && Instant::now() < until {
         sleep(TICK / 5).await;
-    }
-}
-
-/// A change that fails is decided afresh at the next call of the roll.
-async fn commit(
-    voter: &Voter,
-    term: u64,
-    after: Option<LogId>,
-    change: ChangeMembers<VoterId, SocketAddr>,
-) {
-    tracing::info!(term, %change, "changing membership");
-    let preconditions = [
-        Precondition::CommittedLeaderId { committed_leader_id: term.into() },
-        Precondition::LastMembershipLogId { last_membership_log_id: after },
-    ];
-    if let Err(error) = voter.raft.change_membership_if(change, false, preconditions).await {
-        tracing::debug!(%error, "membership did not change");
     }
 }

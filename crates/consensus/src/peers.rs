@@ -11,7 +11,7 @@ use futures_util::future::BoxFuture;
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{Instant, timeout, timeout_at};
 
-use crate::message::{Envelope, Reply, Report, Request, encode};
+use crate::message::{Envelope, Position, Reply, Report, Request, encode};
 use crate::types::{ClusterId, Membership, VoterId, lock};
 
 /// Carries a request to [`Consensus::handle`](crate::Consensus::handle) on another node.
@@ -104,10 +104,16 @@ impl Peers {
         if let Reply::Refused(why) = reply {
             return Err(io::Error::other(why));
         }
-        if let Some(id) = reply.report().and_then(|report| report.voter_in(self.cluster)) {
-            self.saw(id, to);
-        }
+        reply.report().inspect(|report| self.learn(to, report));
         Ok(reply)
+    }
+
+    fn learn(&self, from: SocketAddr, report: &Report) {
+        let Some(id) = report.voter_in(self.cluster) else { return };
+        self.saw(id, from);
+        if let Some(Position { led: true, leader: Some(address), vote, .. }) = report.position {
+            self.saw(vote.leader_id.voted_for, address);
+        }
     }
 
     /// Calls many at once. After each reply, `patience` may limit the wait for the rest.

@@ -50,6 +50,8 @@ pub(crate) struct Standing {
     deferred: bool,
     /// Late messages from a leader that has resigned do not renew loyalty.
     resigned_term: u64,
+    /// Nor do the last messages of one that seems to have died.
+    deaf_until: Duration,
 }
 
 impl Standing {
@@ -65,6 +67,7 @@ impl Standing {
             stand_at: Duration::ZERO,
             deferred: false,
             resigned_term: 0,
+            deaf_until: Duration::ZERO,
         }
     }
 
@@ -87,7 +90,7 @@ impl Standing {
     }
 
     pub fn heard_leader(&mut self, term: u64) {
-        if term > self.resigned_term {
+        if term > self.resigned_term && self.clock.now() >= self.deaf_until {
             self.loyal_until = self.clock.now() + LOYALTY;
             self.obstacle = None;
             self.stand_after(ELECTION_TIMEOUT);
@@ -102,7 +105,7 @@ impl Standing {
     /// Gives a rival time to flush its vote. Only once, since the rival may be deaf.
     pub fn defer(&mut self) {
         if !self.deferred {
-            self.stand_at = self.stand_at.max(self.clock.now() + ELECTION_TIMEOUT / 2);
+            self.stand_at = self.stand_at.max(self.clock.now() + ELECTION_TIMEOUT);
             self.deferred = true;
         }
     }
@@ -110,6 +113,7 @@ impl Standing {
     pub fn leader_is_gone(&mut self) {
         if self.is_led() {
             self.loyal_until = Duration::ZERO;
+            self.deaf_until = self.clock.now() + STAGGER / 2;
             self.stand_after(Duration::ZERO);
         }
     }

@@ -48,11 +48,11 @@ impl fmt::Display for VoterId {
 
 /// Drawn at random when a cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ClusterId(pub u128);
+pub(crate) struct ClusterId(pub [u8; 16]);
 
 /// Drawn at random each time a disk is opened: a counter would go back with an old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnation(pub u128);
+pub(crate) struct Incarnation(pub [u8; 16]);
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

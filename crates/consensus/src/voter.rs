@@ -185,6 +185,7 @@ impl Voter {
 
     pub fn report(&self) -> Report {
         let Identity { incarnation, seat, peers, log, standing } = &*self.me;
+        let leader = self.leader();
         let mut standing = lock(standing);
         let position = Position {
             vote: log.vote(),
@@ -192,6 +193,7 @@ impl Voter {
             proven: standing.proven,
             admitted_by: standing.admission.map(|admission| admission.leader),
             led: standing.is_led(),
+            leader,
             may_stand: log.may_stand(peers.id),
         };
         Report { incarnation: *incarnation, seat: Some(*seat), position: Some(position) }

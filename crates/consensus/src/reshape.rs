@@ -1,0 +1,116 @@
+//! A leader's changes of membership, one log entry at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use openraft::raft::Precondition;
+use openraft::{ChangeMembers, EntryPayload};
+
+use crate::message::Request;
+use crate::peers::FLUSH_DEADLINE;
+use crate::roll::Roll;
+use crate::types::{LogId, Membership, Seat, StoredMembership, Types, VoterId};
+use crate::voter::Voter;
+
+/// Ends when it has committed or failed. One that fails is decided afresh.
+pub(crate) type Change<'a> = BoxFuture<'a, ()>;
+
+/// Makes one change to a committed membership, which must still be the latest.
+pub(crate) struct Reshape<'a> {
+    pub voter: &'a Voter,
+    pub term: u64,
+    pub from: StoredMembership,
+}
+
+impl<'a> Reshape<'a> {
+    fn voters(&self) -> BTreeSet<VoterId> {
+        self.from.voter_ids().collect()
+    }
+
+    fn nodes(&self) -> BTreeMap<VoterId, SocketAddr> {
+        self.from.membership().nodes().map(|(&id, &address)| (id, address)).collect()
+    }
+
+    /// Always through a joint membership. openraft would skip it whenever old and new majorities
+    /// share a voter, but if that one's disk went back, the old voters could elect without news of
+    /// the change.
+    pub fn start_change_to(self, goal: BTreeSet<VoterId>) -> Change<'a> {
+        let (sets, nodes) = (vec![self.voters(), goal], self.nodes());
+        self.append(sets, nodes).boxed()
+    }
+
+    /// Those who leave become learners, and are dismissed as such.
+    pub fn finish_change_to(self, goal: BTreeSet<VoterId>) -> Change<'a> {
+        let nodes = self.nodes();
+        self.append(vec![goal], nodes).boxed()
+    }
+
+    pub fn dismiss(self, learner: VoterId) -> Change<'a> {
+        let (sets, mut nodes) = (vec![self.voters()], self.nodes());
+        nodes.remove(&learner);
+        self.append(sets, nodes).boxed()
+    }
+
+    pub fn readdress(self, moved: BTreeMap<VoterId, SocketAddr>) -> Change<'a> {
+        let change = async move {
+            let (raft, change) = (&self.voter.raft, ChangeMembers::SetNodes(moved));
+            tracing::info!(term = self.term, %change, "recording new addresses");
+            raft.change_membership_if(change, true, self.preconditions()).await.ok();
+        };
+        change.boxed()
+    }
+
+    /// Seats the vacant nodes that answer, each under a fresh id, and makes them learners.
+    pub fn recruit(
+        self,
+        vacant: Vec<SocketAddr>,
+        roll: &Roll,
+        recruits: &mut u64,
+        since: Option<LogId>,
+    ) -> Option<Change<'a>> {
+        let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
+        let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
+        for address in vacant {
+            let Some(report) = roll.confirmed(address, self.from.membership()) else { continue };
+            if report.voter_in(peers.cluster).is_none_or(|id| !nodes.contains_key(&id)) {
+                *recruits += 1;
+                let id = VoterId { term: self.term, serial: *recruits };
+                let seat = Seat { cluster: peers.cluster, voter: Some(id), since };
+                ids.insert(address, id);
+                calls.insert(address, Request::Seat(report.incarnation, seat));
+            }
+        }
+        if calls.is_empty() {
+            return None;
+        }
+        let change = async move {
+            let seated = peers.gather(calls, FLUSH_DEADLINE, |_| None).await;
+            if !seated.is_empty() {
+                nodes.extend(seated.into_keys().map(|address| (ids[&address], address)));
+                let sets = vec![self.voters()];
+                self.append(sets, nodes).await;
+            }
+        };
+        Some(change.boxed())
+    }
+
+    fn preconditions(&self) -> [Precondition<Types>; 2] {
+        [
+            Precondition::CommittedLeaderId { committed_leader_id: self.term.into() },
+            Precondition::LastMembershipLogId { last_membership_log_id: *self.from.log_id() },
+        ]
+    }
+
+    async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, SocketAddr>) {
+        let membership = Membership::new(sets, nodes).expect("every voter is a member");
+        tracing::info!(term = self.term, %membership, "changing membership");
+        let raft = &self.voter.raft;
+        let appended =
+            raft.append_membership(membership, EntryPayload::Blank, self.preconditions());
+        if let Err(error) = appended.await {
+            tracing::debug!(%error, "membership did not change");
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! No applied command is ever lost, reordered or forked, on any voter or in any event stream.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io;
+use std::sync::Once;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_consensus::StateMachine;
+
+/// A leader numbers its proposals from 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
+pub struct Proposal {
+    pub term: u64,
+    pub number: u64,
+}
+
+impl Proposal {
+    pub fn encode(self, padding: usize) -> Bytes {
+        let mut bytes = postcard::to_stdvec(&self).expect("plain data");
+        bytes.resize(bytes.len() + padding, 0xab);
+        bytes.into()
+    }
+}
+
+/// A hash of every command so far, with its index.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Chain {
+    length: usize,
+    hash: u64,
+    index: u64,
+    last: Proposal,
+}
+
+#[derive(Default)]
+struct Record {
+    /// The chain after each command, as first applied by anyone.
+    history: Vec<Chain>,
+    /// How many commands each leader began with.
+    leaders: BTreeMap<u64, usize>,
+    violations: BTreeSet<String>,
+}
+
+thread_local! {
+    /// A simulation keeps to one thread, and its state machines are made by `Default`.
+    static RECORD: RefCell<Record> = RefCell::default();
+}
+
+pub fn begin() {
+    // tokio would swallow a panic in a task, which in a release build stops the node.
+    static HOOK: Once = Once::new();
+    HOOK.call_once(|| {
+        let print = std::panic::take_hook();
+        std::panic::set_hook(Box::new(move |panic| {
+            violation(panic.to_string());
+            print(panic);
+        }));
+    });
+    RECORD.take();
+}
+
+pub fn violation(what: String) {
+    RECORD.with_borrow_mut(|record| record.violations.insert(what));
+}
+
+pub fn assert_sound() {
+    let violations = RECORD.with_borrow_mut(|record| std::mem::take(&mut record.violations));
+    assert!(violations.is_empty(), "{}", violations.first().expect("one"));
+}
+
+pub fn applied() -> usize {
+    RECORD.with_borrow(|record| record.history.len())
+}
+
+pub fn elections() -> usize {
+    RECORD.with_borrow(|record| record.leaders.len())
+}
+
+/// Equal for two runs only if they applied the same commands at the same indexes.
+pub fn fingerprint() -> u64 {
+    RECORD.with_borrow(|record| record.history.last().map_or(0, |chain| chain.hash))
+}
+
+/// A leader starts from everything that any earlier term applied, and owns its term.
+pub fn leading(term: u64, chain: &Chain) {
+    let (earlier, rival) = RECORD.with_borrow_mut(|record| {
+        let earlier = record.history.partition_point(|chain| chain.last.term < term);
+        (earlier, record.leaders.insert(term, chain.length))
+    });
+    if rival.is_some() {
+        violation(format!("forked: term {term} has two leaders"));
+    }
+    if chain.length < earlier {
+        violation(format!("lost: term {term} began with {} of {earlier} commands", chain.length));
+    }
+}
+
+impl StateMachine for Chain {
+    const LOG_BYTES: usize = 20_000;
+
+    fn apply(&mut self, index: u64, command: &[u8]) {
+        let proposal: Proposal = postcard::from_bytes(command).expect("a proposal");
+        let number = if proposal.term == self.last.term { self.last.number + 1 } else { 0 };
+        if index <= self.index || proposal.term < self.last.term || proposal.number != number {
+            violation(format!("reordered: {proposal:?} at {index} follows {self:?}"));
+        }
+        let mut hasher = DefaultHasher::new();
+        (self.hash, index, command).hash(&mut hasher);
+        *self = Self { length: self.length + 1, hash: hasher.finish(), index, last: proposal };
+        let first = RECORD.with_borrow_mut(|record| {
+            if record.history.len() < self.length {
+                record.history.push(*self);
+            }
+            record.history[self.length - 1]
+        });
+        if first != *self {
+            violation(format!("forked: {self:?} was first {first:?}"));
+        }
+    }
+
+    fn snapshot(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("plain data").into()
+    }
+
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        postcard::from_bytes(snapshot).map_err(io::Error::other)
+    }
+}

@@ -1,0 +1,262 @@
+//! Draws faults from a seed, with never more bad disks at once than are promised to be survived.
+
+use std::sync::LazyLock;
+
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+use stratus_consensus::Status;
+
+use crate::checker;
+use crate::world::{NODES, World};
+
+const FAULTS: usize = 40;
+const COPIES_KEPT: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    Restart,
+    CutPower,
+    CutPowerDuringWrite,
+    CutAllPower,
+    Pause,
+    Throttle,
+    SkewClock,
+    Partition,
+    CutOneWay,
+    Flap,
+    Hold,
+    SlowDisk,
+    FailFlushes,
+    FalseHint,
+    HandOver,
+    ChangeVoters,
+    CopyDisk,
+    SpoilDisk,
+    Ambush,
+    Mend,
+}
+
+const MIX: [Fault; 21] = {
+    use Fault::*;
+    [
+        Kill,
+        Restart,
+        CutPower,
+        CutPowerDuringWrite,
+        CutAllPower,
+        Pause,
+        Throttle,
+        SkewClock,
+        Partition,
+        CutOneWay,
+        Flap,
+        Hold,
+        SlowDisk,
+        FailFlushes,
+        FalseHint,
+        HandOver,
+        ChangeVoters,
+        CopyDisk,
+        SpoilDisk,
+        Ambush,
+        Mend,
+    ]
+};
+
+/// A voter's disk from another cluster of three, on a thread of its own to have its own checker.
+static FOREIGN: LazyLock<Option<Vec<u8>>> = LazyLock::new(|| {
+    std::thread::spawn(|| World::new(0, 3).copy_disk(1)).join().expect("a calm cluster")
+});
+
+struct Nemesis {
+    world: World,
+    /// A sole voter survives no bad disk, nor do others survive a copy made while it was sole.
+    sole: bool,
+    /// The node whose disk was spoiled, until the cluster has made good the loss.
+    spoiled: Option<usize>,
+    copies: Vec<(usize, Option<Vec<u8>>)>,
+}
+
+/// Panics on a violation. Returns a fingerprint of the history.
+pub fn run(seed: u64) -> u64 {
+    let voters = [3, 5, 2, 3, 5, 3, 5, 1][seed as usize % 8];
+    let mut world = World::new(seed, voters);
+    let rng = &mut world.rng;
+    world.seeded = rng.random();
+    world.network.loss = *[0.0, 0.0, 0.01, 0.1].choose(rng).expect("a rate");
+    world.network.strays = *[0.0, 0.002, 0.02].choose(rng).expect("a rate");
+    world.network.slowest_ms = *[2, 10, 60].choose(rng).expect("a delay");
+    // Each seed leaves out some faults, so that the others can go deep.
+    let mut mix = Vec::from_iter(MIX.into_iter().filter(|_| rng.random_ratio(2, 3)));
+    mix.extend([Fault::Mend; 3]);
+    let mut nemesis = Nemesis { world, sole: voters == 1, spoiled: None, copies: Vec::new() };
+    for _ in 0..FAULTS {
+        let fault = *mix.choose(&mut nemesis.world.rng).expect("a fault");
+        nemesis.inflict(fault);
+        let longest_ms = *[20, 300, 1500, 4000].choose(&mut nemesis.world.rng).expect("a wait");
+        nemesis.wait(longest_ms);
+    }
+    nemesis.world.heal();
+    checker::fingerprint()
+}
+
+impl Nemesis {
+    fn wait(&mut self, longest_ms: u64) {
+        let ms = self.world.rng.random_range(0..longest_ms);
+        self.world.run_for(ms);
+        let Some(node) = self.spoiled.filter(|_| self.world.is_settled()) else { return };
+        if self.world.wanted.contains(&node) {
+            self.spoiled = None;
+        } else if let Some(Status::Idle | Status::Damaged(_)) = self.world.status(node) {
+            // It has forgotten that it ever voted, which counts against any copy that remembers.
+            self.spoiled = None;
+            self.copies.clear();
+        }
+    }
+
+    /// Most often a voter, and often the leader.
+    fn victim(&mut self) -> usize {
+        let leader = self.world.leader();
+        let World { rng, wanted, .. } = &mut self.world;
+        match (rng.random_range(0..8), leader) {
+            (0..3, Some(leader)) => leader,
+            (7, _) => rng.random_range(0..NODES),
+            _ => *wanted.choose(rng).expect("a voter"),
+        }
+    }
+
+    fn some_nodes(&mut self) -> Vec<usize> {
+        (0..NODES).filter(|_| self.world.rng.random()).collect()
+    }
+
+    fn inflict(&mut self, fault: Fault) {
+        let (victim, some) = (self.victim(), self.some_nodes());
+        let world = &mut self.world;
+        tracing::info!(world.now_ms, ?fault, victim, ?some, ?world.wanted);
+        let (rng, node) = (&mut world.rng, &mut world.nodes[victim]);
+        match fault {
+            Fault::Kill => {
+                world.kill(victim);
+                some.iter().for_each(|&hearer| world.hint(hearer, victim));
+            }
+            Fault::Restart => {
+                world.kill(victim);
+                world.start(victim);
+            }
+            Fault::CutPower => world.cut_power(victim),
+            Fault::CutPowerDuringWrite => node.disk.drive().fuse = Some(rng.random_range(1..40)),
+            Fault::CutAllPower => {
+                world.cut_all_power();
+                some.iter().for_each(|&number| world.start(number));
+            }
+            Fault::Pause => node.paused_until_ms = world.now_ms + rng.random_range(0..6000),
+            Fault::Throttle => node.throttled = !node.throttled,
+            Fault::SkewClock => {
+                node.step_ms = rng.random_range(1..20);
+                node.process.iter().for_each(|p| p.skip(rng.random_range(0..200_000_000)));
+            }
+            Fault::Partition => world.isolate(&some),
+            Fault::CutOneWay if rng.random() => world.cut_one_way(&[victim], &some),
+            Fault::CutOneWay => world.cut_one_way(&some, &[victim]),
+            Fault::Flap => self.flap(victim),
+            Fault::Hold => {
+                let links = Vec::from_iter(some.iter().map(|&to| world.link(victim, to)));
+                world.network.held.extend(links);
+            }
+            Fault::SlowDisk => node.disk.drive().slowest_flush_ms = rng.random_range(0..900),
+            Fault::FailFlushes => node.disk.drive().failing = true,
+            Fault::FalseHint => some.iter().for_each(|&hearer| world.hint(hearer, victim)),
+            Fault::HandOver => node.process.iter().for_each(|p| p.consensus.hand_over()),
+            Fault::ChangeVoters => self.change_voters(),
+            Fault::CopyDisk => self.copy(victim),
+            Fault::SpoilDisk => self.spoil(victim),
+            Fault::Ambush => self.ambush(),
+            Fault::Mend => self.mend(),
+        }
+    }
+
+    fn mend(&mut self) {
+        self.world.network.heal();
+        self.world.nodes.iter().for_each(|node| node.disk.drive().failing = false);
+        self.world.start_all();
+    }
+
+    fn flap(&mut self, victim: usize) {
+        for _ in 0..4 {
+            let before = self.world.network.cut.clone();
+            self.world.isolate(&[victim]);
+            self.wait(1800);
+            self.world.network.cut = before;
+            self.wait(400);
+        }
+    }
+
+    fn change_voters(&mut self) {
+        let World { rng, wanted, .. } = &mut self.world;
+        let count = if self.sole || rng.random() { wanted.len() } else { rng.random_range(2..=5) };
+        let mut nodes = Vec::from_iter(0..NODES);
+        nodes.shuffle(rng);
+        nodes.sort_by_cached_key(|node| !wanted.contains(node) || rng.random_ratio(1, 3));
+        *wanted = nodes[..count].to_vec();
+    }
+
+    fn copy(&mut self, node: usize) {
+        if self.copies.len() == COPIES_KEPT {
+            self.copies.remove(self.world.rng.random_range(0..COPIES_KEPT));
+        }
+        self.copies.push((node, self.world.copy_disk(node)));
+    }
+
+    fn may_spoil(&self, node: usize) -> bool {
+        !self.sole && self.spoiled.is_none_or(|spoiled| spoiled == node)
+    }
+
+    fn spoil(&mut self, node: usize) {
+        if !self.may_spoil(node) {
+            return;
+        }
+        self.spoiled = Some(node);
+        let world = &mut self.world;
+        let copies = Vec::from_iter(self.copies.iter().filter(|(of, _)| *of == node));
+        let kind = world.rng.random_range(0..6);
+        tracing::info!(node, kind, copies = copies.len(), "spoiling");
+        match (kind, copies.choose(&mut world.rng)) {
+            (0..3, Some((_, image))) => world.swap_disk(node, image.clone()),
+            (3, _) => world.swap_disk(node, FOREIGN.clone()),
+            (4, _) => {
+                world.kill(node);
+                world.nodes[node].disk.drive().corrupt();
+            }
+            _ => world.swap_disk(node, None),
+        }
+        if world.rng.random_ratio(1, 4) {
+            world.cut_all_power();
+            world.start_all();
+        }
+        world.start(node);
+    }
+
+    /// Lets a bare majority commit, turns back the disk of one of them, and offers it to the rest.
+    fn ambush(&mut self) {
+        self.mend();
+        self.wait(4000);
+        let mut voters = self.world.followers();
+        voters.shuffle(&mut self.world.rng);
+        voters.splice(..0, self.world.leader());
+        voters.truncate(voters.len() / 2 + 1);
+        let traitor = voters[self.world.rng.random_range(0..voters.len())];
+        let image = self.world.copy_disk(traitor);
+        self.world.isolate(&voters);
+        self.wait(1500);
+        if self.may_spoil(traitor) {
+            tracing::info!(traitor, ?voters, "ambush");
+            self.spoiled = Some(traitor);
+            self.world.swap_disk(traitor, image);
+            self.world.network.heal();
+            voters.retain(|&voter| voter != traitor);
+            self.world.isolate(&voters);
+            self.world.start(traitor);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! One run of a node: the real `Consensus` on a runtime and a clock of its own.
+//!
+//! Dropping the runtime is a kill, and not driving it is a pause.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratus_consensus::{Config, Consensus, Event, StateMachine};
+use tokio::runtime::Runtime;
+use tokio::sync::mpsc::Receiver;
+
+use crate::checker::{self, Chain, Proposal};
+use crate::disk::Disk;
+use crate::network::{Body, Caller, Port};
+
+/// What a leading node knows from its events.
+pub struct Reign {
+    pub term: u64,
+    pub voters: Vec<SocketAddr>,
+    replica: Chain,
+    proposed: u64,
+}
+
+pub struct Process {
+    pub consensus: Consensus,
+    pub reign: Option<Reign>,
+    events: Receiver<Event>,
+    port: Port,
+    runtime: Runtime,
+}
+
+impl Process {
+    pub fn start(config: Config, disk: Disk, port: Port) -> Self {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_time().start_paused(true).build().expect("a runtime");
+        let started = runtime.block_on(Consensus::start::<Chain>(config, disk, port.clone()));
+        let (consensus, events) = started.expect("founding is not interrupted");
+        Self { consensus, reign: None, events, port, runtime }
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        self.runtime.block_on(async { tokio::time::sleep(Duration::from_millis(ms)).await });
+        while let Ok(event) = self.events.try_recv() {
+            self.hear(event);
+        }
+    }
+
+    /// Moves its clock, with nothing run in between.
+    pub fn skip(&self, ms: u64) {
+        self.runtime.block_on(tokio::time::advance(Duration::from_millis(ms)));
+    }
+
+    pub fn stop(&self) {
+        self.runtime.block_on(self.consensus.stop());
+    }
+
+    pub fn serve(&self, from: SocketAddr, request: Bytes, caller: Caller) {
+        let (consensus, port) = (self.consensus.clone(), self.port.clone());
+        self.runtime.spawn(async move {
+            port.send(from, Body::Reply(Ok(consensus.handle(request).await)), caller);
+        });
+    }
+
+    pub fn with<T>(&self, act: impl FnOnce(&Consensus) -> T) -> T {
+        let _clock = self.runtime.enter();
+        act(&self.consensus)
+    }
+
+    pub fn propose(&mut self, padding: usize) {
+        let Some(Reign { term, proposed, .. }) = &mut self.reign else { return };
+        self.consensus.propose(*term, Proposal { term: *term, number: *proposed }.encode(padding));
+        *proposed += 1;
+    }
+
+    fn hear(&mut self, event: Event) {
+        match (event, &mut self.reign) {
+            (Event::Leading { term, snapshot, .. }, None) => {
+                let replica = Chain::restore(&snapshot).expect("a snapshot");
+                checker::leading(term, &replica);
+                self.reign = Some(Reign { term, voters: Vec::new(), replica, proposed: 0 });
+            }
+            (Event::Applied { index, command }, Some(reign)) => {
+                reign.replica.apply(index, &command)
+            }
+            (Event::Voters(voters), Some(reign)) => reign.voters = voters,
+            (Event::Deposed, Some(_)) => self.reign = None,
+            (Event::LeaderIs(_), _) => {}
+            (event, _) => checker::violation(format!("out of place: {event:?}")),
+        }
+    }
+}

@@ -1,0 +1,259 @@
+//! One test for each claim of `docs/consensus.md` about bad disks.
+
+use stratus_consensus::Status;
+
+use crate::checker;
+use crate::world::{NODES, World};
+
+/// Long enough for many elections.
+const WATCH_MS: u64 = 15_000;
+
+fn assert_stalls(world: &mut World) {
+    world.run_for(500);
+    let before = (checker::applied(), checker::elections());
+    world.run_for(WATCH_MS);
+    assert_eq!((checker::applied(), checker::elections()), before);
+}
+
+/// Commits on `majority` alone, and stops everything. Returns each disk from before that.
+fn commit_only_on(world: &mut World, majority: &[usize]) -> Vec<Option<Vec<u8>>> {
+    let old = (0..NODES).map(|node| world.copy_disk(node)).collect();
+    world.isolate(majority);
+    world.run_for(1000);
+    world.cut_all_power();
+    world.network.heal();
+    old
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_lagging_voter_to_lead() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(1);
+    world.isolate(&[0, 1]);
+    world.run_for(1000);
+    world.kill(0);
+    world.swap_disk(1, old);
+    world.network.heal();
+    world.start(1);
+    assert_stalls(&mut world);
+    assert!(matches!(world.status(1), Some(Status::Waiting(why)) if why.contains("10.0.0.0:1")));
+    world.heal();
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_deposed_leader_to_commit() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(1);
+    world.nodes[0].paused_until_ms = u64::MAX;
+    world.isolate(&[0]);
+    world.until("a successor", |world| world.leader() != Some(0));
+    world.commit();
+    world.kill(2);
+    world.swap_disk(1, old);
+    world.network.heal();
+    world.start(1);
+    world.nodes[0].paused_until_ms = 0;
+    assert_stalls(&mut world);
+    world.heal();
+}
+
+#[test]
+fn any_one_bad_disk_is_survived_when_all_restart_together() {
+    for (voters, majority) in [(2, &[0, 1][..]), (3, &[0, 1]), (4, &[0, 1, 2]), (5, &[0, 1, 2])] {
+        for (bad, kind) in majority.iter().flat_map(|&bad| (0..3).map(move |kind| (bad, kind))) {
+            let mut world = World::new(kind, voters);
+            let old = commit_only_on(&mut world, majority);
+            match kind {
+                0 => world.swap_disk(bad, old[bad].clone()),
+                1 => world.swap_disk(bad, None),
+                _ => world.nodes[bad].disk.drive().corrupt(),
+            }
+            // The good disks that hold the commits come back last.
+            (0..NODES).filter(|n| *n == bad || !majority.contains(n)).for_each(|n| world.start(n));
+            assert_stalls(&mut world);
+            world.heal();
+        }
+    }
+}
+
+#[test]
+fn five_voters_restart_with_one_missing_and_another_old() {
+    let mut world = World::new(0, 5);
+    let old = commit_only_on(&mut world, &[0, 1, 2]);
+    world.swap_disk(1, old[1].clone());
+    (1..NODES).for_each(|node| world.start(node));
+    world.commit();
+}
+
+#[test]
+fn five_voters_survive_two_empty_disks() {
+    let mut world = World::new(0, 5);
+    commit_only_on(&mut world, &[0, 1, 2]);
+    world.swap_disk(0, None);
+    world.swap_disk(1, None);
+    [0, 1, 3, 4].into_iter().for_each(|node| world.start(node));
+    assert_stalls(&mut world);
+    world.heal();
+}
+
+#[test]
+fn five_voters_that_all_answer_survive_two_old_disks() {
+    let mut world = World::new(0, 5);
+    let old = commit_only_on(&mut world, &[0, 3, 4]);
+    world.swap_disk(0, old[0].clone());
+    world.swap_disk(3, old[3].clone());
+    world.heal();
+}
+
+#[test]
+fn five_voters_replace_two_machines_destroyed_at_once() {
+    let mut world = World::new(0, 5);
+    world.cut_power(0);
+    world.cut_power(1);
+    world.wanted = vec![2, 3, 4, 5, 6];
+    world.settle();
+}
+
+#[test]
+fn voters_refuse_to_go_on_when_a_majority_of_disks_is_lost() {
+    for (voters, lost) in [(3, 2), (4, 2), (5, 3)] {
+        let mut world = World::new(0, voters);
+        let disks = Vec::from_iter((0..lost).map(|node| world.copy_disk(node)));
+        world.cut_all_power();
+        (0..lost).for_each(|node| world.swap_disk(node, None));
+        world.start_all();
+        assert_stalls(&mut world);
+        let expected = format!("{lost} of {voters} voters have lost their disks");
+        assert!(
+            matches!(world.status(lost), Some(Status::Refusing(why)) if why.contains(&expected))
+        );
+        disks.into_iter().enumerate().for_each(|(node, disk)| world.swap_disk(node, disk));
+        world.heal();
+    }
+}
+
+#[test]
+fn a_disk_from_when_its_node_was_the_only_voter_is_caught_by_those_it_hears() {
+    let mut world = World::new(0, 1);
+    let old = world.copy_disk(0);
+    world.wanted = vec![0, 1, 2];
+    world.settle();
+    world.cut_all_power();
+    world.swap_disk(0, old);
+    world.start(0);
+    world.start(1);
+    assert_stalls(&mut world);
+    assert!(matches!(world.status(0), Some(Status::Refusing(_))));
+    world.heal();
+}
+
+#[test]
+fn an_old_disk_does_not_undo_a_change_of_one_voter() {
+    for (voters, wanted) in [(2, vec![0, 3]), (3, vec![0, 1, 2, 3]), (4, vec![0, 1, 2, 3, 4])] {
+        let mut world = World::new(0, voters);
+        world.wanted = wanted;
+        let recruit = *world.wanted.last().expect("a recruit");
+        world.until("a learner", |world| world.status(recruit) == Some(Status::Following));
+        // The fewest that could commit the change, if it took a single entry.
+        let majority = Vec::from_iter((0..world.wanted.len() / 2).chain([recruit]));
+        let old = commit_only_on(&mut world, &majority);
+        world.swap_disk(0, old[0].clone());
+        (0..NODES).filter(|n| *n == 0 || !majority.contains(n)).for_each(|n| world.start(n));
+        world.run_for(WATCH_MS);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_retired_voter_vetoes_an_old_disk_that_remembers_it() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(0);
+    world.cut_power(2);
+    world.wanted = vec![0, 3, 4];
+    world.settle();
+    world.until("retirement", |world| world.status(1) == Some(Status::Idle));
+    world.cut_all_power();
+    world.swap_disk(0, old);
+    [0, 1, 2].into_iter().for_each(|node| world.start(node));
+    assert_stalls(&mut world);
+    world.heal();
+    world.until("retirement", |world| world.status(2) == Some(Status::Idle));
+}
+
+#[test]
+fn a_vote_that_was_forgotten_before_the_ballot_closed_does_not_count() {
+    let [leader, candidate, forgetful, late, loyal] = [0, 1, 2, 3, 4];
+    let mut world = World::new(0, 5);
+    world.proposing = false;
+    world.run_for(500);
+    let old = world.copy_disk(forgetful);
+    let flushes = |world: &World, node: usize| world.nodes[node].disk.drive().flushes;
+    let before = [candidate, forgetful].map(|node| flushes(&world, node));
+
+    world.isolate(&[leader, loyal]);
+    world.run_for(20);
+    world.nodes[candidate].disk.drive().slowest_flush_ms = 50;
+    [candidate, forgetful, late].into_iter().for_each(|node| world.hint(node, leader));
+    world.until("a candidate", |world| flushes(world, candidate) > before[0]);
+    world.network.held.insert(world.link(candidate, late));
+    world.until("a vote", |world| flushes(world, forgetful) > before[1]);
+    world.run_for(50);
+
+    world.swap_disk(forgetful, old);
+    world.network.cut.clear();
+    world.isolate(&[candidate]);
+    world.start(forgetful);
+    world.until("admission", |world| world.status(forgetful) == Some(Status::Following));
+    world.network.cut.clear();
+    world.isolate(&[candidate, late]);
+    world.proposing = true;
+    world.commit();
+
+    world.kill(leader);
+    world.hint(late, leader);
+    world.network.held.clear();
+    world.run_for(100);
+    world.network.heal();
+    world.commit();
+    world.heal();
+}
+
+#[test]
+fn a_sole_voter_outlasts_a_disk_that_fails_for_a_while() {
+    let mut world = World::new(0, 1);
+    world.nodes[0].disk.drive().failing = true;
+    assert_stalls(&mut world);
+    assert!(matches!(world.status(0), Some(Status::Failing(_))));
+    world.nodes[0].disk.drive().failing = false;
+    world.commit();
+    world.cut_power(0);
+    world.heal();
+}
+
+#[test]
+fn voters_that_all_move_find_each_other_from_seeds() {
+    for voters in [1, 2, 3, 5] {
+        let mut world = World::new(0, voters);
+        world.seeded = true;
+        world.cut_all_power();
+        world.nodes.iter_mut().for_each(|node| node.address.set_port(2));
+        world.heal();
+        // The new addresses are now in the log.
+        world.run_for(1000);
+        world.seeded = false;
+        world.cut_all_power();
+        world.heal();
+    }
+}
+
+#[test]
+fn voters_that_swap_addresses_find_each_other_from_seeds() {
+    for voters in [1, 2, 3, 5] {
+        let mut world = World::new(0, voters);
+        world.seeded = true;
+        world.cut_all_power();
+        let addresses = Vec::from_iter(world.nodes.iter().map(|node| node.address));
+        (0..NODES).for_each(|node| world.nodes[node].address = addresses[(node + 1) % NODES]);
+        world.heal();
+    }
+}

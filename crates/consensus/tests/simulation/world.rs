@@ -1,0 +1,282 @@
+//! A few nodes, stepped in turn, with whichever lead proposing all the time.
+
+use std::io;
+use std::net::SocketAddr;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use stratus_consensus::{Config, Status};
+use tracing_subscriber::EnvFilter;
+
+use crate::checker;
+use crate::disk::Disk;
+use crate::network::{Body, Network, Packet};
+use crate::process::Process;
+
+pub const NODES: usize = 7;
+const STEP_MS: u64 = 5;
+/// What a healthy cluster has not done in this much simulated time, it never will.
+const PATIENCE_MS: u64 = 60_000;
+
+pub struct Node {
+    pub address: SocketAddr,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    /// A machine without power refuses no connection.
+    powered: bool,
+    pub paused_until_ms: u64,
+    /// Stopped for 90 ms in every 100.
+    pub throttled: bool,
+    /// How far its clock moves in a step.
+    pub step_ms: u64,
+    missed_ms: u64,
+}
+
+pub struct World {
+    pub rng: StdRng,
+    pub now_ms: u64,
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub wanted: Vec<usize>,
+    /// Whether restarted nodes are told every node's address.
+    pub seeded: bool,
+    pub proposing: bool,
+    pub longest_command: usize,
+}
+
+impl Node {
+    fn is_asleep(&self, now_ms: u64) -> bool {
+        now_ms < self.paused_until_ms || (self.throttled && now_ms % 100 >= 10)
+    }
+}
+
+impl World {
+    /// Node 0 founds the cluster, which has settled on nodes `0..voters`.
+    pub fn new(seed: u64, voters: usize) -> Self {
+        let logs = tracing_subscriber::fmt().without_time().with_test_writer();
+        logs.with_env_filter(EnvFilter::try_from_default_env().unwrap_or("off".into()))
+            .try_init()
+            .ok();
+        checker::begin();
+        let mut rng = StdRng::seed_from_u64(seed);
+        let node = |number| Node {
+            address: ([10, 0, 0, number as u8], 1).into(),
+            disk: Disk::new(rng.random()),
+            process: None,
+            powered: true,
+            paused_until_ms: 0,
+            throttled: false,
+            step_ms: STEP_MS,
+            missed_ms: 0,
+        };
+        let nodes = (0..NODES).map(node).collect();
+        let network = Network::new(StdRng::from_rng(&mut rng));
+        let wanted = (0..voters).collect();
+        let mut world = Self {
+            rng,
+            now_ms: 0,
+            nodes,
+            network,
+            wanted,
+            seeded: false,
+            proposing: true,
+            longest_command: 300,
+        };
+        world.launch(0, true);
+        world.start_all();
+        world.settle();
+        world
+    }
+
+    fn launch(&mut self, number: usize, found: bool) {
+        let seeds = self.nodes.iter().map(|node| node.address).filter(|_| self.seeded).collect();
+        let node = &mut self.nodes[number];
+        if node.process.is_none() {
+            let config = Config { address: node.address, found, seeds };
+            let port = self.network.port(node.address);
+            node.process = Some(Process::start(config, node.disk.mount(), port));
+            (node.powered, node.paused_until_ms, node.missed_ms) = (true, 0, 0);
+        }
+    }
+
+    pub fn start(&mut self, number: usize) {
+        self.launch(number, false);
+    }
+
+    pub fn start_all(&mut self) {
+        (0..NODES).for_each(|number| self.start(number));
+    }
+
+    pub fn kill(&mut self, number: usize) {
+        self.nodes[number].disk.drive().kill();
+        self.nodes[number].process = None;
+    }
+
+    pub fn cut_power(&mut self, number: usize) {
+        self.nodes[number].disk.drive().lose_power();
+        self.nodes[number].process = None;
+        self.nodes[number].powered = false;
+    }
+
+    pub fn cut_all_power(&mut self) {
+        (0..NODES).for_each(|number| self.cut_power(number));
+    }
+
+    pub fn copy_disk(&self, number: usize) -> Option<Vec<u8>> {
+        self.nodes[number].disk.drive().copy()
+    }
+
+    /// Leaves the node stopped.
+    pub fn swap_disk(&mut self, number: usize, image: Option<Vec<u8>>) {
+        self.kill(number);
+        self.nodes[number].disk.drive().replace(image);
+    }
+
+    pub fn link(&self, from: usize, to: usize) -> (SocketAddr, SocketAddr) {
+        (self.nodes[from].address, self.nodes[to].address)
+    }
+
+    pub fn cut_one_way(&mut self, from: &[usize], to: &[usize]) {
+        for &from in from {
+            let links = Vec::from_iter(to.iter().map(|&to| self.link(from, to)));
+            self.network.cut.extend(links);
+        }
+    }
+
+    pub fn isolate(&mut self, side: &[usize]) {
+        let rest = Vec::from_iter((0..NODES).filter(|number| !side.contains(number)));
+        self.cut_one_way(side, &rest);
+        self.cut_one_way(&rest, side);
+    }
+
+    /// Tells one node that its connection to another was reset.
+    pub fn hint(&self, hearer: usize, gone: usize) {
+        if let Some(process) = &self.nodes[hearer].process {
+            process.with(|consensus| consensus.leader_is_gone(self.nodes[gone].address));
+        }
+    }
+
+    pub fn status(&self, number: usize) -> Option<Status> {
+        Some(self.nodes[number].process.as_ref()?.with(|consensus| consensus.status()))
+    }
+
+    /// Of the nodes that believe they lead, the one with the latest term.
+    pub fn leader(&self) -> Option<usize> {
+        let term = |n: usize| Some((self.nodes[n].process.as_ref()?.reign.as_ref()?.term, n));
+        (0..NODES).filter_map(term).max().map(|(_, number)| number)
+    }
+
+    /// The wanted voters other than the leader.
+    pub fn followers(&self) -> Vec<usize> {
+        self.wanted.iter().copied().filter(|&number| Some(number) != self.leader()).collect()
+    }
+
+    fn wanted_addresses(&self) -> Vec<SocketAddr> {
+        let mut wanted = Vec::from_iter(self.wanted.iter().map(|&n| self.nodes[n].address));
+        wanted.sort();
+        wanted
+    }
+
+    /// Whether the wanted nodes all vote in good standing, and the leader knows it.
+    pub fn is_settled(&self) -> bool {
+        let reign = self.leader().and_then(|n| self.nodes[n].process.as_ref()?.reign.as_ref());
+        let proven =
+            |&n: &usize| matches!(self.status(n), Some(Status::Following | Status::Leading));
+        reign.is_some_and(|reign| reign.voters == self.wanted_addresses())
+            && self.wanted.iter().all(proven)
+    }
+
+    pub fn settle(&mut self) {
+        self.commit();
+        self.until("the wanted voters", Self::is_settled);
+    }
+
+    /// Waits for commands that were proposed from now on.
+    pub fn commit(&mut self) {
+        for _ in 0..3 {
+            let before = checker::applied();
+            self.until("a commit", |_| checker::applied() > before);
+        }
+    }
+
+    /// Returns how long it took.
+    pub fn until(&mut self, what: &str, done: impl Fn(&Self) -> bool) -> u64 {
+        let start_ms = self.now_ms;
+        while !done(self) {
+            if self.now_ms > start_ms + PATIENCE_MS {
+                let statuses = Vec::from_iter((0..NODES).map(|number| self.status(number)));
+                panic!("stuck without {what}: wanted {:?} of {statuses:?}", self.wanted);
+            }
+            self.step();
+        }
+        self.now_ms - start_ms
+    }
+
+    pub fn run_for(&mut self, ms: u64) {
+        (0..ms.div_ceil(STEP_MS)).for_each(|_| self.step());
+    }
+
+    fn step(&mut self) {
+        self.now_ms += STEP_MS;
+        let (now_ms, nodes) = (self.now_ms, &self.nodes);
+        let asleep = |to| nodes.iter().any(|node| node.address == to && node.is_asleep(now_ms));
+        for packet in self.network.arrivals(now_ms, asleep) {
+            self.deliver(packet);
+        }
+        for number in 0..NODES {
+            let _span = tracing::error_span!("node", number, now_ms).entered();
+            self.step_node(number);
+            if self.nodes[number].disk.drive().fuse == Some(0) {
+                self.cut_power(number);
+            }
+        }
+        checker::assert_sound();
+    }
+
+    fn step_node(&mut self, number: usize) {
+        let wanted = self.wanted_addresses();
+        let node = &mut self.nodes[number];
+        let asleep = node.is_asleep(self.now_ms);
+        let Some(process) = &mut node.process else { return };
+        if asleep {
+            node.missed_ms += STEP_MS;
+            return;
+        }
+        if node.missed_ms > 0 {
+            process.skip(std::mem::take(&mut node.missed_ms));
+        }
+        if let Some(reign) = &process.reign {
+            process.consensus.set_voters(reign.term, wanted);
+            if self.proposing && self.rng.random_ratio(1, 8) {
+                process.propose(self.rng.random_range(0..self.longest_command));
+            }
+        }
+        process.run_for(node.step_ms);
+    }
+
+    fn deliver(&mut self, Packet { from, to, body, caller }: Packet) {
+        let node = self.nodes.iter().find(|node| node.address == to && node.powered);
+        match (body, node.map(|node| &node.process)) {
+            (Body::Reply(reply), _) => drop(caller.send(reply)),
+            (Body::Call(request), Some(Some(process))) => process.serve(from, request, caller),
+            (Body::Call(_), Some(None)) => {
+                let refusal = Body::Reply(Err(io::ErrorKind::ConnectionRefused.into()));
+                self.network.port(to).send(from, refusal, caller);
+            }
+            (Body::Call(_), None) => {}
+        }
+    }
+
+    /// Ends every fault, and requires progress with the wanted voters.
+    pub fn heal(&mut self) {
+        self.network.heal();
+        (self.network.loss, self.network.strays) = (0.0, 0.0);
+        for node in &mut self.nodes {
+            (node.paused_until_ms, node.throttled, node.step_ms) = (0, false, STEP_MS);
+            let mut drive = node.disk.drive();
+            (drive.fuse, drive.failing, drive.slowest_flush_ms) = (None, false, 5);
+        }
+        self.start_all();
+        self.settle();
+    }
+}
