@@ -116,6 +116,7 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
         memory_bytes: config.memory_bytes.unwrap_or_else(machine::memory_bytes),
         disk_bytes,
         loader: Arc::new(stratus_kernel::load),
+        checker: stratus_kernel::check,
     };
     let stratus_protocol::Config { threads, memory_bytes, machine, url, .. } = &protocol;
     let records = found.len();
