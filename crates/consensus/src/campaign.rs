@@ -40,7 +40,7 @@ pub(crate) async fn stand(voter: &Voter) -> io::Result<()> {
     let (stored, vote) = (me.log.membership(), me.log.vote());
     lock(&me.standing).stand_after(RETRY);
     let replies = canvass(voter, &stored).await;
-    if lock(&me.standing).is_led() || me.log.vote() != vote || !me.log.may_stand(me.peers.id) {
+    if lock(&me.standing).is_led() || me.log.vote() != vote || !voter.may_stand() {
         return Ok(());
     }
     let tally = tally(voter, &stored, &replies);
@@ -75,7 +75,7 @@ async fn canvass(voter: &Voter, stored: &StoredMembership) -> Replies {
     if !proven || troubled {
         addresses.extend(&voter.seeds);
     }
-    let request = match me.log.may_stand(me.peers.id) {
+    let request = match voter.may_stand() {
         true => Request::Canvass(me.log.last()),
         false => Request::Ask,
     };

@@ -55,11 +55,10 @@ impl Memory {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
-    /// Newest first.
-    fn memberships(&self) -> impl Iterator<Item = &StoredMembership> {
+    fn membership(&self) -> Option<&StoredMembership> {
         let after = self.covered().map_or(0, |covered| covered.index + 1);
-        let logged = self.memberships.range(after..).rev().map(|(_, stored)| stored);
-        logged.chain(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
+        let logged = self.memberships.range(after..).next_back().map(|(_, stored)| stored);
+        logged.or(self.snapshot.as_ref().map(|snapshot| &snapshot.meta.last_membership))
     }
 }
 
@@ -91,12 +90,7 @@ impl Log {
 
     /// The membership in force, which is the newest, committed or not.
     pub fn membership(&self) -> StoredMembership {
-        lock(&self.memory).memberships().next().cloned().unwrap_or_default()
-    }
-
-    /// A voter that is being removed may hold the longest log, so it may still have to stand.
-    pub fn may_stand(&self, id: VoterId) -> bool {
-        lock(&self.memory).memberships().take(2).any(|stored| stored.voter_ids().any(|v| v == id))
+        lock(&self.memory).membership().cloned().unwrap_or_default()
     }
 
     pub fn snapshot(&self) -> Option<Snapshot> {

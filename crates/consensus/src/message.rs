@@ -80,6 +80,7 @@ pub(crate) struct Report {
 pub(crate) struct Position {
     pub vote: Vote,
     pub last: Option<LogId>,
+    pub applied: Option<LogId>,
     pub proven: bool,
     pub admitted_by: Option<Vote>,
     /// It leads, or has lately heard from a leader, and so would refuse a vote.
@@ -102,8 +103,8 @@ impl Report {
     /// A log that ends before this is out of date, or has a rival with a better claim to lead.
     pub fn newest_in(&self, cluster: ClusterId) -> Option<LogId> {
         let seat = self.seat.filter(|seat| seat.cluster == cluster)?;
-        let rival = self.position.as_ref().filter(|position| position.may_stand);
-        seat.since.max(rival.and_then(|position| position.last))
+        let known = |other: &Position| if other.may_stand { other.last } else { other.applied };
+        seat.since.max(self.position.as_ref().and_then(known))
     }
 }
 

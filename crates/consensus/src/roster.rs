@@ -46,15 +46,15 @@ pub(crate) fn next_step(
     leader: VoterId,
 ) -> Option<Step> {
     let is_wanted = |m: &Member| wanted.contains(&m.address) && m.health != Health::Lost;
-    if let Some(learner) = members.iter().find(|m| !m.votes && !is_wanted(m)) {
+    if let Some(learner) = members.iter().find(|m| !m.votes && !is_wanted(m) && m.id != leader) {
         return Some(Step::Dismiss(learner.id));
     }
     let fills_seat = |m: &Member| is_wanted(m) && (m.votes || m.health == Health::Ready);
     let filled = BTreeSet::from_iter(members.iter().filter(|m| fills_seat(m)).map(|m| m.address));
     let complete = filled == *wanted;
-    let stays = |m: &Member| m.votes && !complete && !filled.contains(&m.address);
-    let target =
-        Vec::from_iter(members.iter().filter(|m| fills_seat(m) || stays(m) || m.id == leader));
+    let stays =
+        |m: &Member| m.votes && (m.id == leader || !(complete || filled.contains(&m.address)));
+    let target = Vec::from_iter(members.iter().filter(|m| fills_seat(m) || stays(m)));
 
     let ids = BTreeSet::from_iter(target.iter().map(|m| m.id));
     if members.iter().all(|m| m.votes == ids.contains(&m.id)) {

@@ -163,6 +163,17 @@ impl Voter {
         leads.then_some(metrics.current_term)
     }
 
+    /// A voter whose removal may not be committed can hold the longest log, and so have to stand.
+    pub fn may_stand(&self) -> bool {
+        let metrics = self.raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let mut voters = metrics
+            .membership_config
+            .voter_ids()
+            .chain(metrics.committed_membership_config.voter_ids());
+        voters.any(|id| id == self.me.peers.id)
+    }
+
     pub fn leader(&self) -> Option<SocketAddr> {
         let vote = self.me.log.vote();
         let id = vote.committed.then_some(vote.leader_id.voted_for)?;
@@ -184,17 +195,18 @@ impl Voter {
     }
 
     pub fn report(&self) -> Report {
-        let Identity { incarnation, seat, peers, log, standing } = &*self.me;
+        let Identity { incarnation, seat, log, standing, .. } = &*self.me;
         let leader = self.leader();
         let mut standing = lock(standing);
         let position = Position {
             vote: log.vote(),
             last: log.last(),
+            applied: self.raft.metrics().borrow_watched().last_applied,
             proven: standing.proven,
             admitted_by: standing.admission.map(|admission| admission.leader),
             led: standing.is_led(),
             leader,
-            may_stand: log.may_stand(peers.id),
+            may_stand: self.may_stand(),
         };
         Report { incarnation: *incarnation, seat: Some(*seat), position: Some(position) }
     }

@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 /// Every seed that ever failed.
-const REGRESSIONS: &[u64] = &[67, 738, 797];
+const REGRESSIONS: &[u64] = &[67, 738, 797, 1923];
 
 const REPLAYS: usize = 8;
 
