@@ -110,7 +110,6 @@ class Day:
         self._saboteur.resume()
         if tally is not None:
             tally.finish()
-            timing.commits_s = _commit_times_s(self._sim, cycle)
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
             job.say(f"cycle {cycle + 1}: {figures.one_line(self.record.cycles[-1])}")
             self._keep_answer(cycle)
@@ -133,14 +132,6 @@ class Day:
         until = max(first for first, _, _ in timing.receipts) + job.ITERATIONS - 1
         sim.run(until, wait=False)
 
-        def follow() -> None:
-            sim.wait(before + 1, timeout_s=self._args.timeout_s)
-            timing.first_commit_s = timing.elapsed_s()
-            for iteration in (*range(before + 10, until, 10), until):
-                sim.wait(iteration, timeout_s=self._args.timeout_s)
-                timing.cycle_s = timing.elapsed_s()
-                job.say(f"iteration {iteration} at {timing.cycle_s:.1f} s")
-
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0
         # Not a `with` block: if the cycle stalls, it would wait for the other threads for ever.
         pool = ThreadPoolExecutor()
@@ -149,7 +140,11 @@ class Day:
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
         pool.shutdown(wait=False)
-        follow()
+        for iteration in range(before + 1, until + 1):
+            sim.wait(iteration, timeout_s=self._args.timeout_s)
+            timing.commits_s.append(timing.elapsed_s())
+            if iteration % 10 == 0:
+                job.say(f"iteration {iteration} at {timing.commits_s[-1]:.1f} s")
         timing.faults += inflicted.result()
         if sampled is not None:
             self.record.steps += sampled.result() or check.steps(
@@ -164,8 +159,3 @@ class Day:
             box = check.windows(self._storm, 0)["edge"]
             digest = job.digest(check.read(state, box))
             self.record.first_cycle_window = {"box": box, "digest": digest, "even": self._args.even}
-
-
-def _commit_times_s(sim: stratus.Simulation, cycle: int) -> list[float]:
-    first = cycle * job.ITERATIONS + 1
-    return [c.time.timestamp() for c in sim.history().commits if c.iteration >= first]

@@ -21,10 +21,7 @@ class Timing:
 
     start: float
     ingested_s: float = 0
-    first_commit_s: float = 0
-    cycle_s: float = 0
     killed_s: float | None = None
-    #: By the coordinator's clock, so only their differences mean anything here.
     commits_s: list[float] = field(default_factory=list)
     receipts: list = field(default_factory=list)
     faults: list = field(default_factory=list)
@@ -43,15 +40,16 @@ def cycle(
     iterations_s = np.diff(timing.commits_s)
     firsts = {first for first, _, _ in timing.receipts}
     found = {
-        "cycle_s": timing.cycle_s,
+        "cycle_s": timing.commits_s[-1],
         "median_iteration_s": float(np.median(iterations_s)),
         "slowest_iteration_s": float(iterations_s.max()),
+        "iterations_ms": [round(1000 * taken_s) for taken_s in iterations_s],
         "batches_on_time": firsts == {number * job.ITERATIONS + 1},
         "faults": len(timing.faults),
         "time_s": _time(timing, tally),
         **_traffic(storm, tally),
         **_balance(storm, tally),
-        **_resources(*usages, tally.leader, timing.cycle_s),
+        **_resources(*usages, tally.leader, timing.commits_s[-1]),
     }
     if timing.killed_s is not None:
         found["acknowledgments"] = _acknowledgments(timing.receipts, timing.killed_s)
@@ -85,8 +83,8 @@ def _time(timing: Timing, tally: Tally) -> dict:
     spent = {name[:-2]: tally.each(name) for name in tally.names() if name.endswith("_s")}
     return {
         "ingest": timing.ingested_s,
-        "first_iteration": timing.first_commit_s - timing.ingested_s,
-        "other_iterations": timing.cycle_s - timing.first_commit_s,
+        "first_iteration": timing.commits_s[0] - timing.ingested_s,
+        "other_iterations": timing.commits_s[-1] - timing.commits_s[0],
         "planning": tally.totals.get("planning_s"),
         "mean_node": {name: float(np.mean(each)) for name, each in spent.items()},
         "worst_node": {name: max(each) for name, each in spent.items()},

@@ -6,8 +6,8 @@
 
 The columns are those of `stratus.models.storm`. A gate with reflectivity but no velocity is kept,
 with a zero beam vector and a zero `vr`, so it says nothing about the wind. Velocities are taken as
-they are: unfold them first, with Py-ART for example, and pass the DataTree. NEXRAD files from before
-2008 give reflectivity only.
+they are: unfold them first, with Py-ART for example, and pass the DataTree. NEXRAD files from
+before 2008 give reflectivity only.
 """
 
 import bz2
