@@ -11,6 +11,7 @@ use crate::{Effect, Ledger, Term, Time};
 const PERIOD: Duration = Duration::from_millis(100);
 /// A voter that has been late for this long gives way to a node that is not.
 const PATIENCE: Duration = Duration::from_secs(3);
+const LEAST_TENURE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Voters {
@@ -19,7 +20,7 @@ pub(super) struct Voters {
     /// What was last asked for, and when.
     asked: Option<(Vec<SocketAddr>, Time)>,
     next_review: Time,
-    next_hand_over: Time,
+    next_hand_over: Option<Time>,
 }
 
 impl Voters {
@@ -72,9 +73,13 @@ impl Voters {
             self.asked = Some((voters.clone(), now));
             cx.rt.emit(Effect::SetVoters { term, voters });
         }
-        let is_unfit = me.draining || me.presence != Presence::Up;
-        if is_unfit && now >= self.next_hand_over {
-            self.next_hand_over = now + PATIENCE;
+        // A new leader first stays long enough to revise what its predecessor thought of it.
+        // Otherwise voters that are all marked late would pass the office round for ever.
+        let due = *self.next_hand_over.get_or_insert(now + LEAST_TENURE);
+        let has_heir =
+            ledger.members.iter().any(|m| m.works() && ledger.voters.contains(&m.address));
+        if !me.works() && has_heir && now >= due {
+            self.next_hand_over = Some(now + PATIENCE);
             cx.rt.emit(Effect::HandOver);
         }
     }

@@ -15,7 +15,7 @@ pub(crate) async fn start_draining(cx: Cx) {
     propose(&cx, Command::Drain(me)).await.ok();
 }
 
-/// Stops the node once it has been asked to drain and nothing depends on it.
+/// Ends the node's stay, and with it the process, once it is draining and nothing depends on it.
 pub(super) async fn leave(cx: &Cx) {
     loop {
         let draining = |ledger: &Ledger| cx.me.get().filter(|&(me, _)| ledger.member(me).draining);
@@ -26,9 +26,6 @@ pub(super) async fn leave(cx: &Cx) {
         }
         if is_dispensable(&cx.ledger(), me) {
             propose(cx, Command::Leave(me)).await.ok();
-            if has_left(cx, me) {
-                return cx.rt.emit(Effect::Stop(Ok(())));
-            }
         }
         cx.rt.sleep(CHECK_PERIOD).await;
     }

@@ -47,7 +47,7 @@ async fn incarnations(cx: &Cx) {
         };
         unless(cx.when(|ledger| !ledger.stands(me)), duties).await;
         if leave::has_left(cx, me) {
-            return;
+            return cx.rt.emit(Effect::Stop(Ok(())));
         }
     }
 }

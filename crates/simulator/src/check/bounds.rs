@@ -1,0 +1,37 @@
+//! Queues stay bounded while a cluster works, and it lets go of everything afterwards.
+
+use super::Promise;
+use crate::World;
+use crate::host::ProcessId;
+
+/// Far more than the blocks of a few small simulations times a window of iterations, and far less
+/// than what a queue that only grows reaches in a run.
+const MOST_QUEUED: usize = 2000;
+
+/// An idle node follows the leader and reports to it.
+const MOST_IDLE_CALLS: usize = 4;
+
+impl World {
+    pub(crate) fn check_queues(&mut self, id: ProcessId) {
+        let calls = self.network.calls_from(id);
+        let Some(process) = self.process(id) else { return };
+        let (jobs, writes) = (process.processor.queue.len(), process.disk_queue.len());
+        let how = format_args!("{id} has queued {calls} calls, {jobs} jobs and {writes} writes");
+        Promise::Bounds.require(calls.max(jobs).max(writes) <= MOST_QUEUED, how);
+    }
+
+    /// Requires that nothing is left of simulations, once all have been deleted for a while.
+    pub(crate) fn check_nothing_is_left(&self) {
+        let ledger = self.ledger();
+        let listed = ledger.checkpoints.len() + ledger.parcels.len() + ledger.runs.len();
+        Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
+        for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
+            let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
+            let (calls, held) = (self.network.calls_from(id), process.node.values_held());
+            let how =
+                format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
+            let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
+            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS, how);
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! What each disk could give back if the power failed now.
+//!
+//! A copy of each disk's flushed bytes is read at every start and after every fault. In between,
+//! the writes that its store has confirmed are added to what was found.
+//!
+//! A disk that has just been destroyed cannot be held against the cluster until the cluster has
+//! had word of it. So damage leaves a *ghost* of the disk's records, which stands in for them only
+//! while the ledger still counts on the process that was running at the time.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use bytes::Bytes;
+use stratus_grid::{Cells, Origin};
+use stratus_protocol::ledger::{Definition, Member, Simulation};
+use stratus_protocol::{BlockId, DiskId, Iteration, Name};
+use stratus_store::{Record, SimulatedDisk, Store};
+
+use super::Promise;
+use crate::World;
+use crate::host::{CLUSTER, HostId, ProcessId};
+use crate::model::FIELD_BYTES;
+
+/// Payloads by what they hold and the number of earlier iterations that they were coded against.
+type Records = BTreeMap<(Name, u8), Bytes>;
+
+#[derive(Default)]
+pub(crate) struct Disks {
+    surveys: BTreeMap<HostId, Survey>,
+    ghosts: Vec<Ghost>,
+    /// Payloads that have been found right, which spares decoding them at every check.
+    verified: RefCell<HashMap<(BlockId, u8), Bytes>>,
+    /// Hosts whose flipped bits no scrub or restart has yet had the chance to find.
+    rotting: BTreeSet<HostId>,
+    /// The fewest copies that the ledger has settled for, since this was last reset.
+    pub least_wanted: usize,
+}
+
+#[derive(Default)]
+struct Survey {
+    is_fresh: bool,
+    disk: Option<DiskId>,
+    records: Records,
+    /// These may still be on the disk, but only by luck.
+    released: BTreeSet<(Name, u8)>,
+}
+
+struct Ghost {
+    process: ProcessId,
+    disk: Option<DiskId>,
+    records: Records,
+}
+
+fn parse(name: &[u8]) -> Option<(Name, u8)> {
+    postcard::from_bytes(name).ok()
+}
+
+impl Disks {
+    pub fn reopened(&mut self, host: HostId) {
+        self.surveys.remove(&host);
+        self.scrubbed(host);
+    }
+
+    pub fn scrubbed(&mut self, host: HostId) {
+        if self.rotting.remove(&host) {
+            self.surveys.entry(host).and_modify(|survey| survey.is_fresh = false);
+        }
+    }
+
+    pub fn released(&mut self, id: ProcessId, name: &[u8]) {
+        let (Some(name), survey) = (parse(name), self.surveys.entry(id.host).or_default()) else {
+            return;
+        };
+        survey.records.remove(&name);
+        survey.released.insert(name);
+    }
+
+    /// What a process writes on a damaged disk may be coded against the damage, or be lost to it.
+    pub fn written(&mut self, id: ProcessId, records: &[Record]) {
+        for (name, record) in records.iter().filter_map(|it| Some((parse(&it.name)?, it))) {
+            let survey = self.surveys.entry(id.host).or_default();
+            survey.released.remove(&name);
+            survey.records.insert(name, record.payload.clone());
+            for ghost in self.ghosts.iter_mut().filter(|ghost| ghost.process == id) {
+                ghost.records.insert(name, record.payload.clone());
+            }
+        }
+    }
+
+    /// Reads what `disk` has flushed, unless nothing but confirmed writes has happened to it since.
+    fn survey(&mut self, host: HostId, disk: &SimulatedDisk) -> &Survey {
+        let survey = self.surveys.entry(host).or_default();
+        if !std::mem::replace(&mut survey.is_fresh, true) {
+            (survey.disk, survey.records) = Default::default();
+            let Ok((store, entries)) = Store::open(disk.copy(0), CLUSTER, u64::MAX) else {
+                return survey;
+            };
+            survey.disk = Some(DiskId(store.disk_id()));
+            for entry in entries {
+                if let Some(name) = parse(&entry.name).filter(|it| !survey.released.contains(it)) {
+                    survey.records.insert(name, store.read(&entry.name).expect("it was listed"));
+                }
+            }
+        }
+        survey
+    }
+
+    /// All the records that stand to a member's credit.
+    fn of(&self, member: &Member) -> Vec<&Records> {
+        let joined = ProcessId::from_url(&member.url);
+        let survey = self.surveys.get(&joined.host).filter(|it| it.disk == Some(member.disk));
+        let stands = |ghost: &&Ghost| ghost.disk == Some(member.disk) && joined <= ghost.process;
+        let ghosts = self.ghosts.iter().filter(stands).map(|ghost| &ghost.records);
+        survey.map(|survey| &survey.records).into_iter().chain(ghosts).collect()
+    }
+}
+
+impl World {
+    /// To be called just before the disk of `host` is damaged or replaced.
+    pub(crate) fn leave_ghost(&mut self, host: HostId) {
+        let process = ProcessId { host, start: self[host].starts };
+        let survey = self.oracle.disks.survey(host, &self.hosts[host.0].disk);
+        let ghost = Ghost { process, disk: survey.disk, records: survey.records.clone() };
+        self.oracle.disks.surveys.entry(host).and_modify(|survey| survey.is_fresh = false);
+        self.oracle.disks.ghosts.push(ghost);
+        self.oracle.disks.rotting.insert(host);
+    }
+
+    fn survey_all(&mut self) {
+        for (number, host) in self.hosts.iter().enumerate() {
+            self.oracle.disks.survey(HostId(number), &host.disk);
+        }
+    }
+
+    /// The fewest machines that can produce any one cell of a commit.
+    pub(super) fn machines_holding_state(
+        &mut self,
+        sim: &Simulation,
+        iteration: Iteration,
+    ) -> usize {
+        self.survey_all();
+        let (state, grid) = (sim.state(iteration), sim.definition.grid);
+        let mut machines = vec![0u64; grid.whole().volume()];
+        for member in self.oracle.members.iter().filter(|member| member.is_alive()) {
+            let records = self.oracle.disks.of(member);
+            let machine = self[ProcessId::from_url(&member.url).host].machine;
+            for &(name, _) in records.iter().flat_map(|records| records.keys()) {
+                let Name::Block(id) = name else { continue };
+                if id.state() == state && self.can_produce(&records, id, &sim.definition) {
+                    let region = grid.region(id.block);
+                    for start in region.rows().map(|first| grid.whole().index_of(first)) {
+                        let run = &mut machines[start..][..region.extent()[2] as usize];
+                        run.iter_mut().for_each(|machines| *machines |= 1 << machine);
+                    }
+                }
+            }
+        }
+        machines.iter().map(|machines| machines.count_ones() as usize).min().unwrap_or(0)
+    }
+
+    /// How many machines have a parcel with all of `rows` in it.
+    pub(super) fn machines_holding_rows(&mut self, rows: &[u8]) -> usize {
+        self.survey_all();
+        let has_all = |((name, _), payload): (&(Name, u8), &Bytes)| {
+            let stored =
+                || payload.chunks(Origin::BYTES + FIELD_BYTES).map(|row| &row[Origin::BYTES..]);
+            matches!(name, Name::Parcel(_))
+                && rows.chunks(FIELD_BYTES).all(|row| stored().any(|it| it == row))
+        };
+        let holds =
+            |member: &&Member| self.oracle.disks.of(member).into_iter().flatten().any(has_all);
+        let holders = self.oracle.members.iter().filter(|member| member.is_alive()).filter(holds);
+        holders.map(|member| &member.machine).collect::<BTreeSet<_>>().len()
+    }
+
+    /// Whether `records` alone decode to the reference's cells for `id`.
+    fn can_produce(&self, records: &[&Records], id: BlockId, definition: &Definition) -> bool {
+        let mut codings = Vec::new();
+        // The chain is followed back for as long as some later record is coded against it.
+        let (mut link, mut owed) = (Some(id), 1);
+        while owed > 0 {
+            let Some(id) = link else { return false };
+            codings.clear();
+            let names = (Name::Block(id), 0)..=(Name::Block(id), u8::MAX);
+            codings.extend(records.iter().flat_map(|records| records.range(names.clone())));
+            let Some(&(&(_, history), payload)) = codings.iter().min() else { return false };
+            if !self.is_right(id, history, payload, definition) {
+                return false;
+            }
+            (link, owed) = (id.earlier(1), history.max(owed - 1));
+        }
+        true
+    }
+
+    /// Whether `payload` decodes to the reference's cells, given the reference's earlier ones.
+    fn is_right(&self, id: BlockId, history: u8, payload: &Bytes, definition: &Definition) -> bool {
+        let mut verified = self.oracle.disks.verified.borrow_mut();
+        if verified.get(&(id, history)) == Some(payload) {
+            return true;
+        }
+        let region = definition.grid.region(id.block);
+        let expected = |back: u8| {
+            let whole = self.oracle.states.get(&id.earlier(back.into())?.state())?;
+            Some(Cells::assemble(region, whole.cell_bytes(), std::slice::from_ref(whole)))
+        };
+        let Some(cells) = (0..=history).map(expected).collect::<Option<Vec<_>>>() else {
+            return false;
+        };
+        let decoded = stratus_codec::decode(payload, region, &definition.model.state, &cells[1..]);
+        let is_right = decoded.as_ref() == Ok(&cells[0]);
+        verified.extend(is_right.then(|| ((id, history), payload.clone())));
+        is_right
+    }
+
+    /// Requires every holder that the ledger lists to hold what it is listed for.
+    pub(crate) fn audit_holders(&mut self) {
+        self.survey_all();
+        if let Some((member, name)) = self.false_holder() {
+            let (node, url) = (member.id, &member.url);
+            Promise::CaughtUp
+                .broken(format_args!("{node} on {url} is listed for {name:?} and lacks it"));
+        }
+    }
+
+    fn false_holder(&self) -> Option<(&Member, Name)> {
+        let ledger = self.ledger();
+        let parcels = ledger.parcels.iter().flat_map(|(&id, parcel)| {
+            parcel.holders.iter().map(move |&node| (ledger.member(node), Name::Parcel(id)))
+        });
+        let blocks = ledger.checkpoints.iter().flat_map(|(state, checkpoint)| {
+            let names =
+                checkpoint.plan().assignments.iter().map(|it| Name::Block(state.block(it.block)));
+            let listed = names.zip(checkpoint.all_holders());
+            listed.flat_map(|(name, holders)| {
+                holders.into_iter().map(move |node| (ledger.member(node), name))
+            })
+        });
+        parcels.chain(blocks).find(|&(member, name)| {
+            let records = self.oracle.disks.of(member);
+            let Name::Block(id) = name else {
+                return !records.iter().any(|records| records.contains_key(&(name, 0)));
+            };
+            let mut users =
+                ledger.simulations.values().filter(|sim| sim.state(id.iteration) == id.state());
+            !users.next().is_some_and(|sim| self.can_produce(&records, id, &sim.definition))
+        })
+    }
+
+    /// Whether all damage has been noticed, and what cannot be recomputed has all its copies again.
+    pub fn is_repaired(&mut self) -> bool {
+        let (ledger, wanted) = (self.ledger(), self.ledger().copies_wanted());
+        let is_copied = |sim: &Simulation| {
+            sim.committed.is_none()
+                || sim.lasting().all(|k| ledger.has_copies(sim.state(k), wanted))
+        };
+        let machines = |holders: &[_]| {
+            let staying = holders.iter().map(|&node| ledger.member(node)).filter(|it| !it.draining);
+            staying.map(|member| member.machine_id).collect::<BTreeSet<_>>().len()
+        };
+        let is_listed = ledger.simulations.values().all(is_copied)
+            && ledger.parcels.values().all(|parcel| machines(&parcel.holders) >= wanted)
+            && self.oracle.disks.rotting.iter().all(|&host| self[host].retired);
+        if !is_listed {
+            return false;
+        }
+        self.survey_all();
+        let ghosts = std::mem::take(&mut self.oracle.disks.ghosts);
+        let is_there = |member: &Member| {
+            let joined = ProcessId::from_url(&member.url);
+            !self[joined.host].retired && self[joined.host].starts == joined.start
+        };
+        let is_true = self.false_holder().is_none()
+            && self.ledger().members.iter().filter(|it| it.is_alive()).all(is_there);
+        self.oracle.disks.ghosts = ghosts;
+        is_true
+    }
+}

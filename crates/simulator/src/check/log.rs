@@ -1,0 +1,162 @@
+//! What must hold at the moment that the log commits an entry.
+
+use std::collections::BTreeSet;
+
+use stratus_grid::{Cells, Digest};
+use stratus_protocol::ledger::{Ack, Presence, Simulation};
+use stratus_protocol::{Iteration, Log, SimId};
+
+use super::{Promise, Seen, reference};
+use crate::{World, model};
+
+impl World {
+    pub(crate) fn check_entry(&mut self) {
+        let log: Log = std::mem::take(&mut self.consensus.log);
+        let ledger = log.ledger();
+        // Forks come first, while their parents are still known as they were before the entry.
+        for sim in ledger.simulations.values().rev() {
+            let seen = self.oracle.simulations.get(&sim.id).cloned();
+            let seen = seen.unwrap_or_else(|| self.check_origin(sim));
+            self.check_batches(sim, &seen);
+            self.check_commits(sim, &seen);
+            let (committed, opened, oldest) = (sim.committed, sim.opened, sim.oldest());
+            let (halted, batches) = (sim.halt.is_some(), sim.batches.clone());
+            self.oracle
+                .simulations
+                .insert(sim.id, Seen { committed, opened, oldest, halted, batches });
+        }
+        let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
+        for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
+            let was_asked = self.oracle.doomed.contains(&id);
+            Promise::Durable.require(was_asked, format_args!("simulation {id} has vanished"));
+        }
+        self.oracle.members.clone_from(&ledger.members);
+        self.oracle.disks.least_wanted = self.oracle.disks.least_wanted.min(ledger.copies_wanted());
+        self.consensus.log = log;
+        self.mark_ledger();
+    }
+
+    /// A fork starts with its parent's batches, but for those left out and those that have expired.
+    fn check_origin(&mut self, sim: &Simulation) -> Seen {
+        self.oracle.origins.insert(sim.id, sim.clone());
+        let Some(without) = self.oracle.left_out.get(&sim.name) else {
+            let cells =
+                Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
+            self.oracle.states.insert(sim.base, cells);
+            return Seen::default();
+        };
+        self.marks.insert("a simulation was forked");
+        let (from, name) = (sim.base.iteration, &sim.name);
+        let parent = name.rsplit_once("-of-").and_then(|(_, id)| id.parse().ok()).map(SimId);
+        let parent = parent.and_then(|id| self.oracle.simulations.get(&id));
+        let parent = parent.expect("a fork's name ends with its parent's id");
+        for (id, ack) in &parent.batches {
+            let last = sim.definition.last_iteration(ack.first_iteration);
+            let may_have_expired = ack.first_iteration > from + 1 && last <= parent.oldest;
+            let fits = match sim.batches.get(id) {
+                Some(inherited) => inherited == ack && !without.contains(id),
+                None => without.contains(id) || may_have_expired,
+            };
+            Promise::ExactlyOnce.require(fits, format_args!("{name} inherits {id} wrongly"));
+        }
+        Seen {
+            committed: Some(from),
+            opened: from,
+            batches: sim.batches.clone(),
+            ..Seen::default()
+        }
+    }
+
+    fn check_batches(&mut self, sim: &Simulation, seen: &Seen) {
+        let unchanged = seen.batches.iter().all(|(id, ack)| sim.batches.get(id) == Some(ack));
+        Promise::Acknowledged.require(unchanged, format_args!("a batch of {} changed", sim.name));
+        let sequences: BTreeSet<_> = sim.batches.values().map(|ack| ack.sequence).collect();
+        let distinct = sequences.len() == sim.batches.len();
+        Promise::ExactlyOnce.require(distinct, format_args!("two batches share a sequence"));
+        for (id, ack) in sim.batches.iter().filter(|(id, _)| !seen.batches.contains_key(*id)) {
+            let is_next = (seen.opened + 1..=sim.opened + 1).contains(&ack.first_iteration);
+            Promise::Acknowledged.require(is_next, format_args!("{id} is not next: {ack:?}"));
+            let rows = self.oracle.rows[id].clone();
+            let is_whole = ack.rows as usize * model::FIELD_BYTES == rows.len();
+            Promise::Acknowledged.require(is_whole, format_args!("{id} is not whole: {ack:?}"));
+            let machines = self.machines_holding_rows(&rows);
+            let how = format_args!("{id} was recorded while flushed on {machines} machines");
+            Promise::Acknowledged.require(machines >= self.machines_owed(), how);
+        }
+    }
+
+    /// Three where more than three machines are staying, and otherwise two.
+    fn machines_owed(&self) -> usize {
+        let staying = self.oracle.members.iter().filter(|it| it.is_alive() && !it.draining);
+        let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
+        if machines.len() > 3 { 3 } else { 2 }
+    }
+
+    fn check_commits(&mut self, sim: &Simulation, seen: &Seen) {
+        let name = &sim.name;
+        Promise::Durable.require(sim.committed >= seen.committed, format_args!("{name} went back"));
+        let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(sim.base.iteration);
+        let how = format_args!("{name} opened {} though asked for {asked}", sim.opened);
+        Promise::Acknowledged.require(sim.opened <= asked.max(sim.base.iteration), how);
+        let Some(newest) = sim.committed else { return };
+        let owed = newest.saturating_sub(sim.definition.retention).max(sim.base.iteration);
+        Promise::Durable.require(sim.oldest() <= owed, format_args!("{name} expired {owed} early"));
+        for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
+            if iteration > 0 {
+                self.check_result(sim, iteration);
+            }
+            let machines = self.machines_holding_state(sim, iteration);
+            let how =
+                format_args!("{iteration} of {name} committed with a block on {machines} machines");
+            Promise::Durable.require(machines >= 2, how);
+        }
+        if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
+            self.marks.insert("a model failed");
+            let is_right =
+                halt.iteration == newest + 1 && self.reference(sim, newest + 1).is_none();
+            Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));
+        }
+    }
+
+    fn check_result(&mut self, sim: &Simulation, iteration: Iteration) {
+        let (name, summary) = (&sim.name, &sim.history[&iteration]);
+        let Some((cells, statistic)) = self.reference(sim, iteration) else {
+            Promise::ExactlyOnce.broken(format_args!("{iteration} of {name} should have failed"));
+        };
+        let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
+            && summary.statistics == [statistic];
+        let how = format_args!("{iteration} of {name} differs from the reference");
+        Promise::ExactlyOnce.require(agrees, how);
+        self.oracle.states.insert(sim.state(iteration), cells);
+    }
+
+    fn reference(&self, sim: &Simulation, iteration: Iteration) -> Option<(Cells, i128)> {
+        let with_rows = |(id, &ack): (&String, &Ack)| (ack, self.oracle.rows[id].clone());
+        let before = &self.oracle.states[&sim.state(iteration - 1)];
+        let batches = sim.batches.iter().map(with_rows).collect();
+        reference::iterate(&sim.definition, before, iteration, batches)
+    }
+
+    fn mark_ledger(&mut self) {
+        let ledger = self.consensus.log.ledger();
+        let placements = || ledger.runs.values().flat_map(|run| &run.open);
+        let mut assignments = placements().flat_map(|placement| &placement.plan.assignments);
+        let has = |presence| ledger.members.iter().any(|member| member.presence == presence);
+        let is_lost = |run: &stratus_protocol::ledger::Run| {
+            run.replay_to.is_some() && run.replay_to == ledger.simulations[&run.sim].committed
+        };
+        let marks = [
+            ("observations were divided", assignments.any(|it| it.shards.len() > 1)),
+            ("a commit was recomputed", ledger.runs.values().any(|run| run.replay_to.is_some())),
+            ("the newest commit was recomputed", ledger.runs.values().any(is_lost)),
+            (
+                "an anchor expired",
+                ledger.simulations.values().any(|it| it.oldest() > it.base.iteration),
+            ),
+            ("a node was given up for dead", has(Presence::Down)),
+            ("a node was slow", has(Presence::Late(stratus_protocol::ledger::Cause::Slow))),
+            ("a node was cut off", has(Presence::Late(stratus_protocol::ledger::Cause::Cut))),
+        ];
+        self.marks.extend(marks.into_iter().filter(|&(_, reached)| reached).map(|(mark, _)| mark));
+    }
+}

@@ -1,0 +1,88 @@
+//! The checkers. They watch the log, the disks and the clients, and share no logic with the nodes.
+//!
+//! | file | what it watches |
+//! |---|---|
+//! | `log.rs` | every entry: commits against the reference and the disks, batches, retention |
+//! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
+//! | `replies.rs` | every reply to a client, against what was true when it asked |
+//! | `bounds.rs` | queues as they run, and what is left at the end |
+
+mod bounds;
+mod disks;
+mod log;
+mod reference;
+mod replies;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use bytes::Bytes;
+use stratus_grid::Cells;
+use stratus_protocol::ledger::{Ack, Member, Simulation};
+use stratus_protocol::{Iteration, SimId, StateId};
+
+pub(crate) use replies::Circumstances;
+
+/// What a checker can find broken.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Promise {
+    /// A commit is flushed on two machines, and is never lost within its retention.
+    Durable,
+    /// Readers see only whole commits, with the reference's bits.
+    WholeReads,
+    /// Each observation counts exactly once an iteration.
+    ExactlyOnce,
+    /// An acknowledged batch is durable, and is in the next iteration to start.
+    Acknowledged,
+    /// Work resumes once faults end.
+    Progress,
+    /// A node catches up before it answers, and claims only what it has.
+    CaughtUp,
+    /// Queues are bounded, and nothing leaks.
+    Bounds,
+}
+
+/// What is known to be true.
+#[derive(Default)]
+pub(crate) struct Oracle {
+    pub disks: disks::Disks,
+    /// Every state that was ever committed, as the reference computes it.
+    states: BTreeMap<StateId, Cells>,
+    /// Every simulation that there ever was, as it began.
+    origins: BTreeMap<SimId, Simulation>,
+    /// The rows that clients have sent under each batch id.
+    pub rows: BTreeMap<String, Bytes>,
+    /// The furthest that clients have asked each simulation to run.
+    asked_until: BTreeMap<SimId, Iteration>,
+    /// The simulations that clients have asked to delete.
+    doomed: Vec<SimId>,
+    /// The batches that clients have asked forks to leave out, by the fork's name.
+    left_out: BTreeMap<String, Vec<String>>,
+    /// The members and simulations as of the entry before.
+    members: Vec<Member>,
+    simulations: BTreeMap<SimId, Seen>,
+}
+
+/// A simulation as of the last entry that was checked.
+#[derive(Clone, Default)]
+struct Seen {
+    committed: Option<Iteration>,
+    opened: Iteration,
+    oldest: Iteration,
+    halted: bool,
+    batches: BTreeMap<String, Ack>,
+}
+
+impl Promise {
+    #[track_caller]
+    pub fn broken(self, how: fmt::Arguments) -> ! {
+        panic!("{self:?} is broken: {how}")
+    }
+
+    #[track_caller]
+    pub fn require(self, kept: bool, otherwise: fmt::Arguments) {
+        if !kept {
+            self.broken(otherwise);
+        }
+    }
+}

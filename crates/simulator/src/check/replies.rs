@@ -1,0 +1,165 @@
+//! What a reply to a client may say, given what was true when the client asked and what is now.
+
+use stratus_grid::Cells;
+use stratus_protocol::ledger::Simulation;
+use stratus_protocol::{Error, Index, Iteration, Request, Response, SimId};
+
+use super::Promise;
+use crate::World;
+use crate::host::ProcessId;
+
+/// What the log had committed when a request was sent.
+pub(crate) struct Circumstances {
+    index: Index,
+    committed: Option<Iteration>,
+    tags: Vec<(String, Iteration)>,
+}
+
+/// The simulation that a request is about, and the commit if it names one.
+fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
+    match *request {
+        Request::Read { sim, iteration, .. } | Request::Tag { sim, iteration, .. } => {
+            (Some(sim), Some(iteration))
+        }
+        Request::Pin { sim, iteration } => (Some(sim), iteration),
+        Request::Fork(ref fork) => (Some(fork.parent), Some(fork.iteration)),
+        Request::Load { sim, .. }
+        | Request::Observe { sim, .. }
+        | Request::Run { sim, .. }
+        | Request::Cancel { sim }
+        | Request::Wait { sim, .. }
+        | Request::Untag { sim, .. }
+        | Request::Delete { sim } => (Some(sim), None),
+        _ => (None, None),
+    }
+}
+
+impl World {
+    /// Takes note of a request that is about to be sent.
+    pub(crate) fn witness(&mut self, request: &Request) -> Circumstances {
+        let oracle = &mut self.oracle;
+        match request {
+            Request::Observe { id, rows, .. } => _ = oracle.rows.insert(id.clone(), rows.clone()),
+            Request::Run { sim, until } => {
+                let asked = oracle.asked_until.entry(*sim).or_default();
+                *asked = *until.max(asked);
+            }
+            Request::Delete { sim } => oracle.doomed.push(*sim),
+            Request::Fork(fork) => {
+                _ = oracle.left_out.insert(fork.name.clone(), fork.without.clone())
+            }
+            _ => {}
+        }
+        let sim = subject(request).0.and_then(|sim| self.ledger().simulations.get(&sim));
+        Circumstances {
+            index: self.ledger().index,
+            committed: sim.and_then(|sim| sim.committed),
+            tags: sim.map_or(Vec::new(), |sim| sim.tags.clone().into_iter().collect()),
+        }
+    }
+
+    pub(crate) fn check_reply(
+        &mut self,
+        node: ProcessId,
+        (request, then): (&Request, &Circumstances),
+        result: &Result<Response, Error>,
+    ) {
+        let known = self.process(node).map(|process| process.node.ledger().index);
+        let (sim, iteration) = subject(request);
+        let now = sim.and_then(|sim| self.ledger().simulations.get(&sim));
+        let response = match result {
+            Ok(response) => response,
+            Err(error) => {
+                let is_due = self.is_due(error, now, iteration, then)
+                    || matches!(error, Error::NotFound(_)) && self.made_a_deleted_fork(request);
+                return Promise::Durable.require(is_due, format_args!("{node} said {error:?}"));
+            }
+        };
+        let newest = now.map_or(Some(Iteration::MAX), |sim| sim.committed);
+        let (promise, kept) = match (request, response) {
+            (Request::Sync, _) => (Promise::CaughtUp, known >= Some(then.index)),
+            (Request::Observe { id, .. }, Response::Ack(ack)) => {
+                (Promise::Acknowledged, now.is_none_or(|sim| sim.batches.get(id) == Some(ack)))
+            }
+            (&Request::Wait { iteration, .. }, &Response::Iteration(got)) => {
+                (Promise::Durable, iteration <= got && Some(got) <= newest)
+            }
+            (&Request::Pin { iteration, .. }, &Response::Iteration(got)) => {
+                let is_wanted = iteration.map_or(Some(got) >= then.committed, |it| it == got);
+                (Promise::CaughtUp, is_wanted && Some(got) <= newest)
+            }
+            (Request::Read { .. }, Response::Cells(bytes)) => {
+                (Promise::WholeReads, self.expected_read(request).is_some_and(|it| it == *bytes))
+            }
+            (Request::Create { name, .. }, Response::Simulation(id)) => {
+                let made = self.ledger().simulations.get(id);
+                (
+                    Promise::Durable,
+                    made.map_or(self.oracle.doomed.contains(id), |it| it.name == *name),
+                )
+            }
+            (Request::Delete { .. }, _) => (Promise::Durable, now.is_none()),
+            (
+                Request::Observe { .. }
+                | Request::Wait { .. }
+                | Request::Pin { .. }
+                | Request::Read { .. },
+                _,
+            ) => (Promise::WholeReads, false),
+            _ => return,
+        };
+        let request = stratus_protocol::inspect::describe_request(request);
+        promise.require(kept, format_args!("{node} gave a wrong answer to {request}"));
+    }
+
+    fn made_a_deleted_fork(&self, request: &Request) -> bool {
+        let Request::Fork(fork) = request else { return false };
+        let mut made = self.oracle.origins.values().filter(|sim| sim.name == fork.name);
+        made.any(|sim| !self.ledger().simulations.contains_key(&sim.id))
+    }
+
+    fn is_due(
+        &self,
+        error: &Error,
+        now: Option<&Simulation>,
+        iteration: Option<Iteration>,
+        then: &Circumstances,
+    ) -> bool {
+        let Some(sim) = now else {
+            return !matches!(error, Error::Invalid(_) | Error::Conflict(_));
+        };
+        match error {
+            Error::Busy(_) | Error::Unavailable(_) | Error::TooLarge(_) => true,
+            Error::Invalid(_) | Error::Conflict(_) => false,
+            Error::Failed(_) => {
+                sim.halt.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)
+            }
+            Error::NotFound(_) => then.committed.is_none() || iteration > then.committed,
+            Error::Expired(_) => iteration.is_some_and(|k| {
+                let kept_its_tag = |(tag, at): &(String, _)| *at == k && sim.tags.contains_key(tag);
+                let is_old = Some(k + sim.definition.retention) < sim.committed;
+                (is_old || k < sim.base.iteration) && !then.tags.iter().any(kept_its_tag)
+            }),
+        }
+    }
+
+    /// `None` if the iteration has not been committed.
+    fn expected_read(&self, request: &Request) -> Option<Vec<u8>> {
+        let &Request::Read { sim, iteration, region, field } = request else { return None };
+        let Simulation { base, definition, .. } = &self.oracle.origins[&sim];
+        let state = stratus_protocol::StateId { sim, iteration };
+        let whole =
+            self.oracle.states.get(if iteration == base.iteration { base } else { &state })?;
+        let cells = Cells::assemble(region, whole.cell_bytes(), std::slice::from_ref(whole));
+        let span = field.and_then(|field| definition.model.state.offsets().nth(field));
+        let span = span.map_or(0..whole.cell_bytes(), |(field, at)| at..at + field.dtype.bytes());
+        Some(
+            cells
+                .bytes()
+                .chunks(whole.cell_bytes())
+                .flat_map(|cell| &cell[span.clone()])
+                .copied()
+                .collect(),
+        )
+    }
+}

@@ -1,0 +1,139 @@
+//! A process's use of its store: one group of writes at a time, reads beside it, and scrubbing.
+
+use std::collections::VecDeque;
+
+use stratus_protocol::{DiskError, Event, Op};
+use stratus_store::{Error, Failure, Record};
+
+use crate::World;
+use crate::host::{Process, ProcessId};
+
+#[derive(Default)]
+pub(crate) struct DiskQueue {
+    waiting: VecDeque<Change>,
+    /// The group that is being written. It reaches the disk when its time is up.
+    ops: Vec<Op>,
+    records: Vec<Record>,
+}
+
+enum Change {
+    Write(Op, Record),
+    Release(Vec<u8>),
+}
+
+impl DiskQueue {
+    pub fn len(&self) -> usize {
+        self.waiting.len() + self.ops.len()
+    }
+
+    fn is_writing(&self, name: &[u8]) -> bool {
+        self.records.iter().any(|record| record.name == name)
+    }
+}
+
+impl Change {
+    fn name(&self) -> &[u8] {
+        let (Change::Write(_, Record { name, .. }) | Change::Release(name)) = self;
+        name
+    }
+}
+
+impl World {
+    pub(crate) fn queue_write(&mut self, id: ProcessId, op: Op, record: stratus_protocol::Record) {
+        let stratus_protocol::Record { name, label, payload } = record;
+        if let Some(process) = self.process(id) {
+            process
+                .disk_queue
+                .waiting
+                .push_back(Change::Write(op, Record { name, label, payload }));
+        }
+    }
+
+    /// Releases a record as early as the order of changes to its name allows.
+    pub(crate) fn release_record(&mut self, id: ProcessId, name: Vec<u8>) {
+        let Some(Process { disk_queue: queue, store, .. }) = self.process(id) else { return };
+        if queue.is_writing(&name) || queue.waiting.iter().any(|change| change.name() == name) {
+            return queue.waiting.push_back(Change::Release(name));
+        }
+        store.release(&name);
+        self.oracle.disks.released(id, &name);
+    }
+
+    pub(crate) fn run_writes(&mut self, id: ProcessId) {
+        if self.process(id).is_none_or(|process| !process.disk_queue.ops.is_empty()) {
+            return;
+        }
+        while let Some(Process { disk_queue: queue, store, .. }) = self.process(id) {
+            match queue.waiting.front() {
+                Some(change) if !queue.is_writing(change.name()) => {}
+                _ if queue.ops.is_empty() => return,
+                _ => break,
+            }
+            match queue.waiting.pop_front().expect("it was just seen") {
+                Change::Write(op, record) => {
+                    queue.ops.push(op);
+                    queue.records.push(record);
+                }
+                Change::Release(name) => {
+                    store.release(&name);
+                    self.oracle.disks.released(id, &name);
+                }
+            }
+        }
+        let delay = self.about(self.pace.flush) * self[id.host].slowness.disk;
+        self.after(delay, move |world| world.finish_write(id));
+    }
+
+    fn finish_write(&mut self, id: ProcessId) {
+        let Some(Process { disk_queue: queue, store, .. }) = self.process(id) else { return };
+        let (ops, records) = (std::mem::take(&mut queue.ops), std::mem::take(&mut queue.records));
+        let result = store.write(&records).map_err(|error| DiskError(error.to_string()));
+        match result {
+            Ok(()) => self.oracle.disks.written(id, &records),
+            Err(_) => _ = self.marks.insert("a write failed"),
+        }
+        for op in ops {
+            self.tell(id, Event::Written { op, result: result.clone() });
+        }
+        self.run_writes(id);
+    }
+
+    /// Gets some way through the group that `process` was writing when it ended.
+    pub(crate) fn interrupt_write(&mut self, process: &Process) {
+        if !process.disk_queue.records.is_empty() {
+            self.marks.insert("a process ended during a write");
+            let disk = self[process.id.host].disk.clone();
+            let failure = disk.fail(Some(Failure::HaltAfter(self.rng.u32(..4))));
+            drop(process.store.write(&process.disk_queue.records));
+            disk.fail(failure);
+        }
+    }
+
+    pub(crate) fn read_record(&mut self, id: ProcessId, op: Op, name: Vec<u8>) {
+        let delay = self.about(self.pace.flush / 4) * self[id.host].slowness.disk;
+        self.after(delay, move |world| {
+            let Some(result) = world.process(id).map(|process| process.store.read(&name)) else {
+                return;
+            };
+            if matches!(result, Err(Error::Corrupt)) {
+                world.marks.insert("a read found rot");
+                world.tell(id, Event::Rotted(name));
+            }
+            let result = result.map_err(|error| DiskError(error.to_string()));
+            world.tell(id, Event::Loaded { op, result });
+        });
+    }
+
+    pub(crate) fn scrub_later(&mut self, id: ProcessId) {
+        let delay = self.between(4000..16_000);
+        self.after(delay, move |world| {
+            let Some(process) = world.process(id) else { return };
+            for name in process.store.scrub(u64::MAX).lost {
+                world.marks.insert("scrubbing found rot");
+                world.tell(id, Event::Rotted(name));
+            }
+            world.oracle.disks.scrubbed(id.host);
+            world.scrub_later(id);
+        });
+    }
+}

@@ -1,0 +1,117 @@
+//! What can be done to a host.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stratus_protocol::Event;
+use stratus_store::{Disk, Failure, PAGE_BYTES, SimulatedDisk};
+
+use crate::World;
+use crate::host::{HostId, Slowness};
+
+impl World {
+    /// Cuts the power: the process ends without a word, and unflushed writes are lost or torn.
+    pub fn cut_power(&mut self, host: HostId) {
+        self[host].powered = false;
+        self.kill(host);
+        self[host].disk.lose_power();
+    }
+
+    /// Stops or continues the process on `host`.
+    pub fn set_paused(&mut self, host: HostId, paused: bool) {
+        if let Some(process) = &mut self[host].process {
+            process.paused = paused;
+            let id = process.id;
+            self.wake(id, Duration::ZERO);
+        }
+    }
+
+    /// A copy of what the disk of `host` has flushed.
+    pub fn back_up(&mut self, host: HostId) -> SimulatedDisk {
+        let seed = self.rng.u64(..);
+        self[host].disk.copy(seed)
+    }
+
+    /// Kills the process on `host`, and swaps its disk for `disk`, or for an empty one.
+    pub fn replace_disk(&mut self, host: HostId, disk: Option<SimulatedDisk>) {
+        self.kill(host);
+        self.leave_ghost(host);
+        self[host].disk = disk.unwrap_or_else(|| SimulatedDisk::new(self.rng.u64(..)));
+        self.consensus.unseat(host);
+    }
+
+    /// The host and its disk are gone for good.
+    pub fn destroy(&mut self, host: HostId) {
+        self.cut_power(host);
+        self.replace_disk(host, None);
+        self[host].retired = true;
+    }
+
+    /// Flips `count` bits on the disk of `host`, most of them where records begin.
+    pub fn flip_bits(&mut self, host: HostId, count: usize) {
+        self.leave_ghost(host);
+        for _ in 0..count {
+            let (page, bit) = (self.rng.u64(..1 << 20), self.rng.u64(..PAGE_BYTES as u64 * 8));
+            let bit = if self.one_in(5) { bit } else { bit % 800 };
+            self[host].disk.flip_bit(page * PAGE_BYTES as u64 * 8 + bit);
+        }
+    }
+
+    /// Makes the disk of `host` fail in one way, or work again.
+    pub fn fail_disk(&mut self, host: HostId, failure: Option<Failure>) {
+        if failure == Some(Failure::Reads) {
+            self.leave_ghost(host);
+        }
+        self[host].disk.fail(failure);
+    }
+
+    /// Stops the store of `host` from growing, as if others had filled the file system, or lets it.
+    pub fn set_disk_full(&mut self, host: HostId, full: bool) {
+        let bytes = self[host].disk.pages().unwrap_or(0) * PAGE_BYTES as u64;
+        self[host].disk.set_capacity(if full { bytes } else { u64::MAX });
+    }
+
+    /// Slows parts of `host`.
+    pub fn set_slowness(&mut self, host: HostId, slowness: Slowness) {
+        self[host].slowness = slowness;
+    }
+
+    /// Moves the clock of the process on `host` on by `jump`, and sets its rate.
+    pub fn disturb_clock(&mut self, host: HostId, jump: Duration, rate: f64) {
+        let now = self.now;
+        if let Some(process) = &mut self[host].process {
+            process.clock.disturb(now, jump, rate);
+            let id = process.id;
+            self.wake(id, Duration::ZERO);
+        }
+    }
+
+    /// Makes every kernel call of the process on `host` run out of time, or stops doing so.
+    pub fn set_starved(&mut self, host: HostId, starved: bool) {
+        if let Some(process) = &self[host].process {
+            process.processor.gauge.starved.store(starved, Relaxed);
+        }
+    }
+
+    /// Asks the node on `host` to hand over its work and stop, as SIGTERM does.
+    pub fn drain(&mut self, host: HostId) {
+        self[host].leaving = true;
+        if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
+            self.tell(id, Event::Drain);
+        }
+    }
+
+    /// Ends every fault that can end, and starts every node that can be started.
+    pub fn heal(&mut self) {
+        self.network.heal();
+        for host in self.hosts() {
+            self.fail_disk(host, None);
+            self.set_disk_full(host, false);
+            self.set_slowness(host, Slowness::NONE);
+            self.set_paused(host, false);
+            self.set_starved(host, false);
+            self.disturb_clock(host, Duration::ZERO, 1.0);
+            self.start(host);
+        }
+    }
+}

@@ -1,0 +1,311 @@
+//! A place where a node runs: an address and a disk on some machine, and the process there.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::{Index, IndexMut};
+use std::time::Duration;
+
+use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, inspect};
+use stratus_store::{SimulatedDisk, Store};
+
+use crate::check::Promise;
+use crate::clock::Clock;
+use crate::disk::DiskQueue;
+use crate::processor::Processor;
+use crate::{World, kernel};
+
+/// The id that every disk of the simulated cluster carries.
+pub(crate) const CLUSTER: u64 = 1;
+
+/// A host, by the order in which hosts were added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct HostId(pub usize);
+
+/// One start of a node on a host. Whatever is addressed to an earlier start is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ProcessId {
+    pub host: HostId,
+    pub start: u64,
+}
+
+/// What outlives a process.
+pub struct Host {
+    pub(crate) machine: usize,
+    pub(crate) disk: SimulatedDisk,
+    pub(crate) process: Option<Process>,
+    pub(crate) starts: u64,
+    /// A machine with power refuses connections to a dead process. One without says nothing.
+    pub(crate) powered: bool,
+    /// Destroyed, or drained and gone: it will not be started again.
+    pub(crate) retired: bool,
+    /// Whether anybody has asked it to drain.
+    pub(crate) leaving: bool,
+    pub(crate) slowness: Slowness,
+}
+
+/// How many times longer than usual each part takes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slowness {
+    /// Jobs.
+    pub processor: u32,
+    /// Reads and writes.
+    pub disk: u32,
+    /// Messages in either direction.
+    pub link: u32,
+}
+
+pub(crate) struct Process {
+    pub id: ProcessId,
+    pub node: Node,
+    pub store: Store,
+    pub clock: Clock,
+    pub processor: Processor,
+    pub disk_queue: DiskQueue,
+    pub paused: bool,
+    pub ready: bool,
+    /// What consensus last told it of who leads.
+    pub leader_hint: Option<SocketAddr>,
+    /// The newest entry of the log when it started.
+    index_at_start: stratus_protocol::Index,
+    /// When it is next to be advanced.
+    alarm: Option<Duration>,
+}
+
+impl Slowness {
+    /// Full speed.
+    pub const NONE: Slowness = Slowness { processor: 1, disk: 1, link: 1 };
+}
+
+impl HostId {
+    pub(crate) fn address(self) -> SocketAddr {
+        SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
+    }
+
+    pub(crate) fn at(address: SocketAddr) -> HostId {
+        HostId(address.port().into())
+    }
+}
+
+impl ProcessId {
+    /// The inverse of `to_string`. A node gives that as its URL, so the ledger shows who joined.
+    pub fn from_url(url: &str) -> ProcessId {
+        let parse = || {
+            let (host, start) = url.strip_prefix('h')?.split_once('.')?;
+            Some(ProcessId { host: HostId(host.parse().ok()?), start: start.parse().ok()? })
+        };
+        parse().expect("the simulator made this URL")
+    }
+}
+
+impl World {
+    /// Starts a node with an empty disk on `machine`.
+    pub fn add_host(&mut self, machine: usize) -> HostId {
+        self.hosts.push(Host {
+            machine,
+            disk: SimulatedDisk::new(self.rng.u64(..)),
+            process: None,
+            starts: 0,
+            powered: true,
+            retired: false,
+            leaving: false,
+            slowness: Slowness::NONE,
+        });
+        let host = HostId(self.hosts.len() - 1);
+        self.start(host);
+        host
+    }
+
+    /// The hosts that have not been destroyed or drained.
+    pub fn hosts(&self) -> Vec<HostId> {
+        (0..self.hosts.len()).map(HostId).filter(|&host| !self[host].retired).collect()
+    }
+
+    /// Whether the node on `host` has said that it has joined and caught up.
+    pub fn is_ready(&self, host: HostId) -> bool {
+        self[host].process.as_ref().is_some_and(|process| process.ready)
+    }
+
+    /// Starts the node on `host`, unless it runs already or its disk cannot be opened.
+    pub fn start(&mut self, host: HostId) {
+        if self[host].process.is_some() || self[host].retired {
+            return;
+        }
+        self[host].powered = true;
+        self[host].disk.reopen();
+        let (store, entries) = match Store::open(self[host].disk.clone(), CLUSTER, u64::MAX) {
+            Ok(opened) => opened,
+            Err(error) => return self.trace(format_args!("{host} cannot start: {error}")),
+        };
+        self[host].starts += 1;
+        let id = ProcessId { host, start: self[host].starts };
+        self.trace(format_args!("{id} starts with {} records", entries.len()));
+        self.oracle.disks.reopened(host);
+        let processor = Processor::new(self.rng.usize(1..4));
+        let config = Config {
+            address: host.address(),
+            url: id.to_string(),
+            machine: format!("m{}", self[host].machine),
+            disk: DiskId(store.disk_id()),
+            process: self.rng.u64(..),
+            seeds: (0..self.hosts.len()).map(|seed| HostId(seed).address()).collect(),
+            threads: processor.threads,
+            memory_bytes: self.pace.memory_bytes,
+            disk_bytes: self.pace.disk_bytes,
+            checker: |_| Ok(()),
+            loader: kernel::loader(processor.gauge.clone()),
+        };
+        let found =
+            entries.into_iter().map(|it| Found { name: it.name, label: it.label, bytes: it.bytes });
+        self[host].process = Some(Process {
+            id,
+            node: Node::new(config, found.collect()),
+            store,
+            clock: Clock::new(self.now, 0.98 + 0.04 * self.rng.f64()),
+            processor,
+            disk_queue: DiskQueue::default(),
+            paused: false,
+            ready: false,
+            leader_hint: None,
+            index_at_start: self.ledger().index,
+            alarm: None,
+        });
+        self.wake(id, Duration::ZERO);
+        self.scrub_later(id);
+    }
+
+    /// Ends the process on `host` at once, in the middle of whatever it is writing.
+    pub fn kill(&mut self, host: HostId) {
+        if let Some(process) = self[host].process.take() {
+            self.trace(format_args!("{} ends", process.id));
+            self.interrupt_write(&process);
+            self.close_connections(process.id);
+            self.hang_up_on_clients(process.id);
+        }
+    }
+
+    pub(crate) fn process(&mut self, id: ProcessId) -> Option<&mut Process> {
+        self[id.host].process.as_mut().filter(|process| process.id == id)
+    }
+
+    /// The process on `host`, if there is one and it is not paused.
+    pub(crate) fn awake(&self, host: HostId) -> Option<ProcessId> {
+        self[host].process.as_ref().filter(|process| !process.paused).map(|process| process.id)
+    }
+
+    /// Hands a process an event. Events that come close together share one advance.
+    pub(crate) fn tell(&mut self, id: ProcessId, event: Event) {
+        let tracing = self.tracing;
+        let Some(process) = self.process(id) else { return };
+        let line = tracing.then(|| inspect::describe_event(&event));
+        process.node.handle(event);
+        self.trace(format_args!("{id} < {}", line.unwrap_or_default()));
+        let delay = Duration::from_micros(self.rng.u64(..200));
+        self.wake(id, delay);
+    }
+
+    /// Has a process advanced after `delay`, unless it will be sooner.
+    pub(crate) fn wake(&mut self, id: ProcessId, delay: Duration) {
+        let time = self.now + delay;
+        let Some(process) = self.process(id) else { return };
+        if process.alarm.is_some_and(|alarm| alarm <= time) {
+            return;
+        }
+        process.alarm = Some(time);
+        self.after(delay, move |world| {
+            let due = |process: &mut Process| {
+                process.alarm.take_if(|alarm| *alarm == time).is_some() && !process.paused
+            };
+            if world.process(id).is_some_and(due) {
+                world.advance(id);
+            }
+        });
+    }
+
+    fn advance(&mut self, id: ProcessId) {
+        let now = self.now;
+        let Some(process) = self.process(id) else { return };
+        let effects = process.node.advance(process.clock.reading(now));
+        if let Some(delay) = process.node.wake_at().map(|time| process.clock.until(time, now)) {
+            self.wake(id, delay);
+        }
+        self.busy = id.host;
+        let happened = now.as_nanos() as u64 ^ (effects.len() as u64) << 48;
+        self.fingerprint = kernel::mix(self.fingerprint, happened);
+        for effect in effects {
+            if self.process(id).is_some() {
+                self.perform(id, effect);
+            }
+        }
+        self.run_jobs(id);
+        self.run_writes(id);
+        self.check_queues(id);
+    }
+
+    fn perform(&mut self, id: ProcessId, effect: Effect) {
+        if self.tracing {
+            self.trace(format_args!("{id} > {}", inspect::describe_effect(&effect)));
+        }
+        match effect {
+            Effect::Ask { op, to, lane, parts } => self.ask(id, op, HostId::at(to), lane, &parts),
+            Effect::Answer { ticket, parts } => self.answer(ticket, &parts),
+            Effect::Respond { ticket, result } => self.respond(ticket, result),
+            Effect::Compute { op, priority, job } => self.queue_job(id, op, priority, job),
+            Effect::Cancel(op) => {
+                self.cancel_call(id, op);
+                self.cancel_job(id, op);
+            }
+            Effect::Write { op, record } => self.queue_write(id, op, record),
+            Effect::Read { op, name } => self.read_record(id, op, name),
+            Effect::Release(name) => self.release_record(id, name),
+            Effect::Propose { term, entry } => self.propose(term, entry),
+            Effect::SetVoters { term, voters } => self.consensus.want(term, &voters),
+            Effect::HandOver => self.hand_over(id),
+            Effect::LeaderIsGone(address) => self.suspect_leader(HostId::at(address)),
+            Effect::Remember(_) => {}
+            Effect::Ready => self.mark_ready(id),
+            Effect::Stop(outcome) => self.stop(id, outcome),
+        }
+    }
+
+    fn mark_ready(&mut self, id: ProcessId) {
+        let Some(process) = self.process(id) else { return };
+        process.ready = true;
+        let caught_up = process.node.ledger().index > process.index_at_start;
+        Promise::CaughtUp.require(caught_up, format_args!("{id} is ready with an old ledger"));
+    }
+
+    fn stop(&mut self, id: ProcessId, outcome: Result<(), String>) {
+        let was_asked = outcome.is_ok() && self[id.host].leaving;
+        Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
+        self.marks.insert("a node drained and left");
+        self.kill(id.host);
+        self[id.host].retired = true;
+        self.consensus.unseat(id.host);
+    }
+}
+
+impl Index<HostId> for World {
+    type Output = Host;
+
+    fn index(&self, host: HostId) -> &Host {
+        &self.hosts[host.0]
+    }
+}
+
+impl IndexMut<HostId> for World {
+    fn index_mut(&mut self, host: HostId) -> &mut Host {
+        &mut self.hosts[host.0]
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "h{}", self.0)
+    }
+}
+
+impl fmt::Display for ProcessId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.host, self.start)
+    }
+}

@@ -1,0 +1,110 @@
+//! The hashing models as kernels, which insist on the inputs that the contract promises them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+
+use stratus_grid::{Cell, Cells, Origin};
+use stratus_kernel::{Failure, Input, Kernel, Outcome, Totals};
+use stratus_protocol::Loader;
+
+use crate::model::{ENDLESS, FIELD_BYTES, POISON, Rule, around, parse};
+
+/// What passes between a process's kernels and the simulator.
+#[derive(Default)]
+pub(crate) struct Gauge {
+    cells: AtomicU32,
+    /// While this is set, every call runs out of time, as it might on a starved machine.
+    pub starved: AtomicBool,
+}
+
+struct Hashing {
+    rule: Rule,
+    gauge: Arc<Gauge>,
+}
+
+impl Gauge {
+    /// How many cells kernels have visited since this was last called.
+    pub fn take_cells(&self) -> u32 {
+        self.cells.swap(0, Relaxed)
+    }
+}
+
+pub(crate) fn loader(gauge: Arc<Gauge>) -> Loader {
+    Arc::new(move |model| Ok(Arc::new(Hashing { rule: Rule::of(model), gauge: gauge.clone() })))
+}
+
+/// A hash of two numbers, in which their order matters.
+pub(crate) fn mix(a: u64, b: u64) -> u64 {
+    let product = u128::from(a ^ 0x9e37_79b9_7f4a_7c15) * u128::from(b ^ 0xbf58_476d_1ce4_e5b9);
+    (product >> 64) as u64 ^ product as u64
+}
+
+/// The old state of `cell`, which has to be among the input's parts.
+fn old<'a>(input: &Input<'a>, cell: Cell) -> &'a [u8] {
+    let part = input.state.iter().find(|part| part.region().contains(cell));
+    let part = part.unwrap_or_else(|| panic!("the halo of {} lacks {cell:?}", input.region));
+    let size = part.cell_bytes();
+    &part.bytes()[part.region().index_of(cell) * size..][..size]
+}
+
+impl Hashing {
+    /// The total of each cell of the region, and then the statistic.
+    fn trigger_all(&self, input: &Input<'_>) -> Result<Vec<u64>, Failure> {
+        if self.gauge.starved.load(Relaxed) {
+            return Err(Failure::uncertain("the machine was starved"));
+        }
+        let Input { grid, region, .. } = *input;
+        let runs = input.observations.iter();
+        let mut rows: Vec<_> =
+            runs.flat_map(|run| run.chunks(Origin::BYTES + FIELD_BYTES)).collect();
+        rows.sort_by_key(|row| Origin::of(row));
+        let mut totals = vec![0; region.volume() + 1];
+        for row in rows {
+            let observation @ (nearest, value) = parse(grid, &row[Origin::BYTES..]);
+            let mut targets = Vec::new();
+            around(grid, nearest, self.rule.reach.emit, |cell, offset| {
+                targets.extend(region.contains(cell).then(|| (region.index_of(cell), offset)));
+            });
+            match value {
+                _ if targets.is_empty() => continue,
+                POISON => return Err(Failure::certain("an observation is poison")),
+                ENDLESS => return Err(Failure::uncertain("a trigger ran out of time")),
+                _ => self.gauge.cells.fetch_add(20 + targets.len() as u32, Relaxed),
+            };
+            let origin = Origin::of(row).sequence() << 32 | u64::from(Origin::of(row).row());
+            let triggered = self.rule.trigger(grid, &|cell| old(input, cell), observation, origin);
+            for (index, offset) in targets {
+                totals[index] = self.rule.fold(totals[index], triggered, offset);
+            }
+            totals[region.volume()] += if region.contains(nearest) { triggered >> 32 } else { 0 };
+        }
+        Ok(totals)
+    }
+}
+
+impl Kernel for Hashing {
+    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+        let mut totals = self.trigger_all(input)?;
+        for Totals(shard) in shards {
+            assert_eq!(shard.len(), totals.len() * 8, "these are another block's totals");
+            for (total, &part) in totals.iter_mut().zip(shard.as_chunks().0) {
+                *total = total.wrapping_add(u64::from_le_bytes(part));
+            }
+        }
+        let statistics = Vec::from_iter(totals.pop().map(i128::from));
+        let (region, mut bytes) = (input.region, Vec::new());
+        let row = |[z, y, _]: Cell| (region.low[2]..region.high[2]).map(move |x| [z, y, x]);
+        for (cell, total) in region.rows().flat_map(row).zip(totals) {
+            let state = |cell| old(input, cell);
+            self.rule.aggregate(input.grid, &state, cell, (input.iteration, total), &mut bytes);
+        }
+        self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
+        Ok(Outcome { cells: Cells::new(region, bytes), statistics })
+    }
+
+    fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
+        assert!(!self.rule.ordered, "an ordered model's observations were divided");
+        Ok(Totals(self.trigger_all(input)?.into_iter().flat_map(u64::to_le_bytes).collect()))
+    }
+}

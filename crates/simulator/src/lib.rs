@@ -1,0 +1,37 @@
+//! Whole clusters in one thread, with faults, the same way for the same seed.
+//!
+//! The nodes are the real [`stratus_protocol::Node`]s, on real stores. What is simulated is the
+//! world around them: disks, processors, clocks, the network, and the log as its contract gives it.
+//! Clients keep the cluster busy while a nemesis strikes it. Checkers that share no logic with the
+//! nodes compare every commit with a whole-grid reference and with the bytes that the disks have
+//! flushed, and every reply with what was true. Each run ends by healing and requiring progress.
+//!
+//! ```
+//! stratus_simulator::simulate(/* seed */ 1, /* tracing */ false).expect("every promise is kept");
+//! ```
+//!
+//! A [`World`] can also be driven by hand, under the same checkers: see `tests/rules.rs`. Set
+//! `STRATUS_TRACE` to have one print all that happens.
+
+mod check;
+mod client;
+mod clock;
+mod consensus;
+mod disk;
+mod faults;
+mod host;
+mod kernel;
+pub mod model;
+mod nemesis;
+mod network;
+mod processor;
+mod run;
+mod sweep;
+mod workload;
+mod world;
+
+pub use client::Reply;
+pub use host::{HostId, Slowness};
+pub use run::{Report, Violation, simulate};
+pub use sweep::{Sweep, sweep};
+pub use world::World;

@@ -1,0 +1,323 @@
+//! Chooses faults, their victims and their moments.
+//!
+//! Faults overlap freely, with one limit: no more disks are lost or damaged than the cluster has
+//! promised to survive, counting from the last time that it had repaired everything.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use stratus_protocol::Request;
+use stratus_store::{Failure, SimulatedDisk, Store};
+
+use crate::World;
+use crate::host::{CLUSTER, HostId, ProcessId, Slowness};
+
+const MOST_HOSTS: usize = 12;
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Kill,
+    PowerCut,
+    Blackout,
+    Pause,
+    Election,
+    Partition,
+    OneWay,
+    Flapping,
+    Neighbours,
+    Reset,
+    EmptyDisk,
+    OldDisk,
+    ForeignDisk,
+    Destroy,
+    Rot,
+    FailingReads,
+    FailingWrites,
+    FullDisk,
+    Slow,
+    Clock,
+    Starve,
+    Join,
+    Drain,
+    Flood,
+}
+
+const FAULTS: [Fault; 24] = {
+    use Fault::*;
+    [
+        Kill,
+        PowerCut,
+        Blackout,
+        Pause,
+        Election,
+        Partition,
+        OneWay,
+        Flapping,
+        Neighbours,
+        Reset,
+        EmptyDisk,
+        OldDisk,
+        ForeignDisk,
+        Destroy,
+        Rot,
+        FailingReads,
+        FailingWrites,
+        FullDisk,
+        Slow,
+        Clock,
+        Starve,
+        Join,
+        Drain,
+        Flood,
+    ]
+};
+
+pub(crate) struct Nemesis {
+    /// Each run has only some kinds, so that they strike often enough to meet each other.
+    repertoire: Vec<Fault>,
+    /// The machines whose data has been harmed since everything was last repaired.
+    damaged: BTreeSet<usize>,
+    /// Until then a disk fails its reads, and so goes on doing harm.
+    harmful_until: Duration,
+    backups: Vec<(HostId, SimulatedDisk)>,
+    /// Two starved machines would rightly be taken for a model that never ends.
+    starvable: Option<usize>,
+}
+
+/// Undoes a fault after a while, unless everything has been healed by then.
+fn later(world: &mut World, undo: impl FnOnce(&mut World) + 'static) -> Duration {
+    let delay = world.between(20..20_480);
+    world.after(delay, |world| {
+        if world.clients.active {
+            undo(world);
+        }
+    });
+    world.now + delay
+}
+
+impl Nemesis {
+    pub fn new(world: &mut World) -> Nemesis {
+        let odds = world.rng.u32(1..6);
+        let mut repertoire: Vec<_> = FAULTS.into_iter().filter(|_| world.one_in(odds)).collect();
+        repertoire.extend(world.pick(FAULTS));
+        world.trace(format_args!("{:?} {repertoire:?}", world.pace));
+        let (damaged, harmful_until, backups, starvable) = Default::default();
+        Nemesis { repertoire, damaged, harmful_until, backups, starvable }
+    }
+
+    /// Strikes again and again for `duration`.
+    pub fn rage(&mut self, world: &mut World, duration: Duration) {
+        let (end, longest_gap_ms) = (world.now + duration, 640 << world.rng.u32(..5));
+        while world.now < end {
+            let gap = world.between(10..longest_gap_ms);
+            world.pass(gap);
+            // Counting happenings, not time, lands most faults where much is going on.
+            (0..world.rng.u32(..300)).for_each(|_| world.step());
+            let wanted = world.ledger().copies_wanted();
+            let is_limited = !self.damaged.is_empty() || world.oracle.disks.least_wanted < wanted;
+            if is_limited && world.now > self.harmful_until && world.is_repaired() {
+                self.damaged.clear();
+                world.oracle.disks.least_wanted = wanted;
+            }
+            let any = world.pick(world.hosts()).expect("some host is left");
+            if self.backups.len() < 40 {
+                self.backups.push((any, world.back_up(any)));
+            }
+            let victims = [Some(any), Some(world.busy), world.leader()].into_iter().flatten();
+            let victims: Vec<_> = victims.filter(|&host| !world[host].retired).collect();
+            let (fault, host) = (world.pick(self.repertoire.clone()), world.pick(victims));
+            if let Some((fault, host)) = fault.zip(host) {
+                world.trace(format_args!("fault: {fault:?} at {host}"));
+                self.strike(world, fault, host);
+            }
+        }
+    }
+
+    fn strike(&mut self, world: &mut World, fault: Fault, host: HostId) {
+        use Fault::*;
+        match fault {
+            Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
+            Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
+            Reset => world.reset_connections(host),
+            EmptyDisk | OldDisk | ForeignDisk | Destroy | Rot | FailingReads => {
+                self.damage(world, fault, host);
+                // Two machines at the same instant are the worst that is promised.
+                if let Some(second) = world.pick(world.hosts()).filter(|_| world.rng.bool()) {
+                    self.damage(world, fault, second);
+                }
+            }
+            FailingWrites | FullDisk | Slow | Clock | Starve => self.hinder(world, fault, host),
+            Join if world.hosts.len() < MOST_HOSTS => {
+                let machine = if world.one_in(3) { world[host].machine } else { world.hosts.len() };
+                world.add_host(machine);
+            }
+            Drain if staying_machines(world, &[host]) >= 2 => drain(world, host),
+            Flood => world.flood(),
+            Join | Drain => {}
+        }
+    }
+
+    fn stop(&mut self, world: &mut World, fault: Fault, host: HostId) {
+        let victims = match fault {
+            Fault::Election => return world.elect(),
+            Fault::Pause => {
+                world.set_paused(host, true);
+                later(world, move |world| world.set_paused(host, false));
+                return;
+            }
+            Fault::Kill => vec![host],
+            Fault::PowerCut => on_machine_of(world, host),
+            _ => world.hosts(),
+        };
+        for victim in victims {
+            if matches!(fault, Fault::Kill) {
+                world.kill(victim)
+            } else {
+                world.cut_power(victim)
+            }
+            // In a blackout, some machines come back with older disks.
+            let may_regress = self.repertoire.iter().any(|it| matches!(it, Fault::OldDisk));
+            if matches!(fault, Fault::Blackout) && may_regress && world.one_in(4) {
+                self.damage(world, Fault::OldDisk, victim);
+            }
+            later(world, move |world| world.start(victim));
+        }
+    }
+
+    fn damage(&mut self, world: &mut World, fault: Fault, host: HostId) {
+        let victims =
+            if matches!(fault, Fault::Destroy) { on_machine_of(world, host) } else { vec![host] };
+        let mut damaged = self.damaged.clone();
+        damaged.insert(world[host].machine);
+        let survivable = world.oracle.disks.least_wanted.max(2) - 1;
+        if damaged.len() > survivable
+            || !world.consensus.survives(&victims)
+            || staying_machines(world, &victims) < 1
+        {
+            return;
+        }
+        self.damaged = damaged;
+        world.trace(format_args!("damage: {fault:?} at {victims:?}"));
+        world.marks.extend((self.damaged.len() == 2).then_some("two machines were damaged"));
+        let disk = match fault {
+            Fault::Destroy => return victims.into_iter().for_each(|victim| world.destroy(victim)),
+            Fault::Rot => {
+                let count = 1 << world.rng.u32(..7);
+                return world.flip_bits(host, count);
+            }
+            Fault::FailingReads => {
+                world.fail_disk(host, Some(Failure::Reads));
+                let ends_at = later(world, move |world| mend_disk(world, host));
+                self.harmful_until = self.harmful_until.max(ends_at);
+                return;
+            }
+            Fault::ForeignDisk => {
+                let foreign = SimulatedDisk::new(world.rng.u64(..));
+                drop(Store::open(foreign.clone(), CLUSTER + 1, u64::MAX));
+                world.replace_disk(host, Some(foreign));
+                world.start(host);
+                assert!(world[host].process.is_none(), "{host} runs on another cluster's disk");
+                None
+            }
+            Fault::OldDisk => {
+                let own = self.backups.iter().filter(|(owner, _)| *owner == host);
+                world.pick(own).map(|(_, backup)| backup.copy(world.rng.u64(..)))
+            }
+            _ => None,
+        };
+        world.replace_disk(host, disk);
+        later(world, move |world| world.start(host));
+    }
+
+    fn hinder(&mut self, world: &mut World, fault: Fault, host: HostId) {
+        let _ends_at = match fault {
+            Fault::FailingWrites => {
+                let failure = world.pick([Failure::Flushes, Failure::Writes]);
+                world.fail_disk(host, failure);
+                later(world, move |world| mend_disk(world, host))
+            }
+            Fault::FullDisk => {
+                let victims = if world.one_in(4) { world.hosts() } else { vec![host] };
+                victims.iter().for_each(|&victim| world.set_disk_full(victim, true));
+                later(world, move |world| {
+                    victims.into_iter().for_each(|it| world.set_disk_full(it, false))
+                })
+            }
+            Fault::Slow => {
+                let [processor, disk, link] = [(); 3].map(|()| [1, 10, 100][world.rng.usize(..3)]);
+                world.set_slowness(host, Slowness { processor, disk, link });
+                later(world, move |world| world.set_slowness(host, Slowness::NONE))
+            }
+            Fault::Clock => {
+                let (jump, rate) = (
+                    world.between(1..4_000_000),
+                    [0.01, 0.5, 1.0, 2.0, 20.0][world.rng.usize(..5)],
+                );
+                world.disturb_clock(host, jump, rate);
+                later(world, move |world| world.disturb_clock(host, Duration::ZERO, 1.0))
+            }
+            _ => {
+                let machine = world[host].machine;
+                world.set_starved(host, *self.starvable.get_or_insert(machine) == machine);
+                later(world, move |world| world.set_starved(host, false))
+            }
+        };
+    }
+}
+
+/// A node that could not open its disk meanwhile is started again.
+fn mend_disk(world: &mut World, host: HostId) {
+    world.fail_disk(host, None);
+    world.start(host);
+}
+
+fn partition(world: &mut World, fault: Fault, host: HostId) {
+    let mut others = world.hosts();
+    others.retain(|&other| other != host);
+    world.rng.shuffle(&mut others);
+    let mut side = vec![host];
+    match fault {
+        Fault::Neighbours => others.truncate(1),
+        _ => side.extend(others.split_off(others.len() - world.rng.usize(..=others.len() / 2))),
+    }
+    let mut cuts = vec![(side.clone(), others.clone()), (others, side)];
+    if matches!(fault, Fault::OneWay) {
+        cuts.remove(world.rng.usize(..2));
+    }
+    flap(world, cuts, if matches!(fault, Fault::Flapping) { 8 } else { 1 });
+}
+
+fn flap(world: &mut World, cuts: Vec<(Vec<HostId>, Vec<HostId>)>, times: u32) {
+    cuts.iter().for_each(|(from, to)| world.cut(from, to));
+    let delay = world.between(if times > 1 { 40..2560 } else { 40..40_960 });
+    world.after(delay, move |world| {
+        cuts.iter().for_each(|(from, to)| world.mend(from, to));
+        let pause = world.between(40..2560);
+        world.after(pause, move |world| {
+            if times > 1 && world.clients.active {
+                flap(world, cuts, times - 1);
+            }
+        });
+    });
+}
+
+/// By a signal to the node, or by a request to any.
+fn drain(world: &mut World, host: HostId) {
+    world[host].leaving = true;
+    let members = world.ledger().members.iter();
+    let node = members.rev().find(|it| ProcessId::from_url(&it.url).host == host).map(|it| it.id);
+    match node.filter(|_| world.rng.bool()) {
+        Some(node) => world.persist(Request::Drain { node }, 3, Box::new(|_, _| {})),
+        None => world.drain(host),
+    }
+}
+
+fn on_machine_of(world: &World, host: HostId) -> Vec<HostId> {
+    world.hosts().into_iter().filter(|&it| world[it].machine == world[host].machine).collect()
+}
+
+/// How many machines would have a host that is staying, were it not for `going`.
+pub(crate) fn staying_machines(world: &World, going: &[HostId]) -> usize {
+    let staying = world.hosts().into_iter().filter(|it| !going.contains(it) && !world[*it].leaving);
+    staying.map(|host| world[host].machine).collect::<BTreeSet<_>>().len()
+}

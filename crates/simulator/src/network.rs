@@ -1,0 +1,193 @@
+//! Calls between nodes, as a link over TCP gives them.
+//!
+//! Messages take their own times, so they overtake each other. One that meets a cut waits for it
+//! to heal. A call whose two ends cannot both hear each other ends in silence after a while, and
+//! its question may or may not have arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
+
+use crate::World;
+use crate::host::{HostId, ProcessId};
+
+/// How long a link goes unheard before it is given up.
+const SILENCE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Network {
+    /// What the first of each pair sends to the second is lost, for each of these many reasons.
+    cuts: BTreeMap<(HostId, HostId), u32>,
+    calls: BTreeMap<Ticket, Call>,
+    tickets: BTreeMap<(ProcessId, Op), Ticket>,
+    /// Calls whose next message waits for a cut to heal.
+    held: BTreeSet<Ticket>,
+    last_ticket: u64,
+}
+
+struct Call {
+    from: ProcessId,
+    op: Op,
+    to: HostId,
+    lane: Lane,
+    stage: Stage,
+    heard_at: Duration,
+}
+
+enum Stage {
+    Asking(Bytes),
+    Waiting(ProcessId),
+    Answering(Result<Bytes, LinkError>),
+}
+
+impl Network {
+    pub fn new_ticket(&mut self) -> Ticket {
+        self.last_ticket += 1;
+        Ticket(self.last_ticket)
+    }
+
+    pub fn calls_from(&self, id: ProcessId) -> usize {
+        self.tickets.range((id, Op(0))..=(id, Op(u64::MAX))).count()
+    }
+
+    pub fn heal(&mut self) {
+        self.cuts.clear();
+    }
+}
+
+impl World {
+    /// Loses what any of `from` sends to any of `to`, until [`World::mend`].
+    pub fn cut(&mut self, from: &[HostId], to: &[HostId]) {
+        for pair in pairs(from, to) {
+            *self.network.cuts.entry(pair).or_default() += 1;
+        }
+    }
+
+    /// Undoes one [`World::cut`].
+    pub fn mend(&mut self, from: &[HostId], to: &[HostId]) {
+        for pair in pairs(from, to) {
+            self.network.cuts.entry(pair).and_modify(|reasons| *reasons -= 1);
+            self.network.cuts.retain(|_, reasons| *reasons > 0);
+        }
+    }
+
+    /// Whether nodes on the two hosts can talk right now.
+    pub(crate) fn linked(&self, a: HostId, b: HostId) -> bool {
+        let awake = self.awake(a).and(self.awake(b)).is_some();
+        awake && self.carries(a, b) && self.carries(b, a)
+    }
+
+    fn carries(&self, from: HostId, to: HostId) -> bool {
+        self[to].powered && !self.network.cuts.contains_key(&(from, to))
+    }
+
+    pub(crate) fn ask(&mut self, from: ProcessId, op: Op, to: HostId, lane: Lane, parts: &[Bytes]) {
+        let (ticket, stage) = (self.network.new_ticket(), Stage::Asking(parts.concat().into()));
+        self.network.calls.insert(ticket, Call { from, op, to, lane, stage, heard_at: self.now });
+        self.network.tickets.insert((from, op), ticket);
+        self.send(ticket);
+    }
+
+    pub(crate) fn answer(&mut self, ticket: Ticket, parts: &[Bytes]) {
+        self.reply(ticket, Ok(parts.concat().into()));
+    }
+
+    /// The caller has lost interest. Its question, or the answer, may be on the way regardless.
+    pub(crate) fn cancel_call(&mut self, from: ProcessId, op: Op) {
+        if let Some(ticket) = self.network.tickets.remove(&(from, op)) {
+            let delay = self.about(self.pace.message * 2);
+            self.after(delay, move |world| world.end_call(ticket, None));
+        }
+    }
+
+    /// Resets the connections of `host`, as a router that restarts does.
+    pub fn reset_connections(&mut self, host: HostId) {
+        for ticket in self.calls_where(|call| call.from.host == host || call.to == host) {
+            self.end_call(ticket, Some(Err(LinkError::Closed)));
+        }
+    }
+
+    /// What others come to see when a process has ended.
+    pub(crate) fn close_connections(&mut self, id: ProcessId) {
+        for ticket in self.calls_where(|call| call.from == id) {
+            let op = self.network.calls[&ticket].op;
+            self.cancel_call(id, op);
+        }
+        for ticket in self.calls_where(|call| matches!(call.stage, Stage::Waiting(at) if at == id))
+        {
+            self.reply(ticket, Err(LinkError::Closed));
+        }
+    }
+
+    /// Sends again what was held up, and ends the calls that have been silent for too long.
+    pub(crate) fn tend_network(&mut self) {
+        std::mem::take(&mut self.network.held).into_iter().for_each(|ticket| self.send(ticket));
+        let now = self.now;
+        for ticket in self.calls_where(|_| true) {
+            let Call { from, to, heard_at, .. } = self.network.calls[&ticket];
+            if self.linked(from.host, to) {
+                self.network.calls.entry(ticket).and_modify(|call| call.heard_at = now);
+            } else if now > heard_at + SILENCE {
+                self.end_call(ticket, Some(Err(LinkError::Silent)));
+            }
+        }
+    }
+
+    fn calls_where(&self, wanted: impl Fn(&Call) -> bool) -> Vec<Ticket> {
+        let calls = self.network.calls.iter().filter(|(_, call)| wanted(call));
+        calls.map(|(&ticket, _)| ticket).collect()
+    }
+
+    fn reply(&mut self, ticket: Ticket, result: Result<Bytes, LinkError>) {
+        if let Some(call) = self.network.calls.get_mut(&ticket) {
+            call.stage = Stage::Answering(result);
+            self.send(ticket);
+        }
+    }
+
+    fn send(&mut self, ticket: Ticket) {
+        let Some(&Call { from, to, lane, .. }) = self.network.calls.get(&ticket) else { return };
+        let slowness = self[from.host].slowness.link.max(self[to].slowness.link);
+        let delay =
+            self.about(self.pace.message) * slowness * if lane == Lane::Bulk { 2 } else { 1 };
+        self.after(delay, move |world| world.arrive(ticket));
+    }
+
+    fn arrive(&mut self, ticket: Ticket) {
+        let Some(call) = self.network.calls.get(&ticket) else { return };
+        let (from, to) = (call.from.host, call.to);
+        match &call.stage {
+            Stage::Asking(message) if self.carries(from, to) => {
+                let Some(callee) = self[to].process.as_ref().map(|process| process.id) else {
+                    return self.reply(ticket, Err(LinkError::Closed));
+                };
+                self.tell(callee, Event::Asked { ticket, message: message.clone() });
+                self.network.calls.entry(ticket).and_modify(|it| it.stage = Stage::Waiting(callee));
+            }
+            Stage::Answering(result) if self[to].powered && self.carries(to, from) => {
+                self.end_call(ticket, Some(result.clone()));
+            }
+            _ => _ = self.network.held.insert(ticket),
+        }
+    }
+
+    fn end_call(&mut self, ticket: Ticket, result: Option<Result<Bytes, LinkError>>) {
+        let Some(Call { from, op, to, stage, .. }) = self.network.calls.remove(&ticket) else {
+            return;
+        };
+        self.network.tickets.remove(&(from, op));
+        if let Stage::Waiting(callee) = stage {
+            let delay = if self.linked(from.host, to) { Duration::ZERO } else { SILENCE };
+            self.after(delay, move |world| world.tell(callee, Event::Abandoned(ticket)));
+        }
+        if let Some(result) = result {
+            self.tell(from, Event::Answered { op, result });
+        }
+    }
+}
+
+fn pairs(from: &[HostId], to: &[HostId]) -> Vec<(HostId, HostId)> {
+    from.iter().flat_map(|&a| to.iter().map(move |&b| (a, b))).filter(|(a, b)| a != b).collect()
+}

@@ -1,0 +1,62 @@
+//! A process's threads, which take as long over a job as its kernel calls did work.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratus_protocol::{Event, Job, Op, Priority};
+
+use crate::World;
+use crate::host::ProcessId;
+use crate::kernel::Gauge;
+
+pub(crate) struct Processor {
+    pub threads: usize,
+    pub gauge: Arc<Gauge>,
+    pub queue: BTreeMap<(Priority, Op), Job>,
+    running: usize,
+}
+
+impl Processor {
+    pub fn new(threads: usize) -> Processor {
+        Processor { threads, gauge: Arc::default(), queue: BTreeMap::new(), running: 0 }
+    }
+
+    /// Urgent jobs have a thread of their own, so that they need not wait for a step to end.
+    fn take_next(&mut self) -> Option<(Op, Job)> {
+        let next = self.queue.first_entry()?;
+        let threads = self.threads + usize::from(next.key().0 == Priority::Urgent);
+        (self.running < threads).then(|| {
+            self.running += 1;
+            (next.key().1, next.remove())
+        })
+    }
+}
+
+impl World {
+    pub(crate) fn queue_job(&mut self, id: ProcessId, op: Op, priority: Priority, job: Job) {
+        self.process(id).and_then(|process| process.processor.queue.insert((priority, op), job));
+    }
+
+    pub(crate) fn cancel_job(&mut self, id: ProcessId, op: Op) {
+        if let Some(process) = self.process(id) {
+            process.processor.queue.retain(|&(_, queued), _| queued != op);
+        }
+    }
+
+    pub(crate) fn run_jobs(&mut self, id: ProcessId) {
+        while let Some(process) = self.process(id).filter(|process| !process.paused) {
+            let Some((op, job)) = process.processor.take_next() else { return };
+            let output = job.run();
+            let cells = process.processor.gauge.take_cells();
+            let cpu = Duration::from_micros(30) + self.pace.cell * cells;
+            let wall = (cpu + self.about(cpu / 8)) * self[id.host].slowness.processor;
+            self.after(wall, move |world| {
+                let Some(process) = world.process(id) else { return };
+                process.processor.running -= 1;
+                world.tell(id, Event::Computed { op, output, cpu, wall });
+                world.run_jobs(id);
+            });
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! One seed's run: a random cluster, clients and faults, then healing and a reckoning.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use stratus_protocol::{Error, Request, SimId};
+
+use crate::World;
+use crate::check::Promise;
+use crate::nemesis::{Nemesis, staying_machines};
+
+/// Longer than a node keeps anything that it might be asked for again.
+const QUIET: Duration = Duration::from_secs(70);
+
+/// A run in which every promise was kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The rare things that it reached.
+    pub marks: BTreeSet<&'static str>,
+    /// Differs between any two runs that went differently.
+    pub fingerprint: u64,
+}
+
+/// A run in which a promise was broken, or a node panicked.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    /// Replays it.
+    pub seed: u64,
+    /// The simulated time.
+    pub at: Duration,
+    /// What went wrong.
+    pub message: String,
+}
+
+/// Runs one seed, printing every event and effect if `tracing`.
+pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
+    let mut world = World::new(seed);
+    world.tracing = tracing;
+    let Err(panic) = catch_unwind(AssertUnwindSafe(|| world.live_through_faults())) else {
+        return Ok(Report {
+            marks: std::mem::take(&mut world.marks),
+            fingerprint: world.fingerprint,
+        });
+    };
+    let message = panic.downcast_ref::<&str>().map(|text| text.to_string());
+    let message = message.or(panic.downcast_ref::<String>().cloned()).unwrap_or_default();
+    let violation = Violation { seed, at: world.now, message };
+    // A node that panicked may do so again if it is dropped.
+    std::mem::forget(world);
+    Err(violation)
+}
+
+impl World {
+    fn live_through_faults(&mut self) {
+        let machines = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
+        let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
+        self.found((0..machines).chain(extra));
+        self.clients.active = true;
+        (0..self.rng.u32(1..5)).for_each(|_| self.run_client());
+        let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
+        self.pass(calm);
+        Nemesis::new(self).rage(self, storm);
+        self.recover();
+    }
+
+    /// Heals every fault, and requires that all is there, that work goes on, and that nothing is
+    /// left once everything is deleted.
+    pub fn recover(&mut self) {
+        self.trace(format_args!("healing"));
+        self.clients.active = false;
+        self.heal();
+        while staying_machines(self, &[]) < 2 {
+            self.add_host(self.hosts.len() + 20);
+        }
+        self.until("every node is ready or has left", |world| {
+            world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
+        });
+        self.until("the last requests have ended", |world| world.clients.are_idle());
+        for sim in self.simulations() {
+            match self.exercise(sim) {
+                Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => {}
+                Err(error) => Promise::Progress.broken(format_args!("{error:?} after healing")),
+            }
+        }
+        for _ in 0..180 {
+            if !self.is_repaired() {
+                self.pass(Duration::from_secs(1));
+            }
+        }
+        let (is_repaired, ledger) = (self.is_repaired(), self.describe_ledger());
+        Promise::Durable.require(is_repaired, format_args!("copies were not rebuilt in {ledger}"));
+        while !self.simulations().is_empty() {
+            self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
+            self.pass(QUIET);
+        }
+        self.pass(QUIET);
+        self.check_nothing_is_left();
+    }
+
+    fn simulations(&self) -> Vec<SimId> {
+        self.ledger().simulations.keys().copied().collect()
+    }
+
+    fn is_draining(&self, host: crate::HostId) -> bool {
+        let mut members = self.ledger().members.iter().filter(|it| it.address == host.address());
+        members.any(|member| member.draining && member.is_alive())
+    }
+
+    /// Takes a simulation further, and reads commits of every kind. The checkers judge the errors.
+    fn exercise(&mut self, id: SimId) -> Result<(), Error> {
+        self.finish_loading(id);
+        let sim = self.ledger().simulation(id)?.clone();
+        let batch = self.new_batch(&sim, 10);
+        match self.call(batch).and_then(|_| self.run(id, sim.until + 3)) {
+            Ok(()) | Err(Error::Failed(_)) => {}
+            Err(error) => return Err(error),
+        }
+        let sim = self.ledger().simulation(id)?.clone();
+        let newest = sim.committed.unwrap_or(0);
+        let any = self.rng.u64(newest.saturating_sub(sim.definition.retention)..=newest);
+        for iteration in [newest, any].into_iter().chain(sim.lasting()) {
+            drop(self.read(id, iteration));
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "seed {} at {:.3} s: {}", self.seed, self.at.as_secs_f64(), self.message)
+    }
+}

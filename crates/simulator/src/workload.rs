@@ -1,0 +1,173 @@
+//! What clients ask for. They look at the true ledger only to choose requests that make sense.
+
+use stratus_grid::{Cells, Region};
+use stratus_protocol::ledger::{Ack, Definition, Fork, Simulation};
+use stratus_protocol::{Error, Iteration, Request, Response, SimId};
+
+use crate::check::Promise;
+use crate::{World, model};
+
+const MOST_SIMULATIONS: usize = 3;
+
+/// Far enough for two anchors to follow the first.
+const MOST_ITERATIONS: Iteration = 130;
+const MOST_BATCHES: usize = 25;
+
+impl World {
+    /// Makes a simulation and loads its initial state.
+    pub fn create(&mut self, definition: Definition) -> SimId {
+        let name = self.new_name("sim");
+        let Ok(Response::Simulation(sim)) = self.call(Request::Create { name, definition }) else {
+            Promise::Progress.broken(format_args!("a simulation was refused"));
+        };
+        self.finish_loading(sim);
+        sim
+    }
+
+    /// Has a batch acknowledged.
+    pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
+        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into() })? {
+            Response::Ack(ack) => Ok(ack),
+            other => unreachable!("the checker has refused {other:?}"),
+        }
+    }
+
+    /// Runs a simulation until `iteration` is committed.
+    pub fn run(&mut self, sim: SimId, iteration: Iteration) -> Result<(), Error> {
+        self.call(Request::Run { sim, until: iteration })?;
+        self.call(Request::Wait { sim, iteration }).map(drop)
+    }
+
+    /// Reads a whole commit, which the checkers compare with the reference.
+    pub fn read(&mut self, sim: SimId, iteration: Iteration) -> Result<(), Error> {
+        let region = self.ledger().simulation(sim)?.definition.grid.whole();
+        self.call(Request::Read { sim, iteration, region, field: None }).map(drop)
+    }
+
+    pub(crate) fn finish_loading(&mut self, sim: SimId) {
+        while let Some(load) =
+            self.ledger().simulation(sim).ok().cloned().and_then(|it| self.missing_piece(&it))
+        {
+            drop(self.call(load));
+        }
+    }
+
+    fn missing_piece(&mut self, sim: &Simulation) -> Option<Request> {
+        let missing =
+            self.ledger().pieces(sim).into_iter().enumerate().filter(|(_, (_, is_in))| !is_in);
+        let (piece, (region, _)) = self.pick(missing)?;
+        let whole = Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
+        let cells = Cells::assemble(region, whole.cell_bytes(), &[whole]).bytes().clone();
+        Some(Request::Load { sim: sim.id, piece, cells })
+    }
+
+    pub(crate) fn new_name(&mut self, kind: &str) -> String {
+        self.clients.last_name += 1;
+        format!("{kind}{}", self.clients.last_name)
+    }
+
+    /// One client, which makes one request after another for as long as clients are active.
+    pub(crate) fn run_client(&mut self) {
+        let pause = self.between(5..1280);
+        self.after(pause, |world| {
+            if world.clients.active {
+                let (request, attempts) = (world.random_request(), world.rng.u32(1..6));
+                world.persist(request, attempts, Box::new(|world, _| world.run_client()));
+            }
+        });
+    }
+
+    /// Sends one node far more batches at once than any client should.
+    pub(crate) fn flood(&mut self) {
+        let Some(sim) = self.pick(self.ledger().simulations.values().cloned().collect::<Vec<_>>())
+        else {
+            return;
+        };
+        for _ in 0..if sim.batches.len() < MOST_BATCHES { 40 } else { 0 } {
+            let batch = self.new_batch(&sim, 4);
+            self.persist(batch, 2, Box::new(|_, _| {}));
+        }
+    }
+
+    fn random_request(&mut self) -> Request {
+        let ids: Vec<SimId> = self.ledger().simulations.keys().copied().collect();
+        let has_room = ids.len() < MOST_SIMULATIONS;
+        let Some(id) = self.pick(ids).filter(|_| !has_room || !self.one_in(60)) else {
+            let definition = model::random_definition(&mut self.rng);
+            return Request::Create { name: self.new_name("sim"), definition };
+        };
+        let sim = self.ledger().simulations[&id].clone();
+        if let Some(load) = self.missing_piece(&sim).filter(|_| !self.one_in(8)) {
+            return load;
+        }
+        let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
+        let is_spent = sim.halt.is_some() || newest >= MOST_ITERATIONS;
+        match self.rng.u32(..100) {
+            0..20 if sim.batches.len() < MOST_BATCHES => self.new_batch(&sim, 40),
+            20..24 => self.repeated_batch(&sim),
+            24..44 => {
+                let until = MOST_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
+                Request::Run { sim: id, until }
+            }
+            44..46 => Request::Cancel { sim: id },
+            46..50 => Request::Wait { sim: id, iteration: sim.until },
+            50..58 => Request::Pin { sim: id, iteration: self.rng.bool().then_some(iteration) },
+            58..61 => Request::Tag { sim: id, tag: self.new_name("tag"), iteration },
+            61..64 => Request::Untag {
+                sim: id,
+                tag: self.pick(sim.tags.keys().cloned()).unwrap_or("none".into()),
+            },
+            64..67 if has_room => self.random_fork(&sim, iteration),
+            67..73 if is_spent || self.one_in(12) => Request::Delete { sim: id },
+            73..77 => Request::Sync,
+            77..79 => Request::Status,
+            _ => self.random_read(&sim, iteration),
+        }
+    }
+
+    /// Mostly the newest commit, and otherwise one that is tagged, old, expired or yet to come.
+    fn random_iteration(&mut self, sim: &Simulation) -> Iteration {
+        let newest = sim.committed.unwrap_or(0);
+        match self.rng.u32(..12) {
+            0 => self.rng.u64(..=newest + 2),
+            1 => newest.saturating_sub(self.rng.u64(..4)),
+            2..5 => self.pick(sim.lasting().chain(sim.pins.keys().copied())).unwrap_or(0),
+            _ => newest,
+        }
+    }
+
+    pub(crate) fn new_batch(&mut self, sim: &Simulation, most_rows: usize) -> Request {
+        let count = self.rng.usize(1..=most_rows);
+        let mut rows = model::random_rows(&mut self.rng, &sim.definition.grid, count);
+        if self.clients.active && self.one_in(150) {
+            rows =
+                model::with_last_value(rows, [model::POISON, model::ENDLESS][self.rng.usize(..2)]);
+        }
+        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into() }
+    }
+
+    /// Under its own id it counts once. Under another it counts again.
+    fn repeated_batch(&mut self, sim: &Simulation) -> Request {
+        let Some(id) = self.pick(sim.batches.keys().cloned()) else { return Request::Sync };
+        let rows = self.oracle.rows[&id].clone();
+        let id = if self.one_in(4) { self.new_name("batch") } else { id };
+        Request::Observe { sim: sim.id, id, rows }
+    }
+
+    fn random_fork(&mut self, parent: &Simulation, iteration: Iteration) -> Request {
+        let mut definition = (*parent.definition).clone();
+        definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
+        let without = parent.batches.keys().filter(|_| self.one_in(5)).cloned().collect();
+        let name = format!("{}-of-{}", self.new_name("fork"), parent.id);
+        Request::Fork(Fork { parent: parent.id, iteration, name, without, definition })
+    }
+
+    fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {
+        let shape = sim.definition.grid.shape();
+        let low = shape.map(|length| self.rng.u32(..length) * self.rng.u32(..2));
+        let high = [0, 1, 2]
+            .map(|axis| shape[axis] - self.rng.u32(..shape[axis] - low[axis]) * self.rng.u32(..2));
+        let field = self.rng.bool().then(|| self.rng.usize(..sim.definition.model.state.0.len()));
+        Request::Read { sim: sim.id, iteration, region: Region { low, high }, field }
+    }
+}

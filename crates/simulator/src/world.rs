@@ -1,0 +1,196 @@
+//! Simulated time, and everything that exists in it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::ops::Range;
+use std::time::Duration;
+
+use fastrand::Rng;
+use stratus_protocol::Ledger;
+
+use crate::check::{Oracle, Promise};
+use crate::client::Clients;
+use crate::consensus::Consensus;
+use crate::host::{Host, HostId};
+use crate::network::Network;
+
+/// No run needs nearly this many happenings, unless a node is spinning.
+const MOST_HAPPENINGS: u64 = 4_000_000;
+
+/// How long a healthy cluster is given for anything that it is asked to do.
+const PATIENCE: Duration = Duration::from_secs(180);
+
+type Happening = Box<dyn FnOnce(&mut World)>;
+
+/// A cluster, its clients and its surroundings. Its methods panic when a promise is broken.
+pub struct World {
+    pub(crate) now: Duration,
+    pub(crate) rng: Rng,
+    pub(crate) pace: Pace,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) network: Network,
+    pub(crate) consensus: Consensus,
+    pub(crate) clients: Clients,
+    pub(crate) oracle: Oracle,
+    /// The host whose node ran last, and so is in the middle of something.
+    pub(crate) busy: HostId,
+    pub(crate) tracing: bool,
+    /// A hash of when each node ran and how much it did.
+    pub(crate) fingerprint: u64,
+    /// The rare things that this run has reached.
+    pub(crate) marks: BTreeSet<&'static str>,
+    agenda: BTreeMap<(Duration, u64), Happening>,
+    pub(crate) scheduled: u64,
+}
+
+/// What is typical of one world's hardware. Which part is the slow one decides the order of events.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Pace {
+    pub message: Duration,
+    pub flush: Duration,
+    /// For each cell that a kernel reads or writes.
+    pub cell: Duration,
+    pub memory_bytes: u64,
+    pub disk_bytes: u64,
+}
+
+impl World {
+    /// A world with no hosts.
+    pub fn new(seed: u64) -> World {
+        let mut rng = Rng::with_seed(seed);
+        let pace = Pace {
+            message: Duration::from_micros(50 << rng.u32(..9)),
+            flush: Duration::from_micros(300 << rng.u32(..9)),
+            cell: Duration::from_nanos(50 << rng.u32(..9)),
+            memory_bytes: 1 << [17, 20, 30][rng.usize(..3)],
+            disk_bytes: 1 << [19, 21, 34][rng.usize(..3)],
+        };
+        World {
+            now: Duration::ZERO,
+            rng,
+            pace,
+            hosts: Vec::new(),
+            network: Network::default(),
+            consensus: Consensus::default(),
+            clients: Clients::default(),
+            oracle: Oracle::default(),
+            busy: HostId(0),
+            tracing: std::env::var_os("STRATUS_TRACE").is_some(),
+            fingerprint: 0,
+            marks: BTreeSet::new(),
+            agenda: BTreeMap::new(),
+            scheduled: 0,
+        }
+    }
+
+    /// Starts one node on each of `machines`, which may repeat. The first founds the cluster.
+    pub fn found(&mut self, machines: impl IntoIterator<Item = usize>) {
+        machines.into_iter().for_each(|machine| _ = self.add_host(machine));
+        self.consensus.seat(HostId(0));
+        self.every(Duration::from_millis(50), World::tend_consensus);
+        self.every(Duration::from_millis(100), World::tend_network);
+        self.every(Duration::from_secs(4), World::audit_holders);
+    }
+
+    /// The ledger as of the newest entry that the log has committed, which no node may know yet.
+    pub fn ledger(&self) -> &Ledger {
+        self.consensus.log.ledger()
+    }
+
+    /// Lets `duration` pass.
+    pub fn pass(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        self.after(duration, |_| {});
+        while self.now < end {
+            self.step();
+        }
+    }
+
+    /// Runs until `reached` holds, which it must before long. `what` says what is waited for.
+    pub fn until(&mut self, what: &str, mut reached: impl FnMut(&mut World) -> bool) {
+        let deadline = self.now + PATIENCE;
+        while !reached(self) {
+            if self.now >= deadline {
+                self.trace(format_args!("{}", self.describe_ledger()));
+                Promise::Progress.broken(format_args!("waited in vain until {what}"));
+            }
+            self.step();
+        }
+    }
+
+    pub(crate) fn step(&mut self) {
+        let ((time, _), happening) = self.agenda.pop_first().expect("some things recur for ever");
+        self.now = time;
+        happening(self);
+    }
+
+    pub(crate) fn after(&mut self, delay: Duration, happening: impl FnOnce(&mut World) + 'static) {
+        self.scheduled += 1;
+        Promise::Bounds.require(self.scheduled < MOST_HAPPENINGS, format_args!("a node spins"));
+        self.agenda.insert((self.now + delay, self.scheduled), Box::new(happening));
+    }
+
+    fn every(&mut self, period: Duration, happening: fn(&mut World)) {
+        self.after(period, move |world| {
+            happening(world);
+            world.every(period, happening);
+        });
+    }
+
+    /// Usually within half of `typical`, and now and then far longer.
+    pub(crate) fn about(&mut self, typical: Duration) -> Duration {
+        let stretch = if self.rng.u32(..50) == 0 { 8.0 } else { 1.0 };
+        typical.mul_f64(0.5 + self.rng.f64() * stretch)
+    }
+
+    /// A time within `range_ms`, each doubling of which is as likely as any other.
+    pub(crate) fn between(&mut self, range_ms: Range<u64>) -> Duration {
+        let least = range_ms.start << self.rng.u32(..=(range_ms.end / range_ms.start).ilog2());
+        Duration::from_micros(self.rng.u64(least * 1000..=(2 * least).min(range_ms.end) * 1000))
+    }
+
+    pub(crate) fn one_in(&mut self, odds: u32) -> bool {
+        self.rng.u32(..odds) == 0
+    }
+
+    pub(crate) fn pick<T>(&mut self, items: impl IntoIterator<Item = T>) -> Option<T> {
+        self.rng.choice(Vec::from_iter(items))
+    }
+
+    pub(crate) fn trace(&self, line: fmt::Arguments) {
+        if self.tracing {
+            println!("{:11.6} {line}", self.now.as_secs_f64());
+        }
+    }
+
+    /// The parts of the ledger that explain a stall.
+    pub(crate) fn describe_ledger(&self) -> String {
+        let ledger = self.ledger();
+        let members = ledger.members.iter().map(|member| {
+            let draining = if member.draining { ", draining" } else { "" };
+            format!(
+                "{} is {} on {}: {:?}{draining}",
+                member.id, member.url, member.machine, member.presence
+            )
+        });
+        let simulations = ledger.simulations.values().map(|sim| {
+            let (id, committed, until) = (sim.id, sim.committed, sim.until);
+            format!(
+                "simulation {id}: {committed:?} of {until}, anchors {:?}, {:?}",
+                sim.anchors, sim.halt
+            )
+        });
+        let runs = ledger.runs.iter().map(|(id, run)| {
+            let (sim, done, to) = (run.sim, run.done, run.replay_to);
+            format!("run {id} of {sim}: {done} to {to:?}, next {:?}", run.open.front())
+        });
+        let checkpoints = ledger.checkpoints.iter().map(|(state, checkpoint)| {
+            format!("{state:?}: {:?}", Vec::from_iter(checkpoint.all_holders()))
+        });
+        let parcels = ledger.parcels.iter().map(|(id, kept)| format!("{id:?}: {:?}", kept.holders));
+        let lines = members.chain(simulations).chain(runs).chain(checkpoints).chain(parcels);
+        lines.fold(format!("ledger {}, {}", ledger.index, self.consensus), |all, line| {
+            all + "\n  " + &line
+        })
+    }
+}
