@@ -7,7 +7,7 @@ export PATH := $(BIN):$(PATH)
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: test lint demo bench soak setup
+.PHONY: test lint demo bench soak launchers setup
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -33,6 +33,12 @@ bench: setup
 ## The fault tests that run for minutes.
 soak: setup
 	$(BIN)/pytest -m soak $(ARGS)
+
+## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
+launchers: EXTRA_GROUPS = --extra ray
+launchers: setup
+	which slurmd slurmctld || { apt-get update && apt-get install -y slurmctld slurmd slurm-client; }
+	$(BIN)/pytest -m launchers $(ARGS)
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: $(BIN)/uv

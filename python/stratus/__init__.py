@@ -30,6 +30,7 @@ if TYPE_CHECKING:
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
     from stratus.grid import Grid
+    from stratus.launch.ray import RayCluster as RayCluster
     from stratus.local import LocalCluster
     from stratus.model import Max, Min, Model, Ordered, Sum, nearby
     from stratus.reference import reference
@@ -69,6 +70,7 @@ _HOMES = {
     "client.history": ["Ack"],
     "client.simulation": ["Simulation"],
     "grid": ["Grid"],
+    "launch.ray": ["RayCluster"],
     "local": ["LocalCluster"],
     "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby"],
     "reference": ["reference"],

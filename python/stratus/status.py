@@ -32,11 +32,10 @@ def render(status: dict[str, Any], *, every_node: bool = False) -> str:
 
 def describe_wait(simulation: dict[str, Any], nodes: Sequence[dict[str, Any]]) -> str:
     """Who holds up a simulation's next commit."""
-    machines = {node["id"]: node["machine"] for node in nodes}
+    names = {node["id"]: f"node {node['id']} on {node['machine']}" for node in nodes}
     waits = simulation["waiting_for"]
     named = [
-        f"node {wait['node']} on {machines.get(wait['node'], '?')} "
-        f"({wait['blocks']} blocks, {wait['reason']})"
+        f"{names.get(wait['node'], 'a node')} ({wait['blocks']} blocks, {wait['reason']})"
         if wait["node"] is not None
         else f"the cluster ({wait['reason']})"
         for wait in waits[:MOST_WAITS_NAMED]

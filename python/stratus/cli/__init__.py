@@ -4,7 +4,7 @@ import sys
 
 import click
 
-from stratus.cli import job, nodes, simulations, tokens
+from stratus.cli import job, nodes, simulations, slurm, tokens
 from stratus.errors import Error
 
 
@@ -23,10 +23,10 @@ def demo(arguments: tuple[str, ...]) -> None:
     """Analyse a storm on a small local cluster, check it and draw it."""
     from stratus.demo import main
 
-    sys.exit(main(list(arguments)))
+    main(list(arguments))
 
 
-for command in (*nodes.COMMANDS, job.run, *simulations.COMMANDS, tokens.token):
+for command in (*nodes.COMMANDS, job.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
     stratus.add_command(command)
 
 

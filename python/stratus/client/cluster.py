@@ -38,6 +38,7 @@ def connect(
         ca: The certificate to trust for HTTPS, beside the system's. The default is the folder's
             `ca.pem`, or `$STRATUS_CA`.
         timeout_s: How long a call keeps trying nodes before it raises `UnavailableError`.
+            Waiting for a commit and reading cells get ten times as long.
         discover: Whether to use the cluster's other nodes too. Turn it off behind a tunnel.
     """
     token = read_token(token) if isinstance(token, Path) else token

@@ -16,7 +16,7 @@ from stratus.client import batches
 from stratus.client.definition import cell_dtype, compiled
 from stratus.client.history import Ack, History
 from stratus.client.initial import Initial
-from stratus.client.transport import Request, Transport, segment
+from stratus.client.transport import PATIENCE, Request, Transport, segment
 from stratus.folder import StrPath
 from stratus.grid import Grid
 from stratus.progress import bar, overlapped
@@ -269,7 +269,7 @@ class Simulation:
             for _ in overlapped(send, pieces, LOADING_THREADS):
                 shown.update()
         if part is None:
-            self.wait(0, timeout_s=self._transport.timeout_s)
+            self.wait(0, timeout_s=self._transport.timeout_s * PATIENCE)
 
     def _pin(self, iteration: int | str | None) -> tuple[str, dict[str, Any]]:
         if iteration is not None and not isinstance(iteration, str):
@@ -317,7 +317,7 @@ class Simulation:
             time.sleep(0.02)
         path = f"{self._path}/wait?until={_whole(until)}&timeout_s={POLL_S}"
         try:
-            return self._transport.json("GET", path, held_s=POLL_S)
+            return self._transport.json("GET", path, held_s=POLL_S, patient=True)
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(f"{self.name} is unharmed. `run` waits again; `cancel` stops it.")
             raise

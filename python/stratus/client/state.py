@@ -71,7 +71,8 @@ class State:
             f"&high={','.join(str(side.stop) for side in box)}&field={field}"
         )
         size_bytes = math.prod(extent) * dtype.itemsize
-        _, body = self.transport.send(Request("GET", path, kind="cells", answer_bytes=size_bytes))
+        request = Request("GET", path, kind="cells", answer_bytes=size_bytes, patient=True)
+        _, body = self.transport.send(request)
         return np.frombuffer(body, dtype).reshape(extent)
 
     def _write(self, path: Path, progress: bool | None) -> None:

@@ -22,7 +22,9 @@ from stratus import errors
 from stratus.client.connections import Answer, Attempt, Body, Pool
 from stratus.client.roster import Pace, Roster
 
-DEFAULT_TIMEOUT_S = 300.0
+DEFAULT_TIMEOUT_S = 60.0
+#: How many timeouts a patient request gets.
+PATIENCE = 10
 DISCOVER_EVERY_S = 10.0
 MOST_IN_FLIGHT = 3
 LONGEST_HEDGE_S = 30.0
@@ -53,6 +55,8 @@ class Request:
     answer_bytes: int = 0
     #: How long the node may hold the request on purpose.
     held_s: float = 0.0
+    #: Whether it may have to outlast a recovery or a recomputation, and so is patient.
+    patient: bool = False
     repeatable: bool = True
 
     @property
@@ -98,7 +102,8 @@ class Transport:
         if self._discover and time.monotonic() - self._discovered_at > DISCOVER_EVERY_S:
             self._discovered_at = time.monotonic()
             threading.Thread(target=self._rediscover, daemon=True).start()
-        url, answer = _Call(self, request).finish(timeout_s or self.timeout_s)
+        timeout_s = timeout_s or self.timeout_s * (PATIENCE if request.patient else 1)
+        url, answer = _Call(self, request).finish(timeout_s)
         if answer.status != 200:
             raise _error(answer)
         return url, answer.body

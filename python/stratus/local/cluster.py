@@ -21,8 +21,8 @@ from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
 from stratus.errors import InvalidError, LaunchError
 from stratus.folder import ClusterFolder, StrPath
 from stratus.local import ports, shares
-from stratus.local.node import LocalNode
-from stratus.local.warden import Warden
+from stratus.local.node import JOIN_TIMEOUT_S, LocalNode
+from stratus.warden import Warden
 
 DEFAULT_NODES = 4
 SEEDS = 7
@@ -46,7 +46,7 @@ class LocalCluster(Cluster):
         threads, memory, disk: Each node's limits, as numbers or like "4GiB". The default is an
             equal share of this machine.
         configure: Called with each `LocalNode` before it first starts, to change its fields.
-        timeout_s: How long a node may take to join, and a call may keep trying nodes.
+        timeout_s: As for `connect`.
     """
 
     def __init__(
@@ -104,7 +104,7 @@ class LocalCluster(Cluster):
         machines = len({node.machine for node in running})
         wanted = 5 if machines >= 5 else 3 if machines >= 3 else 1
         addresses = {node.address for node in running}
-        deadline = time.monotonic() + self.timeout_s
+        deadline = time.monotonic() + JOIN_TIMEOUT_S
         while True:
             known = [n for n in self.status()["nodes"] if n["status"] != "down"]
             known = [n for n in known if n["address"] in addresses]
@@ -114,7 +114,7 @@ class LocalCluster(Cluster):
             if time.monotonic() > deadline:
                 raise LaunchError(
                     f"The cluster has {len(known)} of {len(running)} nodes and {voters} of "
-                    f"{wanted} voters after {self.timeout_s:g} s. See {self.dir / 'logs'}."
+                    f"{wanted} voters after {JOIN_TIMEOUT_S:g} s. See {self.dir / 'logs'}."
                 )
             time.sleep(0.02)
 

@@ -17,6 +17,7 @@ from stratus.errors import InvalidError, LaunchError
 if TYPE_CHECKING:
     from stratus.local.cluster import LocalCluster
 
+JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
 
 
@@ -182,7 +183,7 @@ class LocalNode:
         return f"<LocalNode {self.index} on {self.machine}: {self.url}, {state}>"
 
     def _await(self, what: str, done: Callable[[], bool], timeout_s: float | None) -> None:
-        timeout_s = timeout_s or self.cluster.timeout_s
+        timeout_s = timeout_s or JOIN_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
         while not done():
             if not self.running:

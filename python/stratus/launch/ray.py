@@ -1,0 +1,141 @@
+"""A node on each machine of a Ray cluster. Ray starts the processes, and carries no data."""
+
+import logging
+import os
+import threading
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from stratus.client.cluster import Cluster
+from stratus.errors import LaunchError
+from stratus.folder import StrPath
+from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment
+from stratus.launch.supervisor import Supervisor
+
+try:
+    import ray
+    from ray.util.scheduling_strategies import NodeAffinitySchedulingStrategy
+except ImportError as error:
+    raise LaunchError("Ray is not installed. Install Stratus with its `ray` extra.") from error
+
+LOOK_FOR_MACHINES_EVERY_S = 2.0
+STOP_TIMEOUT_S = 30.0
+
+
+class RayCluster(Cluster):
+    """Starts a node on each machine of a Ray cluster, and returns once all have joined.
+
+    A node that dies is started again, and a machine that joins Ray later gets one too. They end
+    with the `with` block, `close` or this process. Every machine needs Stratus installed.
+
+    Args:
+        dir: The cluster folder, on this machine. On the same one and the same machines, the
+            cluster comes back with its data.
+        address: For `ray.init`, unless that has been called.
+        scratch: A folder on each machine's own disk.
+        port: Where nodes talk to each other. Clients use the next port.
+        resource: Use only machines that have this Ray resource.
+        arguments: More for `stratus-node run`, such as `["--threads", "8"]`. Ray's scheduler is
+            not told of the cores that a node uses.
+    """
+
+    def __init__(
+        self,
+        dir: StrPath,
+        *,
+        address: str = "auto",
+        scratch: str = DEFAULT_SCRATCH,
+        port: int = DEFAULT_PORT,
+        resource: str | None = None,
+        arguments: Sequence[str] = (),
+    ) -> None:
+        if not ray.is_initialized():
+            ray.init(address=address)
+        self._deployment = Deployment(dir)
+        self.dir = self._deployment.folder.path
+        self._scratch, self._port, self._resource = scratch, port, resource
+        self._arguments = list(arguments)
+        self._keepers: dict[str, Any] = {}
+        self._closed = threading.Event()
+        self._watcher = threading.Thread(target=self._watch, daemon=True)
+        try:
+            if not (machines := self._populate()):
+                raise LaunchError(f"No machine of this Ray cluster has the resource {resource!r}.")
+            ray.get([keeper.ready.remote() for keeper in self._keepers.values()])
+            super().__init__(self._deployment.await_joining(machines, lambda: None)._transport)
+        except BaseException:
+            self.close()
+            raise
+        self._watcher.start()
+
+    def close(self) -> None:
+        """Stops the nodes. Their data stays on the machines' disks."""
+        self._closed.set()
+        if self._watcher.is_alive():
+            self._watcher.join()
+        keepers, self._keepers = list(self._keepers.values()), {}
+        if stopped := [keeper.stop.remote() for keeper in keepers]:
+            ray.wait(stopped, num_returns=len(stopped), timeout=STOP_TIMEOUT_S)
+        for keeper in keepers:
+            ray.kill(keeper)
+        if hasattr(self, "_transport"):
+            self._transport.stop("its `RayCluster` has been closed")
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Cluster, (self._transport,)
+
+    def _watch(self) -> None:
+        while not self._closed.wait(LOOK_FOR_MACHINES_EVERY_S):
+            try:
+                self._populate()
+            except Exception:
+                logging.getLogger(__name__).exception("Could not look for new Ray machines")
+
+    def _populate(self) -> list[str]:
+        """Puts a keeper on each machine that lacks one, and returns those machines."""
+        alive = {
+            machine["NodeID"]: machine["NodeManagerAddress"]
+            for machine in ray.nodes()
+            if machine["Alive"] and self._resource in (None, *machine["Resources"])
+        }
+        self._keepers = {id: keeper for id, keeper in self._keepers.items() if id in alive}
+        kept = {alive[id] for id in self._keepers}
+        new = {ip: id for id, ip in alive.items() if ip not in kept}
+        if not new:
+            return []
+        founder = self._deployment.enrol({ip: ip for ip in new}, self._port)
+        secrets = {name: (self.dir / name).read_text() for name in ("ca.pem", "ca.key", "token")}
+        for ip, id in new.items():
+            arguments = self._deployment.arguments(ip, self._scratch) + self._arguments
+            place = NodeAffinitySchedulingStrategy(id, soft=False)
+            keeper = ray.remote(_Keeper).options(
+                num_cpus=0, max_restarts=-1, scheduling_strategy=place
+            )
+            self._keepers[id] = keeper.remote(arguments, secrets, ip == founder)
+        return list(new)
+
+
+class _Keeper:
+    """The actor that supervises one machine's node."""
+
+    def __init__(self, arguments: list[str], secrets: dict[str, str], found: bool) -> None:
+        folder = Path(arguments[arguments.index("--dir") + 1] + "-secrets")
+        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        if folder.stat().st_uid != os.getuid():
+            raise LaunchError(f"{folder} is another user's. Choose another `scratch`.")
+        for name, content in secrets.items():
+            (folder / name).touch(mode=0o600)
+            (folder / name).write_text(content)
+        # Ray restarts an actor with its first arguments.
+        found = found and not ray.get_runtime_context().was_current_actor_reconstructed
+        self._supervisor = Supervisor([*arguments, "--cluster", str(folder)], found=found)
+        self._thread = threading.Thread(target=self._supervisor.run, daemon=True)
+        self._thread.start()
+
+    def ready(self) -> None:
+        """Answers once the node has been started."""
+
+    def stop(self) -> None:
+        self._supervisor.stop(drain=False)
+        self._thread.join()

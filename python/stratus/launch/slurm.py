@@ -1,0 +1,181 @@
+"""A node on each machine of a Slurm allocation.
+
+`serve` runs in the batch script. It starts one job step, whose tasks each call `supervise`.
+"""
+
+import os
+import re
+import shlex
+import signal
+import socket
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+
+import psutil
+
+from stratus.errors import LaunchError
+from stratus.launch.deployment import Deployment
+from stratus.launch.supervisor import Supervisor
+
+STEP_NAME = "stratus-nodes"
+ASK_TIME_LEFT_EVERY_S = 30.0
+
+_SCRIPT = """\
+#!/bin/bash
+#SBATCH --job-name=stratus
+#SBATCH --nodes={nodes}
+#SBATCH --exclusive
+#SBATCH --time={time}
+# Stratus survives the loss of a machine, so the job should too.
+#SBATCH --no-kill
+# Add your site's --partition, --account and modules here.
+
+# --cluster: a folder that every machine can read. It holds the cluster's secrets.
+# --scratch: a disk of each machine's own. Two copies on one shared disk are one copy.
+# Add `--interface ib0` to choose a network, and `-- COMMAND` to run a job and then stop.
+exec {stratus} slurm start --cluster {cluster} --scratch {scratch}{command}
+"""
+
+
+def script(nodes: int, time: str, cluster: str, scratch: str, command: Sequence[str]) -> str:
+    """A batch script to edit and submit."""
+    return _SCRIPT.format(
+        nodes=nodes,
+        time=time,
+        stratus=shlex.join(_stratus()),
+        cluster=shlex.quote(str(Path(cluster).resolve())),
+        scratch=shlex.quote(scratch),
+        command=f" -- {shlex.join(command)}" if command else "",
+    )
+
+
+def serve(
+    deployment: Deployment,
+    command: Sequence[str],
+    *,
+    scratch: str,
+    port: int,
+    interface: str | None,
+    drain_s: float,
+    say: Callable[[str], None],
+) -> int:
+    """Runs the nodes until `command` ends, or the job nearly has. Returns the exit status."""
+    if not (job := os.environ.get("SLURM_JOB_ID")):
+        raise LaunchError("This is not a Slurm allocation. Try `stratus slurm script`, or salloc.")
+    ips = _interface_ips(interface) if interface else _slurm_ips()
+    founder = deployment.enrol(ips, port)
+    task = ["slurm", "task", str(deployment.folder.path), scratch, founder or ""]
+    step = subprocess.Popen([*_srun(STEP_NAME), *_stratus(), *task], stdin=subprocess.DEVNULL)
+    ending = threading.Event()
+    for number in signal.SIGTERM, signal.SIGINT:
+        signal.signal(number, lambda *_: ending.set())
+
+    def check() -> None:
+        if step.poll() is not None or ending.is_set():
+            raise LaunchError("The nodes were stopped before they had all joined.")
+
+    work = None
+    try:
+        say(f"{len(ips)} nodes are up. Dashboard: {deployment.await_joining(ips, check).url}")
+        if command:
+            cluster = {"STRATUS_CLUSTER": str(deployment.folder.path)}
+            work = subprocess.Popen(command, env=os.environ | cluster)
+        _stay(job, drain_s, lambda: ending.is_set() or (work or step).poll() is not None)
+        drain = deployment.has_others(ips)
+        say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
+        _signal_step(job, "TERM" if drain else "INT")
+        step.wait()
+    finally:
+        for process in step, work:
+            if process is not None and process.poll() is None:
+                process.terminate()
+    status = work.wait() if work else 0
+    return status if status >= 0 else 128 - status
+
+
+def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
+    """One task of the step: this machine's node."""
+    machine = os.environ["SLURMD_NODENAME"]
+    arguments = deployment.arguments(machine, os.path.expandvars(scratch))
+    arguments += ["--cluster", str(deployment.folder.path)]
+    supervisor = Supervisor(arguments, found=machine == founder)
+    signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
+    signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
+    return supervisor.run()
+
+
+def interface_ip(interface: str) -> str:
+    """This machine's IPv4 address on a network interface."""
+    interfaces = psutil.net_if_addrs()
+    for address in interfaces.get(interface, []):
+        if address.family == socket.AF_INET:
+            return address.address
+    raise LaunchError(f"{socket.gethostname()} has no IPv4 on {interface}; try {list(interfaces)}.")
+
+
+def _stay(job: str, drain_s: float, done: Callable[[], bool]) -> None:
+    """Returns when `done`, or `drain_s` before the time limit, which may be changed meanwhile."""
+    ask_at, leave_at = 0.0, float("inf")
+    while not done():
+        if (now := time.monotonic()) >= min(ask_at, leave_at):
+            ask_at = now + ASK_TIME_LEFT_EVERY_S
+            if (left_s := _time_left_s(job)) is not None:
+                leave_at = now + left_s - drain_s
+            if now >= leave_at:
+                return
+        time.sleep(0.2)
+
+
+def _time_left_s(job: str) -> float | None:
+    """`None` if the controller does not say, which is no reason to stop."""
+    asked = subprocess.run(["squeue", "-h", "-j", job, "-o", "%L"], capture_output=True, text=True)
+    if (left := asked.stdout.strip()) == "UNLIMITED":
+        return float("inf")
+    if not (parts := re.fullmatch(r"(?:(\d+)-)?(?:(\d+):)?(\d+):(\d+)", left)):
+        return None
+    days, hours, minutes, seconds = (int(part or 0) for part in parts.groups())
+    return ((days * 24 + hours) * 60 + minutes) * 60 + seconds
+
+
+def _signal_step(job: str, name: str) -> None:
+    for line in _output("squeue", "-h", "--steps", "-j", job, "-o", "%i %j").splitlines():
+        if line.split()[1:] == [STEP_NAME]:
+            _output("scancel", f"--signal={name}", line.split()[0])
+
+
+def _slurm_ips() -> dict[str, str]:
+    nodes = _output("scontrol", "--oneliner", "show", "node", os.environ["SLURM_JOB_NODELIST"])
+    hosts = re.findall(r"^NodeName=(\S+).* NodeAddr=(\S+)", nodes, re.MULTILINE)
+    return {machine: socket.gethostbyname(host) for machine, host in hosts}
+
+
+def _interface_ips(interface: str) -> dict[str, str]:
+    lines = _output(*_srun("stratus-addresses"), *_stratus(), "slurm", "address", interface)
+    return dict(sorted(line.split() for line in lines.splitlines()))
+
+
+def _srun(name: str) -> list[str]:
+    machines = os.environ["SLURM_JOB_NUM_NODES"]
+    return [
+        "srun",
+        f"--job-name={name}",
+        *(f"--nodes={machines}", f"--ntasks={machines}", "--ntasks-per-node=1"),
+        *("--overlap", "--whole", "--cpu-bind=none", "--mpi=none"),
+        # One machine's loss must not end the other tasks.
+        *("--no-kill", "--kill-on-bad-exit=0", "--wait=0"),
+    ]
+
+
+def _stratus() -> list[str]:
+    return [sys.executable, "-m", "stratus"]
+
+
+def _output(*command: str) -> str:
+    done = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, text=True)
+    if done.returncode:
+        raise LaunchError(f"`{shlex.join(command)}` failed: {done.stderr.strip()}")
+    return done.stdout

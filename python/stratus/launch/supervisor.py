@@ -1,0 +1,49 @@
+"""Keeping one node running on this machine."""
+
+import signal
+import subprocess
+import threading
+import time
+from collections.abc import Sequence
+
+from stratus import binary
+from stratus.warden import Warden
+
+LONGEST_BACKOFF_S = 30.0
+
+
+class Supervisor:
+    """Runs a node and starts it again when it crashes. The node cannot outlive this process."""
+
+    def __init__(self, arguments: Sequence[str], *, found: bool) -> None:
+        self._command = [str(binary.path()), "run", *arguments]
+        self._warden = Warden()
+        self._stopping = threading.Event()
+        self._lock = threading.RLock()
+        # Never on a restart: a founder that lost its disk would make a second cluster.
+        self._process = self._spawn(["--found"] if found else [])
+
+    def run(self) -> int:
+        """Returns the node's exit status, once it has been stopped or has drained."""
+        backoff_s = 0.1
+        while True:
+            started = time.monotonic()
+            status = self._process.wait()
+            if time.monotonic() - started > LONGEST_BACKOFF_S:
+                backoff_s = 0.1
+            if status == 0 or self._stopping.wait(backoff_s):
+                return status
+            backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
+            with self._lock:
+                if not self._stopping.is_set():
+                    self._process = self._spawn([])
+
+    def stop(self, *, drain: bool) -> None:
+        """Tells the node to stop for good."""
+        with self._lock:
+            self._stopping.set()
+            self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)
+
+    def _spawn(self, extra: list[str]) -> subprocess.Popen[bytes]:
+        command = [*self._command, *extra]
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._warden.group)

@@ -1,0 +1,1 @@
+"""A cycle under a real Slurm and a real Ray, on this machine: `make launchers`."""

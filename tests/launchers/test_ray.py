@@ -1,0 +1,79 @@
+"""A private Ray cluster, with a raylet on a loopback address of its own for each machine."""
+
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+
+import stratus
+from cluster.cases import eventually
+from launchers import cycle
+from stratus.local import ports
+
+pytestmark = pytest.mark.launchers
+
+
+class Ray:
+    def __init__(self, home):
+        self.home, self.machines = home, {}
+        self.port, _, head_port = ports.claim(home, 3, ())
+        self.address = f"127.0.0.2:{head_port}"
+        self.head = [f"--port={head_port}", f"--temp-dir={home}", "--include-dashboard=false"]
+
+    def add(self, ip):
+        import ray
+
+        role = [f"--address={self.address}"] if self.machines else ["--head", *self.head]
+        command = [Path(sys.executable).with_name("ray"), "start", "--block", *role]
+        command += [f"--node-ip-address={ip}", "--num-cpus=1", "--object-store-memory=100000000"]
+        log = self.home / f"{ip}.log"
+        with log.open("w") as file:
+            self.machines[ip] = subprocess.Popen(command, stdout=file, stderr=file)
+        eventually(lambda: "runtime started" in log.read_text())
+        if not ray.is_initialized():
+            ray.init(address=self.address, _node_ip_address=ip)
+
+    def cut_power(self, ip):
+        machine = self.machines.pop(ip)
+        cycle.kill_tree(machine.pid)
+        machine.wait()
+
+
+@pytest.fixture
+def machines(monkeypatch):
+    import ray
+
+    monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
+    monkeypatch.setenv("PYTHONUNBUFFERED", "1")
+    # A socket's path must be short, and pytest's are not.
+    with tempfile.TemporaryDirectory(prefix="ray-") as home:
+        machines = Ray(Path(home))
+        try:
+            for number in range(2, 6):
+                machines.add(f"127.0.0.{number}")
+            yield machines
+        finally:
+            ray.shutdown()
+            for ip in reversed(list(machines.machines)):
+                machines.cut_power(ip)
+
+
+def test_a_cycle_survives_a_crashed_node_a_crashed_actor_and_a_lost_machine(machines, tmp_path):
+    disks = tmp_path / "disks"
+    with stratus.RayCluster(
+        tmp_path / "cluster", scratch=str(disks), port=machines.port
+    ) as cluster:
+        assert cycle.machines(cluster, "up") == machines.machines.keys()
+        simulation = cycle.start(cluster)
+        simulation.run(until=20, wait=False)
+        cycle.crash_and_await_return(cluster, disks, "127.0.0.2")
+        simulation.run(until=30, wait=False)
+        cycle.crash_and_await_return(cluster, disks, "127.0.0.3", lambda node: node.parent())
+        simulation.run(until=40, wait=False)
+        machines.cut_power("127.0.0.4")
+        cycle.finish(simulation)
+        machines.add("127.0.0.6")
+        eventually(lambda: cycle.machines(cluster, "up") == machines.machines.keys())
+    eventually(lambda: not cycle.nodes_in(disks))

@@ -1,0 +1,157 @@
+"""A private Slurm, with a slurmd on a loopback address of its own for each machine."""
+
+import getpass
+import os
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+import stratus
+from cluster.cases import eventually
+from launchers import cycle
+from stratus.folder import ClusterFolder
+from stratus.local import ports
+
+pytestmark = pytest.mark.launchers
+
+MACHINES = [f"m{number}" for number in range(1, 8)]
+CONFIGURATION = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmctldPort={port}
+SlurmUser={user}
+SlurmdUser={user}
+AuthInfo=socket={home}/munge.socket
+StateSaveLocation={home}/state
+SlurmdSpoolDir={home}/%n
+SlurmctldPidFile={home}/controller.pid
+SlurmdPidFile={home}/%n.pid
+ProctrackType=proctrack/linuxproc
+SelectType=select/linear
+SlurmdParameters=config_overrides
+SlurmdTimeout=10
+MailProg=/bin/true
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+class Slurm:
+    def __init__(self, home):
+        self.home, self.daemons = home, {}
+        self.environment = os.environ | {"SLURM_CONF": str(home / "slurm.conf")}
+        self.port, _, controller, *slurmds = ports.claim(home, 3 + len(MACHINES), ())
+        host = socket.gethostname()
+        text = CONFIGURATION.format(host=host, port=controller, user=getpass.getuser(), home=home)
+        for number, (machine, port) in enumerate(zip(MACHINES, slurmds, strict=True), 2):
+            text += (
+                f"NodeName={machine} NodeHostname={host} NodeAddr=127.0.0.{number} Port={port}\n"
+            )
+        (home / "slurm.conf").write_text(text)
+
+    def start(self):
+        self.run("mungekey", "--create", "--keyfile=munge.key")
+        files = [f"--{kind}-file={self.home}/munge.{kind}" for kind in ("key", "pid", "seed")]
+        self.spawn("munge", "munged", "-Ff", f"--socket={self.home}/munge.socket", *files)
+        eventually((self.home / "munge.socket").exists)
+        self.spawn("controller", "slurmctld", "-D")
+        for machine in MACHINES:
+            self.spawn(machine, "slurmd", "-D", "-N", machine)
+        eventually(lambda: self.run("sinfo", "-h", "-o", "%D %t") == f"{len(MACHINES)} idle")
+
+    def spawn(self, name, *command):
+        with (self.home / f"{name}.log").open("w") as log:
+            self.daemons[name] = subprocess.Popen(
+                command, env=self.environment, stdout=log, stderr=log
+            )
+
+    def run(self, *command, **options):
+        options |= {"env": self.environment, "cwd": self.home, "text": True}
+        return subprocess.check_output(command, **options).strip()
+
+    def submit(self, folder, machines, *command):
+        """Submits the script that `stratus slurm script` prints, edited as a user would."""
+        options = ["-n", str(len(machines)), "--cluster", folder, "--scratch", folder / "disks"]
+        script = self.run(sys.executable, "-m", "stratus", "slurm", "script", *options, *command)
+        script = script.replace(" slurm start ", f" slurm start --port {self.port} ")
+        where = [f"--nodelist={','.join(machines)}", f"--output={folder.parent}/job-%j.log"]
+        return self.run("sbatch", "--parsable", *where, input=script)
+
+    def await_end(self, job):
+        eventually(lambda: not self.run("squeue", "-h", "-j", job))
+        return self.run("squeue", "-h", "-t", "all", "-j", job, "-o", "%T")
+
+    def cut_power(self, machine):
+        """Step daemons leave their slurmd's tree, so they are found through their tasks."""
+        wanted = {"SLURM_CONF": self.environment["SLURM_CONF"], "SLURMD_NODENAME": machine}
+        everyone = psutil.process_iter(["environ"])
+        tasks = [p for p in everyone if wanted.items() <= (p.info["environ"] or {}).items()]
+        steps = {p.ppid() for p in tasks if p.parent().name() == "slurmstepd"}
+        cycle.kill_tree(self.daemons[machine].pid, *steps)
+
+    def stop(self):
+        if "controller" in self.daemons:
+            self.run("scancel", "--me")
+            eventually(lambda: not self.run("squeue", "-h", "-t", "running"))
+        for daemon in reversed(self.daemons.values()):
+            daemon.terminate()
+            daemon.wait()
+
+
+@pytest.fixture
+def slurm():
+    # A socket's path must be short, and pytest's are not.
+    with tempfile.TemporaryDirectory(prefix="slurm-") as home:
+        slurm = Slurm(Path(home))
+        try:
+            slurm.start()
+            yield slurm
+        finally:
+            slurm.stop()
+
+
+def connect(folder):
+    eventually(lambda: ClusterFolder(folder).read().get("formed"))
+    return stratus.connect(folder)
+
+
+def test_a_cycle_survives_a_crashed_node_and_a_lost_machine(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    job = slurm.submit(folder, MACHINES[:5])
+    cluster = connect(folder)
+    simulation = cycle.start(cluster)
+    simulation.run(until=25, wait=False)
+    cycle.crash_and_await_return(cluster, folder, "m1")
+    simulation.run(until=40, wait=False)
+    slurm.cut_power("m3")
+    eventually(lambda: slurm.run("sinfo", "-h", "-n", "m3", "-o", "%t").startswith("down"))
+    cycle.finish(simulation)
+    assert cycle.nodes_in(folder).keys() == {"m1", "m2", "m4", "m5"}
+    slurm.run("scancel", job)
+    eventually(lambda: not cycle.nodes_in(folder))
+
+
+def test_an_allocation_drains_into_the_next_before_its_wall_time_ends(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    first = slurm.submit(folder, MACHINES[:3])
+    cluster = connect(folder)
+    simulation = cycle.start(cluster)
+    slurm.submit(folder, MACHINES[3:])
+    eventually(lambda: cycle.machines(cluster, "up") == set(MACHINES))
+    simulation.run(until=40, wait=False)
+    slurm.run("scontrol", "update", f"JobId={first}", "TimeLimit=2")
+    assert slurm.await_end(first) == "COMPLETED"
+    assert cycle.nodes_in(folder).keys() == set(MACHINES[3:])
+    cycle.finish(simulation)
+
+
+def test_a_job_runs_its_command_and_the_next_job_finds_the_data(slurm, tmp_path):
+    folder, tokens = tmp_path / "cluster", [sys.executable, "-m", "stratus", "token"]
+    for verb, state in ("create", "COMPLETED"), ("revoke", "COMPLETED"), ("revoke", "FAILED"):
+        job = slurm.submit(folder, MACHINES[:3], "--", *tokens, verb, "ada")
+        assert slurm.await_end(job) == state
+        assert not cycle.nodes_in(folder)
