@@ -1,0 +1,106 @@
+"""Failing over and hedging, against servers that misbehave in one chosen way."""
+
+import json
+import socket
+import threading
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+import stratus
+from stratus.client.roster import Pace
+from stratus.client.transport import Request, Transport
+
+
+@pytest.fixture
+def stack():
+    with ExitStack() as stack:
+        yield stack
+
+
+def answering(stack, *statuses):
+    """A server that gives these statuses in turn, and then the last for ever."""
+    asked = []
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_POST(self):
+            asked.append(len(self.rfile.read(int(self.headers["Content-Length"]))))
+            status = statuses[min(len(asked), len(statuses)) - 1]
+            body = json.dumps({"error": {"message": f"because of {status}"}}).encode()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_):
+            pass
+
+    server = stack.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+    threading.Thread(target=server.serve_forever, args=[0.01]).start()
+    stack.callback(server.shutdown)
+    return f"http://127.0.0.1:{server.server_port}", asked
+
+
+def silent(stack, *, listening):
+    """To a client, a paused node accepts and never reads, and a dead one refuses."""
+    server = stack.enter_context(socket.socket())
+    server.bind(("127.0.0.1", 0))
+    if listening:
+        server.listen()
+    return f"http://127.0.0.1:{server.getsockname()[1]}"
+
+
+def post(urls, times=1, timeout_s=300, body=b"{}", **expectations):
+    transport = Transport(urls, "token", timeout_s=timeout_s, discover=False)
+    return {transport.send(Request("POST", "/", body, **expectations))[0] for _ in range(times)}
+
+
+def test_dead_and_paused_nodes_are_passed_over_even_in_the_middle_of_an_upload(stack):
+    good, asked = answering(stack, 200)
+    bad = [silent(stack, listening=listening) for listening in (True, False, True, False)]
+    assert post([good, *bad], times=5, body=bytes(8 << 20)) == {good}
+    assert set(asked) == {8 << 20}
+
+
+def test_more_paused_nodes_than_may_be_asked_at_once_do_not_block_a_call(stack):
+    good, _ = answering(stack, 200)
+    assert post([good, *(silent(stack, listening=True) for _ in range(4))], times=3) == {good}
+
+
+def test_a_busy_or_unavailable_node_is_asked_again(stack):
+    url, asked = answering(stack, 503, 429, 200)
+    post([url])
+    assert len(asked) == 3
+
+
+def test_a_refusal_is_final(stack):
+    url, asked = answering(stack, 409)
+    with pytest.raises(stratus.ConflictError, match="because of 409"):
+        post([url])
+    assert len(asked) == 1
+
+
+def test_giving_up_repeats_what_the_cluster_said(stack):
+    urls = [answering(stack, 503)[0], silent(stack, listening=False)]
+    with pytest.raises(stratus.UnavailableError, match=r"because of 503.*safe to repeat"):
+        post(urls, timeout_s=3)
+
+
+def test_a_request_that_is_not_repeatable_is_sent_once(stack):
+    url, asked = answering(stack, 503, 200)
+    with pytest.raises(stratus.UnavailableError, match="look first"):
+        post([url, silent(stack, listening=False)], repeatable=False)
+    assert len(asked) == 1
+
+
+def test_hedging_backs_off_when_every_answer_is_slow_but_not_for_one():
+    pace = Pace()
+    for took_s in 0.5, 0.5, 60:
+        pace.record("batch", 1000, took_s)
+    assert pace.hedge_after_s("batch", 1000) == 1.5
+    for _ in range(3):
+        pace.record("batch", 1000, 60)
+    assert pace.hedge_after_s("batch", 1000) == 180

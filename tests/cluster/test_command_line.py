@@ -1,0 +1,109 @@
+"""The `stratus` command, as installed."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import assert_same_bits, eventually
+from stratus import cli
+from stratus.local import ports
+from stratus.synthetic import SyntheticStorm
+
+STRATUS = Path(sys.executable).with_name("stratus")
+
+RADAR_JOB = """
+import stratus
+model = stratus.models.storm
+grid = stratus.Grid.around(36.49, -97.59, shape=(3, 41, 41), spacing=1000)
+initial = dict.fromkeys(model.state, 0)
+"""
+
+
+def command(*arguments, status=0, **environment):
+    words = [STRATUS, *map(str, arguments)]
+    done = subprocess.run(words, capture_output=True, text=True, env=os.environ | environment)
+    assert done.returncode == status, done.stderr
+    assert "Traceback" not in done.stderr
+    return done.stderr if status else done.stdout
+
+
+def test_every_command_has_help():
+    for name in cli.stratus.commands:
+        assert "usage" in command(name, "--help").lower()
+
+
+def test_the_command_starts_without_the_heavy_libraries():
+    script = "import sys, stratus.cli; print(*sys.modules)"
+    loaded = subprocess.check_output([sys.executable, "-c", script], text=True).split()
+    assert not {"numpy", "numba", "pyarrow", "xarray", "matplotlib"} & set(loaded)
+
+
+def test_a_missing_cluster_is_an_error_that_says_what_to_do(tmp_path):
+    assert "stratus up" in command("status", "--cluster", tmp_path, status=1)
+
+
+def test_run_does_the_whole_job_from_a_folder_of_parquet(tmp_path):
+    storm = SyntheticStorm((6, 40, 50), observations=3000, seed=1, batch_rows=1000)
+    initial = storm.initial(*[slice(None)] * 3)
+    xr.Dataset({n: (list("zyx"), v) for n, v in initial.items()}).to_netcdf(tmp_path / "first.nc")
+    (tmp_path / "scans").mkdir()
+    for n in range(storm.batches):
+        pq.write_table(pa.table(storm.batch(0, n)), tmp_path / "scans" / f"{n}.parquet")
+    options = ["--initial", tmp_path / "first.nc", "--nodes", 3, "-o", tmp_path / "out.zarr"]
+    assert "3,000 observations in 3 batches" in command(
+        "run", "storm", tmp_path / "scans", *options
+    )
+    batches = [(1, storm.batch(0, n)) for n in range(storm.batches)]
+    expected = stratus.reference(stratus.models.storm, initial, batches, until=50)
+    assert_same_bits(xr.open_zarr(tmp_path / "out.zarr"), expected)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_run_takes_radar_files_and_running_it_again_changes_nothing(cluster, name, tmp_path):
+    import pyart
+
+    (tmp_path / "job.py").write_text(RADAR_JOB)
+    scan = shutil.copy(pyart.testing.CFRADIAL_PPI_FILE, tmp_path)
+    words = ["run", tmp_path / "job.py", scan, "--name", name, "--cluster", cluster.dir]
+    first = command(*words)
+    assert "gates: off_grid" in first
+    assert command(*words) == first
+    assert cluster.open(name).read(50).dbz.max() > 10
+
+
+def test_a_token_works_until_it_is_revoked(cluster):
+    admin = {"STRATUS_CLUSTER": str(cluster.dir)}
+    secret = command("token", "create", "grace:plots", "--role", "read", **admin).strip()
+    grace = {"STRATUS_CLUSTER": cluster.url, "STRATUS_TOKEN": secret}
+    assert "grace:plots  read" in command("token", "list", **admin)
+    assert len(json.loads(command("status", "--json", **grace))["nodes"]) == 4
+    command("token", "list", status=1, **grace)
+    command("token", "revoke", "grace:plots", **admin)
+    assert "token" in command("status", status=1, **grace)
+
+
+def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained(tmp_path):
+    free, folder, nodes = ports.claim(tmp_path, 8, ()), tmp_path / "cluster", []
+    command("init", folder, "--url", f"http://127.0.0.1:{free[4]}")
+    try:
+        for n in range(4):
+            words = ["node", "--dir", tmp_path / str(n), "--cluster", folder, "--machine", f"m{n}"]
+            words += ["--listen", f"127.0.0.1:{free[n]}", "--http", f"127.0.0.1:{free[4 + n]}"]
+            words += ["--join", f"127.0.0.1:{free[n - 1]}"] if n else ["--found"]
+            nodes.append(subprocess.Popen([STRATUS, *words]))
+        eventually(lambda: "4 up" in command("status", "--cluster", folder))
+        assert "draining" in command("drain", "m3", "--cluster", folder)
+        eventually(lambda: "3 up" in command("status", "--cluster", folder))
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()

@@ -1,0 +1,161 @@
+"""Reading, keeping, forking and exporting commits."""
+
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from stratus import Sum, nearby
+from stratus.client import state as reading
+
+CASE = Case()
+
+
+@pytest.fixture
+def played(cluster, name):
+    """A simulation at iteration 8, with batches that began at 1 and at 4."""
+    simulation = cluster.simulation(name, nudging(), CASE.initial)
+    sent = [observe(simulation, CASE.batch(0), "a")]
+    simulation.run(3)
+    sent.append(observe(simulation, CASE.batch(1), "b"))
+    simulation.run(8)
+    return simulation, sent
+
+
+def test_history_lists_each_commit_with_its_digest_and_inputs(played):
+    simulation, sent = played
+    history = simulation.history()
+    assert history.batches == [ack for ack, _ in sent]
+    inputs = {commit.iteration: "".join(commit.inputs) for commit in history.commits}
+    assert inputs == dict(enumerate(["", "a", "a", "a", "ab", "ab", "b", "b", "b"]))
+    assert history.commits[-1].digest in repr(history)
+    assert "8 of 8" in repr(simulation)
+
+
+def test_superseded_commits_are_recomputed(played):
+    simulation, sent = played
+    for iteration in 5, 0, 2:
+        assert_same_bits(simulation.read(iteration), CASE.expected(nudging(), sent, iteration))
+    with pytest.raises(stratus.NotFoundError):
+        simulation.read(9)
+
+
+@pytest.mark.parametrize(
+    "key",
+    [np.s_[2], np.s_[:, -1, 3:9], np.s_[::-1, 1::7, ::50], np.s_[1, 2, 3], np.s_[3:3], [4, 0, 4]],
+    ids=str,
+)
+def test_a_lazy_field_is_indexed_like_an_array(cluster, name, monkeypatch, key):
+    monkeypatch.setattr(reading, "WINDOW_BYTES", 2000)
+    state = cluster.simulation(name, nudging(), CASE.initial).read()
+    np.testing.assert_array_equal(state.t[key], CASE.initial["t"][key], strict=True)
+
+
+def test_a_tag_keeps_a_commit_that_would_have_expired(cluster, name):
+    simulation = cluster.simulation(name, nudging(), CASE.initial, retention=2)
+    sent = [observe(simulation, CASE.batch(0), "a")]
+    simulation.run(3)
+    assert simulation.tag("analysis") == 3
+    sent.append(observe(simulation, CASE.batch(1), "b"))
+    simulation.run(120)
+    eventually(lambda: simulation.status()["oldest"] > 6)
+    with pytest.raises(stratus.ExpiredError):
+        simulation.read(6)
+    assert_same_bits(simulation.read("analysis"), CASE.expected(nudging(), sent, 3))
+    simulation.untag("analysis")
+    assert simulation.status()["tags"] == {}
+
+
+def test_a_fork_goes_its_own_way_and_outlives_its_parent(played):
+    simulation, sent = played
+    fork = simulation.fork(f"{simulation.name}-fork", 4)
+    assert fork.committed == 4
+    simulation.delete()
+    simulation.delete()
+    sent.append(observe(fork, CASE.batch(2), "c"))
+    fork.run(9)
+    assert_same_bits(fork.read(), CASE.expected(nudging(), sent, 9))
+    with pytest.raises(stratus.ExpiredError):
+        simulation.run(9)
+
+
+def test_a_failed_model_stops_at_its_last_commit_and_a_fork_goes_on(cluster, name, played):
+    fragile = stratus.Model(
+        state={"t": "f4"}, observation={"t": "f4"}, transition={"pull": Sum()}, reach=1, lifetime=9
+    )
+
+    @fragile.trigger
+    def trigger(obs, state, emit):
+        for k, j, i in nearby(obs):
+            emit(k, j, i, pull=1 / obs.t)
+
+    @fragile.aggregate
+    def aggregate(cell, total):
+        cell.t += total.pull
+
+    simulation = cluster.simulation(f"{name}-fragile", fragile, CASE.initial)
+    sent = [observe(simulation, CASE.batch(0), "good")]
+    simulation.run(2)
+    simulation.observe(CASE.batch(1) | {"t": np.zeros(400)}, id="zeros")
+    with pytest.raises(stratus.ModelError, match=r"(?s)iteration 3.*without=\['zeros'\]"):
+        simulation.run(5)
+    assert simulation.committed == 2
+    with pytest.raises(stratus.ModelError):
+        simulation.observe(CASE.batch(2), id="later")
+    played[0].run(9)
+
+    fork = simulation.fork(f"{name}-without", without=["zeros"])
+    fork.run(5)
+    assert_same_bits(fork.read(), CASE.expected(fragile, sent, 5))
+    simulation.fork(f"{name}-mended", model=nudging()).run(5)
+
+
+def test_an_export_is_the_commit_and_replaces_nothing_else(cluster, name, tmp_path, monkeypatch):
+    monkeypatch.setattr(reading, "WINDOW_BYTES", 4000)
+    grid = stratus.Grid.around(35.3, -97.3, shape=CASE.shape, spacing=500)
+    simulation = cluster.simulation(name, nudging(), CASE.initial, grid=grid)
+    simulation.observe(CASE.batch(0))
+    simulation.run(2)
+    path = simulation.export(tmp_path / "out.zarr", progress=True)
+    xr.testing.assert_identical(xr.open_zarr(path, chunks=None), simulation.read(2))
+    simulation.export(path, 2)
+    with pytest.raises(stratus.ConflictError):
+        simulation.export(path, 1)
+    with pytest.raises(stratus.ConflictError):
+        simulation.export(tmp_path, overwrite=True)
+    assert xr.open_zarr(simulation.export(path, 1, overwrite=True)).stratus_iteration == 1
+
+
+def test_cancelling_ends_a_waiting_run_and_the_next_carries_on(played):
+    simulation, sent = played
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(simulation.run, 10**9)
+        simulation.wait(10)
+        simulation.cancel()
+        with pytest.raises(stratus.CancelledError):
+            running.result()
+    until = simulation.status()["until"] + 1
+    simulation.run(until)
+    assert_same_bits(simulation.read(), CASE.expected(nudging(), sent, until))
+
+
+def test_ctrl_c_leaves_the_simulation_running(cluster, name):
+    simulation = cluster.simulation(name, nudging(), CASE.initial)
+    if (child := os.fork()) == 0:
+        try:
+            signal.signal(signal.SIGINT, signal.default_int_handler)
+            simulation.run(10**9)
+        except KeyboardInterrupt:
+            os._exit(0)
+        finally:
+            os._exit(1)
+    simulation.wait(3)
+    os.kill(child, signal.SIGINT)
+    assert os.waitpid(child, 0)[1] == 0
+    simulation.wait(simulation.committed + 3)
+    simulation.delete()

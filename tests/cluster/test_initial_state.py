@@ -1,0 +1,78 @@
+"""Where iteration 0 can come from."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import Case, assert_same_bits, nudging
+
+CASE = Case((20, 300, 401))
+SMALL = Case()
+
+
+def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
+    whole, boxes = CASE.initial["t"], []
+
+    def initial(z, y, x):
+        boxes.append(whole[z, y, x].size)
+        return {"t": whole[z, y, x]}
+
+    def load(index):
+        return cluster.simulation(name, nudging(), initial, shape=CASE.shape, part=(index, 3))
+
+    with ThreadPoolExecutor() as pool:
+        simulation, *_ = pool.map(load, range(3))
+    simulation.wait(0)
+    assert_same_bits(simulation.read(0), CASE.initial)
+    assert sum(size for size in boxes if size > 1) == whole.size
+
+
+def test_a_load_that_was_cut_short_is_finished_by_the_same_call(cluster, name):
+    cluster.simulation(name, nudging(), CASE.initial, part=(1, 2))
+    assert cluster.open(name).committed == -1
+    assert_same_bits(cluster.simulation(name, nudging(), CASE.initial).read(), CASE.initial)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata")
+@pytest.mark.parametrize("form", ["dataset", "background.zarr", "background.nc"])
+def test_a_dataset_brings_its_grid_and_units_in_any_order_of_axes(cluster, name, tmp_path, form):
+    grid = stratus.Grid(SMALL.shape, origin=(50, 4e6, 5e5), spacing=250, projection="EPSG:32614")
+    field = xr.DataArray(SMALL.initial["t"], grid.coordinates(), attrs={"units": "K"})
+    source = xr.Dataset({"t": field.transpose("x", "z", "y"), "crs": ((), 0, grid.crs.to_cf())})
+    if form != "dataset":
+        dated, source = source.expand_dims("time"), tmp_path / form
+        dated.to_zarr(source) if form.endswith("zarr") else dated.to_netcdf(source)
+    simulation = cluster.simulation(name, nudging(), source)
+    state = simulation.read()
+    assert_same_bits(state, SMALL.initial)
+    assert simulation.grid == grid
+    assert state.t.attrs == {"units": "K", "grid_mapping": "crs"}
+    assert state.x.standard_name == "projection_x_coordinate"
+
+
+def test_a_sounding_fills_every_column(cluster, name):
+    sounding = xr.DataArray(np.arange(6.0), dims="z")
+    state = cluster.simulation(name, nudging(), {"t": sounding}, shape=SMALL.shape).read()
+    assert (state.t == sounding).all()
+
+
+@pytest.mark.parametrize(
+    ("initial", "complaint"),
+    [
+        ({"t": np.full(SMALL.shape, np.nan)}, "not finite"),
+        ({"t": 1e39}, "beyond float32"),
+        ({"t": np.zeros((2, 2, 2))}, "does not fit"),
+        ({"temperature": 0.0}, "has no t"),
+        (lambda z, y, x: 0.0, "must return a dict"),
+        (None, "Give `initial=`"),
+        ("nowhere.zarr", "Cannot open"),
+    ],
+)
+def test_a_bad_initial_state_is_refused_before_it_takes_the_name(cluster, name, initial, complaint):
+    with pytest.raises(stratus.InvalidError, match=complaint):
+        cluster.simulation(name, nudging(), initial, shape=SMALL.shape)
+    with pytest.raises(stratus.NotFoundError):
+        cluster.open(name)

@@ -1,0 +1,131 @@
+"""Stopping, killing and restarting nodes costs time, and nothing else."""
+
+import shutil
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import stratus
+from cluster.cases import Case, assert_same_bits, nudging, observe
+
+CASE = Case((10, 90, 110))
+
+
+def script(cluster):
+    """What a user would write, and run again after any mishap."""
+    simulation = cluster.simulation("cycle", nudging(lifetime=50), CASE.initial)
+    sent = [observe(simulation, CASE.batch(n, 5000), f"radar-{n}") for n in range(3)]
+    simulation.run(until=50)
+    return simulation, sent
+
+
+def test_killing_every_node_in_mid_cycle_loses_nothing(tmp_path):
+    model = nudging(lifetime=50)
+    with stratus.LocalCluster(5, tmp_path) as cluster:
+        simulation = cluster.simulation("cycle", model, CASE.initial)
+        sent = [observe(simulation, CASE.batch(0, 20_000), "first")]
+        simulation.run(until=300, wait=False)
+        simulation.wait(10)
+        sent.append(observe(simulation, CASE.batch(1, 5000), "in mid-cycle"))
+        before = simulation.history().commits
+        for node in cluster.nodes:
+            node.pause()
+        for node in cluster.nodes:
+            node.kill()
+        assert before[-1].iteration < 300
+
+    with stratus.LocalCluster(dir=tmp_path) as cluster:
+        simulation = cluster.simulation("cycle", model, CASE.initial)
+        assert simulation.committed >= before[-1].iteration
+        assert simulation.read(before[-1].iteration).stratus_digest == before[-1].digest
+        assert simulation.history().batches == [ack for ack, _ in sent]
+        simulation.run(until=300)
+        assert_same_bits(simulation.read(300), CASE.expected(model, sent, 300))
+
+
+def test_running_a_finished_script_again_changes_nothing(tmp_path):
+    with stratus.LocalCluster(3, tmp_path) as cluster:
+        simulation, sent = script(cluster)
+        first = [ack for ack, _ in sent], simulation.history(), simulation.status()
+        urls = [node.url for node in cluster.nodes]
+    with stratus.LocalCluster(3, tmp_path) as cluster:
+        simulation, sent = script(cluster)
+        assert ([ack for ack, _ in sent], simulation.history(), simulation.status()) == first
+        assert [node.url for node in cluster.nodes] == urls
+        assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 50))
+
+
+def test_a_client_waits_out_the_death_of_every_node():
+    with stratus.LocalCluster(3) as cluster, ThreadPoolExecutor() as pool:
+        for node in cluster.nodes:
+            node.kill()
+        running = pool.submit(script, cluster)
+        for node in cluster.nodes:
+            node.start()
+        simulation, sent = running.result()
+        assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 50))
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_client_and_its_lazy_dataset_outlive_the_node_that_it_connected_to(fault):
+    with stratus.LocalCluster(4) as cluster:
+        client = stratus.connect(cluster.nodes[0].url, cluster.token)
+        simulation = client.simulation("cycle", nudging(), CASE.initial)
+        sent = [observe(simulation, CASE.batch(0), "before")]
+        simulation.run(3)
+        lazy = simulation.read(3)
+        getattr(cluster.nodes[0], fault)()
+        assert_same_bits(lazy, CASE.expected(nudging(), sent, 3))
+        sent += [observe(simulation, CASE.batch(n), f"after-{n}") for n in range(1, 6)]
+        simulation.run(8)
+        assert_same_bits(simulation.read(8), CASE.expected(nudging(), sent, 8))
+
+
+@pytest.mark.parametrize("drain", [True, False], ids=["drained", "stopped"])
+def test_restarting_every_node_in_turn_changes_no_bit_and_fails_no_call(drain):
+    model, restarted = nudging(), threading.Event()
+    with stratus.LocalCluster(6) as cluster, ThreadPoolExecutor() as pool:
+        simulation = cluster.simulation("cycle", model, CASE.initial)
+        sent, seen = [], {}
+
+        def feed():
+            while not restarted.is_set():
+                sent.append(observe(simulation, CASE.batch(len(sent)), f"radar-{len(sent)}"))
+                simulation.run(3 * len(sent))
+
+        def read():
+            while not restarted.wait(0.05):
+                state = simulation.read()
+                seen[state.stratus_iteration] = state.load()
+
+        clients = [pool.submit(feed), pool.submit(read)]
+        try:
+            for node in cluster.nodes:
+                simulation.wait(simulation.committed + 2, timeout_s=cluster.timeout_s)
+                node.stop(drain=drain)
+                node.start()
+                cluster.wait()
+        finally:
+            restarted.set()
+            for client in clients:
+                client.result()
+        seen[3 * len(sent)] = simulation.read().load()
+
+    iterations = sorted(seen)
+    for iteration in {*iterations[:: -(-len(iterations) // 8)], iterations[-1]}:
+        assert_same_bits(seen[iteration], CASE.expected(model, sent, iteration))
+
+
+def test_a_copy_of_a_stopped_cluster_restores_it(tmp_path):
+    live, backup = tmp_path / "live", tmp_path / "backup"
+    with stratus.LocalCluster(3, live) as cluster:
+        _, sent = script(cluster)
+    shutil.copytree(live, backup)
+    with stratus.LocalCluster(3, live) as cluster:
+        cluster.open("cycle").delete()
+    shutil.rmtree(live)
+    backup.rename(live)
+    with stratus.LocalCluster(3, live) as cluster:
+        state = cluster.open("cycle").read()
+        assert_same_bits(state, CASE.expected(nudging(lifetime=50), sent, 50))
