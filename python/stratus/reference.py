@@ -43,21 +43,22 @@ def reference(
 
     Returns:
         That iteration's state. `attrs["statistics"]` maps each declared statistic to a list of its
-        value in each iteration.
+        value in each iteration. If compiled, `attrs["digests"]` lists each iteration's digest.
     """
     if not 0 <= start <= until:
         raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
     problem = Problem.gather(model, initial, batches, shape, periodic, grid)
-    if compiled:
-        cells, statistics = _run(problem, int(start), int(until), progress)
-    else:
+    if not compiled:
         cells, statistics = plain.run(problem, start, until)
-    return problem.dataset(cells, until, statistics)
+        return problem.dataset(cells, until, statistics)
+    cells, steps = _run(problem, int(start), int(until), progress)
+    dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
+    return dataset.assign_attrs(digests=[step["digest"] for step in steps])
 
 
 def _run(
     problem: Problem, start: int, until: int, progress: bool | None
-) -> tuple[np.ndarray, list[list[int]]]:
+) -> tuple[np.ndarray, list[dict[str, Any]]]:
     """Runs in the node's program, which has the same math functions on every machine."""
     job, pipe = _job(problem, start, until), subprocess.PIPE
     with subprocess.Popen([binary.path(), "reference"], stdin=pipe, stdout=pipe) as process:
@@ -69,14 +70,14 @@ def _run(
                 process.stdin.write(json.dumps(job).encode() + b"\n")
                 for array in [problem.cells, *(rows for _, rows in problem.batches)]:
                     process.stdin.write(array.reshape(-1).view("u1").data)
-            statistics = _follow(process.stdout, until - start, progress)
+            steps = _follow(process.stdout, until - start, progress)
             packed = process.stdout.read()
         except BaseException:
             process.kill()
             raise
     if process.returncode != 0:
         raise Error(f"The reference ended with status {process.returncode}. Is memory short?")
-    return np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape), statistics
+    return np.frombuffer(packed, problem.cells.dtype).reshape(problem.cells.shape), steps
 
 
 def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:
@@ -93,13 +94,13 @@ def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:
     }
 
 
-def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[list[int]]:
-    statistics: list[list[int]] = []
+def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[dict[str, Any]]:
+    steps: list[dict[str, Any]] = []
     with bar(progress, "reference", iterations, "iteration") as shown:
-        while len(statistics) < iterations and (line := reports.readline()):
+        while len(steps) < iterations and (line := reports.readline()):
             report = json.loads(line)
             if "failure" in report:
                 raise ModelError(f"The model failed {report['failure']}")
-            statistics.append(report["statistics"])
+            steps.append(report["step"])
             shown.update()
-    return statistics
+    return steps

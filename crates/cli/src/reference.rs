@@ -8,7 +8,7 @@ use std::io::{self, BufRead, Read, Write};
 use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Cells, Grid, Origin};
+use stratus_grid::{Cells, Digest, Grid, Origin};
 use stratus_kernel::{Input, Model};
 
 #[derive(Deserialize)]
@@ -30,8 +30,8 @@ struct Batch {
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 enum Report {
-    /// In quanta.
-    Statistics(Vec<i128>),
+    /// The state's digest, and the statistics in quanta.
+    Step { digest: String, statistics: Vec<i128> },
     /// Nothing follows this.
     Failure(String),
 }
@@ -62,7 +62,8 @@ pub fn run() -> anyhow::Result<()> {
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
-        report(&mut output, &Report::Statistics(outcome.statistics))?;
+        let digest = Digest::of(&grid, &outcome.cells).to_string();
+        report(&mut output, &Report::Step { digest, statistics: outcome.statistics })?;
         cells = outcome.cells;
     }
     output.write_all(cells.bytes())?;
