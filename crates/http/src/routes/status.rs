@@ -43,6 +43,8 @@ pub(super) async fn cluster(
     Ok(Json(json!({
         "node": server.cluster.node.inspect(|view| view.id).await?,
         "leader": leader,
+        "voting": server.cluster.node.voting().to_string(),
+        "lacking_copies": server.cluster.look(|ledger| Ok(ledger.lacking_copies())).await?,
         "planning_s": view.as_ref().map(|view| view.planning_s),
         "declared_late": late,
         "declared_dead": dead,

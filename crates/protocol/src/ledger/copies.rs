@@ -65,6 +65,11 @@ impl Ledger {
         parcels.chain(states.flat_map(|(state, wanted)| self.needs_of(state, wanted)))
     }
 
+    /// How many copies are still to be made. At zero, the cluster can stand its next loss.
+    pub fn lacking_copies(&self) -> usize {
+        self.needs().map(|need| need.lacking).sum()
+    }
+
     /// The nodes that should make the lacking copies.
     pub(crate) fn repairers(&self, need: &Need) -> Holders {
         let mut all = self.lasting(&need.holders);
