@@ -9,11 +9,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use stratus_grid::{Origin, RowFormat};
+use twox_hash::XxHash3_64;
 
 use super::upload::upload;
 use super::{check_name, log, look};
 use crate::context::Cx;
-use crate::ledger::{Command, Manifest, Outcome, Witness};
+use crate::ledger::{Ack, Command, Manifest, Outcome, Witness};
 use crate::member::propose;
 use crate::runtime::{OnDrop, Signal};
 use crate::shelf::{Label, SortedRows};
@@ -48,6 +49,7 @@ struct Queue {
 struct Batch {
     id: String,
     rows: Bytes,
+    fingerprint: u64,
     sent: oneshot::Sender<Result<(), Error>>,
 }
 
@@ -78,24 +80,42 @@ pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Out
         }
         Ok((ack, sim.definition.row_format()))
     };
-    let format = match look(cx, find).await? {
-        (Some(ack), _) => return Ok(Response::Ack(ack)),
-        (None, format) => format,
-    };
+    let (known, format) = look(cx, find).await?;
     let size = format.field_bytes();
     if !rows.len().is_multiple_of(size) || rows.len() / size > Origin::MOST_ROWS {
         let most = Origin::MOST_ROWS;
         return Err(Error::Invalid(format!("a batch is up to {most} whole rows of {size} bytes")));
     }
     let _room = cx.intake.admit(cx, rows.len())?;
+    let fingerprint = fingerprint(cx, rows.clone()).await;
+    if let Some(ack) = known {
+        return acknowledge(&id, ack, fingerprint);
+    }
     let (sent, outcome) = oneshot::channel();
-    enqueue(cx, sim, format, Batch { id: id.clone(), rows, sent });
+    enqueue(cx, sim, format, Batch { id: id.clone(), rows, fingerprint, sent });
     let outcome = outcome.await.expect("every batch that is taken from the queue is answered");
     // An acknowledgment is a fact of the ledger, whichever attempt put it there.
     match cx.ledger().simulation(sim)?.batches.get(&id) {
-        Some(&ack) => Ok(Response::Ack(ack)),
+        Some(&ack) => acknowledge(&id, ack, fingerprint),
         None => Err(outcome.expect_err("a recorded batch is in the ledger")),
     }
+}
+
+async fn fingerprint(cx: &Cx, rows: Bytes) -> u64 {
+    match rows.len() < PARCEL_BYTES {
+        true => XxHash3_64::oneshot(&rows),
+        false => cx.urgently(move || XxHash3_64::oneshot(&rows)).await,
+    }
+}
+
+/// Acknowledging other values under a known id would confirm observations that were dropped.
+fn acknowledge(id: &str, ack: Ack, fingerprint: u64) -> Outcome {
+    if ack.fingerprint == fingerprint {
+        return Ok(Response::Ack(ack));
+    }
+    Err(Error::Conflict(format!(
+        "the batch {id:?} was first sent with other values; give this one an id of its own"
+    )))
 }
 
 fn enqueue(cx: &Cx, sim: SimId, format: RowFormat, batch: Batch) {
@@ -148,8 +168,9 @@ async fn send(cx: &Cx, sim: SimId, format: RowFormat, mut batches: Vec<Batch>) {
             }
         }
     };
-    let count =
-        |batch: &Batch| (batch.id.clone(), (batch.rows.len() / format.field_bytes()) as u32);
+    let count = |batch: &Batch| {
+        (batch.id.clone(), (batch.rows.len() / format.field_bytes()) as u32, batch.fingerprint)
+    };
     if !batches.is_empty() {
         let outcome = record(cx, sim, batches.iter().map(count).collect(), payload).await;
         batches.into_iter().for_each(|batch| drop(batch.sent.send(outcome.clone())));
@@ -159,7 +180,7 @@ async fn send(cx: &Cx, sim: SimId, format: RowFormat, mut batches: Vec<Batch>) {
 async fn record(
     cx: &Cx,
     sim: SimId,
-    batches: Vec<(String, u32)>,
+    batches: Vec<(String, u32, u64)>,
     payload: Bytes,
 ) -> Result<(), Error> {
     let (intake, (_, origin)) = (&cx.intake, cx.joined().await);

@@ -16,6 +16,8 @@ pub struct Ack {
     pub first_iteration: Iteration,
     /// Its number of observations.
     pub rows: u32,
+    /// A hash of its values, which tells a batch that is sent again from another with its id.
+    pub fingerprint: u64,
 }
 
 /// A parcel that is kept.
@@ -42,8 +44,8 @@ pub(crate) struct Portion {
 pub(crate) struct Manifest {
     pub sim: SimId,
     pub parcel: ParcelId,
-    /// Each batch's id and number of rows.
-    pub batches: Vec<(String, u32)>,
+    /// Each batch's id, number of rows and fingerprint.
+    pub batches: Vec<(String, u32, u64)>,
     pub witnesses: Vec<Witness>,
 }
 
@@ -67,17 +69,17 @@ impl Ledger {
     pub(super) fn record(&mut self, manifest: Manifest) -> Outcome {
         let Manifest { sim, parcel, batches, witnesses } = manifest;
         let simulation = self.simulation(sim)?;
-        if batches.iter().all(|(id, _)| simulation.batches.contains_key(id)) {
+        if batches.iter().all(|(id, ..)| simulation.batches.contains_key(id)) {
             return Ok(Response::Done);
         }
         simulation.check_running()?;
         let holders =
             if self.is_uploading(parcel) { self.vouch(&witnesses) } else { Holders::new() };
         self.check_copies(&holders)?;
-        let rows = batches.iter().map(|&(_, rows)| u64::from(rows)).sum();
+        let rows = batches.iter().map(|&(_, rows, _)| u64::from(rows)).sum();
         self.parcels.insert(parcel, Parcel { holders, rows });
         let simulation = self.simulation_mut(sim)?;
-        let sequences = batches.into_iter().map(|(id, rows)| simulation.admit(id, rows)).collect();
+        let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
         let cohort = simulation.cohorts.entry(simulation.opened + 1).or_default();
         cohort.push(Portion { parcel, sequences, rows });
         Ok(Response::Done)
@@ -86,11 +88,16 @@ impl Ledger {
 
 impl Simulation {
     /// Gives a batch its sequence, unless its id is known.
-    fn admit(&mut self, id: String, rows: u32) -> Option<u64> {
+    fn admit(&mut self, (id, rows, fingerprint): (String, u32, u64)) -> Option<u64> {
         if self.batches.contains_key(&id) {
             return None;
         }
-        let ack = Ack { sequence: self.next_sequence, first_iteration: self.opened + 1, rows };
+        let ack = Ack {
+            sequence: self.next_sequence,
+            first_iteration: self.opened + 1,
+            rows,
+            fingerprint,
+        };
         self.next_sequence += 1;
         self.batches.insert(id, ack);
         Some(ack.sequence)
