@@ -1,0 +1,65 @@
+"""How long commits stop when one node is killed, at the stand-in's size.
+
+The figure is the longest that a client waits for a next commit, from the kill until twelve more
+have been made. Iterations that were already flushed may commit just after the kill, so the first
+commit alone would flatter it.
+"""
+
+import itertools
+import statistics
+import time
+from pathlib import Path
+from random import Random
+from typing import Any
+
+import stratus
+from stratus.client.simulation import Simulation
+from stratus.local.node import LocalNode
+from stratus.models import storm
+from stratus.synthetic import SyntheticStorm
+
+from .clients import PATIENCE_S
+
+SHAPE = (100, 360, 560)
+OBSERVATIONS = 3_000_000
+COMMITS_AFTER = 12
+
+
+def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str, Any]:
+    """Each try is one cycle. The victims are, by turns, the leader and any other node."""
+    weather, random = SyntheticStorm(SHAPE, OBSERVATIONS, seed), Random(seed)
+    gaps_s: dict[str, list[float]] = {"leader": [], "other": []}
+    with stratus.LocalCluster(nodes, folder) as cluster:
+        sim = cluster.simulation("recovery", storm, weather.initial, shape=SHAPE, progress=False)
+        for cycle, role in zip(range(tries), itertools.cycle(gaps_s), strict=False):
+            batches = ((f"{cycle}-{i}", weather.batch(cycle, i)) for i in range(weather.batches))
+            sim.ingest(batches, progress=False)
+            start = sim.committed
+            sim.run(start + storm.lifetime, wait=False)
+            sim.wait(start + random.randint(5, 25), timeout_s=PATIENCE_S)
+            leader = next(n["address"] for n in cluster.status()["nodes"] if n["leader"])
+            victims = [n for n in cluster.nodes if (n.address == leader) == (role == "leader")]
+            victim = random.choice(victims)
+            gaps_s[role].append(_longest_gap_s(sim, victim, start + storm.lifetime))
+            print(f"try {cycle + 1}: {role}, {gaps_s[role][-1]:.2f} s", flush=True)
+            victim.start()
+            sim.wait(start + storm.lifetime, timeout_s=PATIENCE_S)
+            cluster.wait()
+    figures: dict[str, Any] = {"nodes": nodes, "tries": tries, "seed": seed}
+    for role, gaps in (gaps_s | {"all": [*itertools.chain(*gaps_s.values())]}).items():
+        if gaps:
+            figures[role] = {
+                "median_s": round(statistics.median(gaps), 2),
+                "worst_s": round(max(gaps), 2),
+            }
+    return figures
+
+
+def _longest_gap_s(sim: Simulation, victim: LocalNode, last: int) -> float:
+    seen = sim.committed
+    times_s = [time.monotonic()]
+    victim.kill()
+    for iteration in range(seen + 1, min(seen + COMMITS_AFTER, last) + 1):
+        sim.wait(iteration, timeout_s=PATIENCE_S)
+        times_s.append(time.monotonic())
+    return max(later - earlier for earlier, later in itertools.pairwise(times_s))
