@@ -1,26 +1,79 @@
 //! Decides which blocks there are, and which nodes run and hold them.
+//!
+//! [`plan`] is a pure function. It gives every node an even share of both the arithmetic and the
+//! flushed bytes, in few and compact blocks, and changes as little of the previous plan as it can:
+//!
+//! 1. `cost` predicts any block's cost from samples of the observations, and from measurements.
+//! 2. `crew` chooses as many nodes as the work deserves.
+//! 3. `tiling` splits the blocks that have grown hot and merges those that have cooled.
+//! 4. `runners` shares out the calm by bytes, and then the storm by arithmetic.
+//! 5. `partners` and `ranks` place the copies.
+//! 6. `verdict` keeps the previous plan unless the new one is clearly better.
+//!
+//! ```
+//! use stratus_grid::Grid;
+//! use stratus_planner::{Capacity, MachineId, NodeId, Problem, plan};
+//!
+//! let node = |n| Capacity { node: NodeId(n), machine: MachineId(n), speed: 1.0 };
+//! let problem = Problem {
+//!     grid: Grid::new([100, 360, 560], [false; 3])?,
+//!     cell_bytes: 16,
+//!     reach: [2; 3],
+//!     halo: [3; 3],
+//!     divisible: true,
+//!     nodes: &[0, 1, 2].map(node),
+//!     samples: &[],
+//!     measurements: &[],
+//!     previous: None,
+//! };
+//! let first = plan(&problem).expect("there is no plan to keep");
+//! assert_eq!(plan(&Problem { previous: Some(&first), ..problem }), None);
+//! # Ok::<(), stratus_grid::ShapeError>(())
+//! ```
 
+mod correction;
+mod cost;
+mod crew;
+mod density;
+mod partners;
 mod plan;
+mod pour;
 mod problem;
+mod ranks;
+mod runners;
+mod tiling;
+mod verdict;
+
+use stratus_grid::Block;
 
 pub use plan::{Assignment, MachineId, NodeId, Plan};
 pub use problem::{Capacity, Measurement, Problem, Sample};
 
+use cost::Costs;
+use crew::Crew;
+use tiling::{Piece, Tiler};
+use verdict::Outlook;
+
 /// A plan for `problem`, or `None` if its previous plan is good enough to keep.
 pub fn plan(problem: &Problem<'_>) -> Option<Plan> {
-    let blocks =
-        problem.grid.tiles(problem.grid.whole().volume().div_ceil(4 * problem.nodes.len()));
-    let count = blocks.len();
-    let assign = |(index, block)| {
-        let first = index * problem.nodes.len() / count;
-        let mut chosen: Vec<&Capacity> = Vec::new();
-        for candidate in problem.nodes[first..].iter().chain(&problem.nodes[..first]) {
-            if chosen.len() < 4 && chosen.iter().all(|c| c.machine != candidate.machine) {
-                chosen.push(candidate);
-            }
-        }
-        Assignment { block, nodes: chosen.iter().map(|c| c.node).collect(), shards: Vec::new() }
+    if problem.nodes.is_empty() {
+        return None;
+    }
+    let costs = Costs::new(problem);
+    let crew = Crew::choose(problem, costs.of(Block::ROOT).total_ns());
+    let mut tiler = Tiler::new(problem, &costs, &crew);
+    let assignments = problem.previous.iter().flat_map(|plan| &plan.assignments);
+    let inherited: Vec<Piece> =
+        assignments.map(|a| tiler.piece(a.block, crew.seats(&a.nodes).next())).collect();
+    let outlook = |plan: &Plan, pieces: &[Piece]| {
+        let blocks = pieces.iter().filter(|piece| piece.shard == 0);
+        Outlook::of(plan, &crew, blocks.map(|piece| (piece.cost, piece.cells())))
     };
-    let plan = Plan { assignments: blocks.into_iter().enumerate().map(assign).collect() };
-    (problem.previous != Some(&plan)).then_some(plan)
+    let keepable = problem.previous.filter(|plan| verdict::is_sound(plan, &crew));
+    let old = keepable.map(|plan| outlook(plan, &inherited));
+
+    let pieces = runners::seat(&mut tiler, inherited);
+    let partners = partners::partners(&crew, problem.previous);
+    let plan = Plan { assignments: ranks::rank(&tiler, &pieces, &partners) };
+    old.is_none_or(|old| outlook(&plan, &pieces).clearly_beats(&old)).then_some(plan)
 }

@@ -21,7 +21,8 @@ pub struct Assignment {
     /// Up to four nodes on different machines. Of those that are present, the first runs the
     /// block and holds it, and the second holds its copy; so a takeover needs no new plan.
     pub nodes: Vec<NodeId>,
-    /// Empty, unless the block's observations are divided: then the node that triggers each share.
+    /// Empty, unless the block's observations are divided: then the node that triggers each equal
+    /// share. The first is the block's first node, and a node may have several shares.
     pub shards: Vec<NodeId>,
 }
 

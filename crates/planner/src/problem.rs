@@ -27,7 +27,7 @@ pub struct Sample {
 /// What a block cost in a recent iteration, all its shards included.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Measurement {
-    /// A block of the previous plan.
+    /// A block that overlaps no other measured block.
     pub block: Block,
     /// Processor time.
     pub cpu_s: f64,
@@ -48,9 +48,11 @@ pub struct Problem<'a> {
     pub divisible: bool,
     /// The nodes to use, in order of id, on at least two machines.
     pub nodes: &'a [Capacity],
-    /// Where the live observations are, in key order.
+    /// Where the live observations are, in key order. About 200 samples a node are enough.
     pub samples: &'a [Sample],
-    /// Costs under the previous plan with these same observations; empty if there are none yet.
+    /// The latest costs with these same observations; empty if there are none yet. They stay
+    /// valid across plans, and must be given until newer ones replace them: without them the
+    /// planner would undo its correction.
     pub measurements: &'a [Measurement],
     /// The plan in force, which may name nodes that are no longer to be used.
     pub previous: Option<&'a Plan>,

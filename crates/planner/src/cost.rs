@@ -1,0 +1,132 @@
+//! What a block's step will cost: a model, corrected by whatever has been measured.
+
+use stratus_grid::{Block, Grid, Margin, Region};
+
+use crate::correction::Correction;
+use crate::density::Density;
+use crate::{Measurement, Problem};
+
+// For the storm's model on one core. Only the ratios matter.
+const OBSERVATION_NS: f64 = 50.0;
+const TRANSITION_NS: f64 = 2.0;
+/// An observation that lies outside a block is read, but emits to few of the block's cells.
+const BORDER_OBSERVATION_NS: f64 = 40.0;
+const BORDER_TRANSITION_NS: f64 = 0.24;
+const CELL_NS: f64 = 12.0;
+const HALO_CELL_NS: f64 = 1.5;
+const BLOCK_NS: f64 = 30_000.0;
+
+/// Enough to place a cut within a few percent of a node's work.
+const DENSITY_LEAVES_PER_NODE: usize = 128;
+const FITTING_ROUNDS: usize = 12;
+
+/// The processor time of one block's step.
+#[derive(Clone, Copy, Debug)]
+pub struct Cost {
+    /// For the observations that it sees. Shards divide this.
+    pub observations_ns: f64,
+    /// For its own cells.
+    pub cells_ns: f64,
+    /// For its halo, and for being a block at all.
+    pub overhead_ns: f64,
+}
+
+impl Cost {
+    pub fn total_ns(&self) -> f64 {
+        self.observations_ns + self.cells_ns + self.overhead_ns
+    }
+
+    /// The cost of one of `shards` equal shards, each of which reads and totals every cell.
+    pub fn shard_ns(&self, shards: usize) -> f64 {
+        self.observations_ns / shards as f64 + self.cells_ns + self.overhead_ns
+    }
+}
+
+/// Gives the cost of any block.
+pub struct Costs {
+    grid: Grid,
+    reach: Margin,
+    halo: Margin,
+    density: Density,
+    /// What the measurements say that the model's observation and cell terms are out by.
+    scales: [f64; 2],
+    correction: Correction,
+}
+
+impl Costs {
+    pub fn new(problem: &Problem<'_>) -> Costs {
+        let &Problem { grid, reach, halo, samples, nodes, .. } = problem;
+        let density = Density::new(&grid, samples, DENSITY_LEAVES_PER_NODE * nodes.len());
+        let correction = Correction::default();
+        let mut costs = Costs { grid, reach, halo, density, scales: [1.0; 2], correction };
+        costs.learn(problem.measurements);
+        costs
+    }
+
+    pub fn of(&self, block: Block) -> Cost {
+        let (model, factor) = (self.modelled(block), self.correction.factor(block));
+        Cost {
+            observations_ns: model.observations_ns * self.scales[0] * factor,
+            cells_ns: model.cells_ns * self.scales[1] * factor,
+            overhead_ns: model.overhead_ns * self.scales[1] * factor,
+        }
+    }
+
+    fn modelled(&self, block: Block) -> Cost {
+        let region = self.grid.region(block);
+        let inside = self.density.within(&region);
+        let seen = self.sum_around(&region, self.reach, |part| self.density.within(part));
+        let read = self.sum_around(&region, self.halo, |part| part.volume() as f64);
+        let span = |axis: usize| (2 * self.reach[axis] + 1).min(self.grid.shape()[axis]);
+        let transitions: f64 = (0..3).map(|axis| f64::from(span(axis))).product();
+        let cells = region.volume() as f64;
+        Cost {
+            observations_ns: inside * (OBSERVATION_NS + transitions * TRANSITION_NS)
+                + (seen - inside).max(0.0)
+                    * (BORDER_OBSERVATION_NS + transitions * BORDER_TRANSITION_NS),
+            cells_ns: cells * CELL_NS,
+            overhead_ns: (read - cells) * HALO_CELL_NS + BLOCK_NS,
+        }
+    }
+
+    fn sum_around(&self, region: &Region, margin: Margin, of: impl Fn(&Region) -> f64) -> f64 {
+        if self.grid.periodic().contains(&true) {
+            return self.grid.surroundings(region, margin).iter().map(of).sum();
+        }
+        // `surroundings` allocates, and this is the planner's inner loop.
+        let shape = self.grid.shape();
+        of(&Region {
+            low: std::array::from_fn(|a| region.low[a].saturating_sub(margin[a])),
+            high: std::array::from_fn(|a| region.high[a].saturating_add(margin[a]).min(shape[a])),
+        })
+    }
+
+    /// Fits two numbers to all the measurements, which averages their noise away, and leaves to
+    /// the [`Correction`] only what those two cannot explain.
+    fn learn(&mut self, measurements: &[Measurement]) {
+        let mut blocks: Vec<(Block, [f64; 2], f64)> = measurements
+            .iter()
+            .filter(|measured| measured.cpu_s.is_finite() && measured.cpu_s > 0.0)
+            .map(|&Measurement { block, cpu_s }| {
+                let model = self.modelled(block);
+                (block, [model.observations_ns, model.cells_ns + model.overhead_ns], cpu_s * 1e9)
+            })
+            .collect();
+        blocks.sort_by_key(|&(block, ..)| block);
+        let predict =
+            |scales: [f64; 2], terms: [f64; 2]| scales[0] * terms[0] + scales[1] * terms[1];
+        // Each round shares every measurement between the terms as the last round would have.
+        for _ in 0..FITTING_ROUNDS {
+            self.scales = [0, 1].map(|term| {
+                let (mut found, mut expected) = (0.0, 0.0);
+                for &(_, terms, measured_ns) in &blocks {
+                    found += terms[term] * measured_ns / predict(self.scales, terms);
+                    expected += terms[term];
+                }
+                if expected > 0.0 { self.scales[term] * found / expected } else { 1.0 }
+            });
+        }
+        let compared = blocks.iter().map(|&(b, terms, ns)| (b, predict(self.scales, terms), ns));
+        self.correction = Correction::new(compared);
+    }
+}

@@ -1,0 +1,86 @@
+//! The nodes that one simulation uses.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{Capacity, MachineId, NodeId, Problem};
+
+/// Less than both of these is not worth a node's messages and flush.
+const LEAST_SHARE_BYTES: f64 = 256.0 * 1024.0;
+const LEAST_SHARE_NS: f64 = 1e6;
+/// Even the smallest simulation has this many, so that losing two still leaves a choice.
+const FEWEST_NODES: usize = 8;
+
+/// Nodes in order of id. The rest of the planner calls a node by its index here: its seat.
+pub struct Crew {
+    /// Speeds are scaled to a mean of 1.
+    members: Vec<Capacity>,
+    machines: usize,
+}
+
+impl Crew {
+    /// As many nodes as the work deserves, those of the previous plan first.
+    pub fn choose(problem: &Problem<'_>, total_ns: f64) -> Crew {
+        let bytes = (problem.grid.whole().volume() * problem.cell_bytes) as f64;
+        let deserved = (bytes / LEAST_SHARE_BYTES).max(total_ns / LEAST_SHARE_NS) as usize;
+        let deserved = deserved.max(FEWEST_NODES);
+        if deserved >= problem.nodes.len() {
+            return Crew::of(problem.nodes.to_vec());
+        }
+        let assignments = problem.previous.iter().flat_map(|plan| &plan.assignments);
+        let named: BTreeSet<NodeId> = assignments.flat_map(|a| &a.nodes).copied().collect();
+        let mut ranked = problem.nodes.to_vec();
+        ranked.sort_by(|a, b| {
+            let serving = |member: &Capacity| named.contains(&member.node);
+            serving(b).cmp(&serving(a)).then(b.speed.total_cmp(&a.speed))
+        });
+        // A second node of any machine comes after the first of every machine.
+        let mut seen: BTreeMap<MachineId, usize> = BTreeMap::new();
+        let mut turn =
+            |member: &Capacity| *seen.entry(member.machine).and_modify(|n| *n += 1).or_default();
+        let mut ranked: Vec<(usize, Capacity)> =
+            ranked.into_iter().map(|m| (turn(&m), m)).collect();
+        ranked.sort_by_key(|&(turn, _)| turn);
+        // Work that comes and goes with each cycle should not hire and dismiss nodes each time.
+        let steady = (deserved * 3 / 4).max(FEWEST_NODES)..=deserved * 2;
+        let count = if steady.contains(&named.len()) { named.len() } else { deserved };
+        Crew::of(ranked.into_iter().take(count).map(|(_, member)| member).collect())
+    }
+
+    fn of(mut members: Vec<Capacity>) -> Crew {
+        members.sort_by_key(|member| member.node);
+        let mean = members.iter().map(|member| member.speed).sum::<f64>() / members.len() as f64;
+        members.iter_mut().for_each(|member| member.speed /= mean);
+        let machines = members.iter().map(|member| member.machine).collect::<BTreeSet<_>>().len();
+        Crew { members, machines }
+    }
+
+    pub fn len(&self) -> usize {
+        self.members.len()
+    }
+
+    pub fn machines(&self) -> usize {
+        self.machines
+    }
+
+    pub fn seat(&self, node: NodeId) -> Option<usize> {
+        self.members.binary_search_by_key(&node, |member| member.node).ok()
+    }
+
+    /// The seats of those of `nodes` that are in the crew.
+    pub fn seats(&self, nodes: &[NodeId]) -> impl Iterator<Item = usize> {
+        nodes.iter().filter_map(|&node| self.seat(node))
+    }
+
+    pub fn node(&self, seat: usize) -> NodeId {
+        self.members[seat].node
+    }
+
+    pub fn speed(&self, seat: usize) -> f64 {
+        self.members[seat].speed
+    }
+
+    /// Whether two seats are on different machines.
+    pub fn apart(&self, one: usize, other: usize) -> bool {
+        self.members[one].machine != self.members[other].machine
+    }
+}

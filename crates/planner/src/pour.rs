@@ -1,0 +1,111 @@
+//! Shares a run of pieces among nodes, so that each gets one stretch of it.
+//!
+//! The pieces and the nodes are halved together, again and again. Within the tolerance each cut
+//! goes to the shallowest fork of the tree, so that a stretch is as nearly one box as it can be.
+
+use crate::tiling::{Piece, Tiler};
+
+/// A node with room.
+#[derive(Clone, Copy)]
+pub struct Taker {
+    pub seat: usize,
+    pub speed: f64,
+    /// The weight that it already has.
+    pub load: f64,
+}
+
+/// One pouring. A node's level is its weight over its speed.
+pub struct Pour<'a, W> {
+    pub tiler: &'a Tiler<'a>,
+    pub weight: W,
+    /// The level that no node should pass.
+    pub limit: f64,
+}
+
+impl<W: Fn(&Piece) -> f64> Pour<'_, W> {
+    /// Seats `pool`, which is in key order, and appends it to `seated`.
+    pub fn run(&self, mut pool: Vec<Piece>, takers: &[Taker], seated: &mut Vec<Piece>) {
+        if takers.len() == 1 || pool.is_empty() {
+            let seat = Some(takers[0].seat);
+            return seated.extend(pool.into_iter().map(|piece| Piece { seat, ..piece }));
+        }
+        let (first, second) = takers.split_at(self.divide_takers(&pool, takers));
+        let cut = self.cut(&mut pool, first, second);
+        let rest = pool.split_off(cut);
+        self.run(pool, first, seated);
+        self.run(rest, second, seated);
+    }
+
+    /// The weight before each piece, and after the last.
+    fn running_weights(&self, pool: &[Piece]) -> Vec<f64> {
+        let sums = pool.iter().scan(0.0, |sum, piece| {
+            *sum += (self.weight)(piece);
+            Some(*sum)
+        });
+        std::iter::once(0.0).chain(sums).collect()
+    }
+
+    /// How many takers the pieces before the pool's main fork would fill.
+    fn divide_takers(&self, pool: &[Piece], takers: &[Taker]) -> usize {
+        let before = self.running_weights(pool);
+        let total = before[pool.len()];
+        let fork = shallowest(pool, &before, 0.25 * total, 0.75 * total);
+        let (mut left, level) = (fork.map_or(total / 2.0, |at| before[at]), level(takers, total));
+        let filled = takers.iter().take_while(|taker| {
+            let room = room(&[**taker], level);
+            left -= room;
+            left > -room / 2.0
+        });
+        filled.count().clamp(1, takers.len() - 1)
+    }
+
+    /// Where to cut the pool between two groups of takers. Splits pieces if no cut is fair.
+    fn cut(&self, pool: &mut Vec<Piece>, first: &[Taker], second: &[Taker]) -> usize {
+        loop {
+            let before = self.running_weights(pool);
+            let total = before[pool.len()];
+            let even = level(first.iter().chain(second), total);
+            let slack = (self.limit - even).max(self.tiler.tolerance() / 2.0);
+            // A group keeps half of the slack for the cuts within it.
+            let most = |group: &[Taker]| room(group, even + slack / group.len().min(2) as f64);
+            if let Some(cut) = shallowest(pool, &before, total - most(second), most(first)) {
+                return cut;
+            }
+            let fair = room(first, even);
+            let across = before.partition_point(|&sum| sum <= fair).clamp(1, pool.len()) - 1;
+            let worst = |at: usize| level(first, before[at]).max(level(second, total - before[at]));
+            let divisible = (0.0..total).contains(&fair)
+                && (self.weight)(&pool[across]) > self.tiler.tolerance() / 4.0;
+            match divisible.then(|| self.tiler.halves(&pool[across])).flatten() {
+                Some(halves) => drop(pool.splice(across..=across, halves)),
+                None => return across + usize::from(worst(across + 1) < worst(across)),
+            }
+        }
+    }
+}
+
+/// The cut at the shallowest fork that leaves between `least` and `most` weight before it.
+fn shallowest(pool: &[Piece], before: &[f64], least: f64, most: f64) -> Option<usize> {
+    let cuts = before.partition_point(|&sum| sum < least)..before.partition_point(|&s| s <= most);
+    let middle = (least + most) / 2.0;
+    let depth = |at: usize| match at.checked_sub(1).zip(pool.get(at)) {
+        Some((last, next)) => pool[last].fork_depth(next),
+        None => u32::MAX,
+    };
+    cuts.min_by(|&a, &b| {
+        let off = |at: usize| (before[at] - middle).abs();
+        depth(a).cmp(&depth(b)).then(off(a).total_cmp(&off(b)))
+    })
+}
+
+/// The level of a group that shared `added` more weight evenly.
+fn level<'a>(group: impl IntoIterator<Item = &'a Taker>, added: f64) -> f64 {
+    let sum = |(load, speed), taker: &Taker| (load + taker.load, speed + taker.speed);
+    let (load, speed) = group.into_iter().fold((added, 0.0), sum);
+    load / speed
+}
+
+/// The weight that would bring a group to `level`.
+pub fn room(group: &[Taker], level: f64) -> f64 {
+    group.iter().map(|taker| level * taker.speed - taker.load).sum()
+}

@@ -1,0 +1,222 @@
+//! Which blocks there are: as large as balance allows, since every border is computed twice.
+
+use stratus_grid::{Block, Region};
+
+use crate::cost::{Cost, Costs};
+use crate::crew::Crew;
+use crate::{Assignment, Problem};
+
+const MOST_BLOCK_BYTES: usize = 4 << 20;
+/// As a part of a node's share: a late node's work must divide among its partners.
+const MOST_BLOCK_WORK: f64 = 0.28;
+const MOST_BLOCK_STATE: f64 = 0.3;
+/// A hot block with more of a node's state than this is parted from any calm half that it has.
+const MOST_MIXED_STATE: f64 = 0.06;
+/// Shards cannot be split to fit, so they start smaller than blocks.
+const SHARD_WORK: f64 = 0.1;
+/// A block is hot if its cells cost this many times the mean.
+const HOT: f64 = 1.25;
+
+/// A block, or one shard of it.
+#[derive(Clone, Copy, Debug)]
+pub struct Piece {
+    pub block: Block,
+    pub region: Region,
+    /// Of the whole block.
+    pub cost: Cost,
+    /// Which shard, of how many. The first one's node runs the block.
+    pub shard: usize,
+    pub shards: usize,
+    /// The seat of its node, once it has one.
+    pub seat: Option<usize>,
+}
+
+impl Piece {
+    pub fn ns(&self) -> f64 {
+        self.cost.shard_ns(self.shards)
+    }
+
+    /// The cells that its node must flush for it.
+    pub fn cells(&self) -> f64 {
+        if self.shard == 0 { self.region.volume() as f64 } else { 0.0 }
+    }
+
+    /// Key order.
+    pub fn place(&self) -> (u64, usize) {
+        (self.block.first_key().0, self.shard)
+    }
+
+    /// The depth of the smallest block that holds both pieces.
+    pub fn fork_depth(&self, other: &Piece) -> u32 {
+        (self.place().0 ^ other.place().0).leading_zeros()
+    }
+}
+
+/// Makes, measures, splits and merges pieces.
+pub struct Tiler<'a> {
+    problem: &'a Problem<'a>,
+    costs: &'a Costs,
+    pub crew: &'a Crew,
+    /// What a node of mean speed should get.
+    share_ns: f64,
+    share_cells: f64,
+}
+
+impl<'a> Tiler<'a> {
+    pub fn new(problem: &'a Problem<'a>, costs: &'a Costs, crew: &'a Crew) -> Tiler<'a> {
+        let share_ns = costs.of(Block::ROOT).total_ns() / crew.len() as f64;
+        let share_cells = problem.grid.whole().volume() as f64 / crew.len() as f64;
+        Tiler { problem, costs, crew, share_ns, share_cells }
+    }
+
+    /// A piece's arithmetic, where a node's share is 1.
+    pub fn work(&self, piece: &Piece) -> f64 {
+        piece.ns() / self.share_ns
+    }
+
+    /// A piece's bytes, where a node's share is 1.
+    pub fn state(&self, piece: &Piece) -> f64 {
+        piece.cells() / self.share_cells
+    }
+
+    pub fn is_hot(&self, piece: &Piece) -> bool {
+        let work = (piece.cost.observations_ns + piece.cost.cells_ns) / self.share_ns;
+        piece.shards > 1 || work > HOT * self.state(piece)
+    }
+
+    /// How far above its share a node may be filled. Finer cuts take more blocks, and the more
+    /// nodes there are, the more each block costs: every node is sent the whole plan.
+    pub fn tolerance(&self) -> f64 {
+        (0.003 * (self.crew.len() as f64).sqrt()).clamp(0.025, 0.08)
+    }
+
+    pub fn piece(&self, block: Block, seat: Option<usize>) -> Piece {
+        let (region, cost) = (self.problem.grid.region(block), self.costs.of(block));
+        Piece { block, region, cost, shard: 0, shards: 1, seat }
+    }
+
+    /// Sets a node's share of the arithmetic by what these pieces cost, borders included.
+    pub fn reckon(&mut self, pieces: &[Piece]) {
+        self.share_ns = pieces.iter().map(Piece::ns).sum::<f64>() / self.crew.len() as f64;
+    }
+
+    /// Splits pieces until each is a small enough part of a node's share. Splitting adds to the
+    /// cost, and so to the share; hence one level at a time.
+    pub fn refine(&mut self, mut pieces: Vec<Piece>) -> Vec<Piece> {
+        let mut settled = vec![false; pieces.len()];
+        while settled.contains(&false) {
+            self.reckon(&pieces);
+            let mut finer = Vec::with_capacity(2 * pieces.len());
+            for (piece, settled) in pieces.into_iter().zip(settled) {
+                match if settled { None } else { self.needed_halves(&piece) } {
+                    Some(halves) => finer.extend(halves.map(|half| (half, false))),
+                    None => finer.push((piece, true)),
+                }
+            }
+            (pieces, settled) = finer.into_iter().unzip();
+        }
+        pieces
+    }
+
+    fn needed_halves(&self, piece: &Piece) -> Option<[Piece; 2]> {
+        if self.is_too_large(piece) {
+            return self.halves(piece);
+        }
+        let may_be_mixed = self.is_hot(piece) && self.state(piece) > MOST_MIXED_STATE;
+        may_be_mixed.then(|| self.halves(piece))?.filter(|halves| self.is_mixed(piece, halves))
+    }
+
+    fn is_too_large(&self, piece: &Piece) -> bool {
+        piece.region.volume() * self.problem.cell_bytes > MOST_BLOCK_BYTES
+            || self.work(piece) > MOST_BLOCK_WORK
+            || self.state(piece) > MOST_BLOCK_STATE
+    }
+
+    fn is_mixed(&self, whole: &Piece, halves: &[Piece; 2]) -> bool {
+        self.is_hot(whole)
+            && self.state(whole) > MOST_MIXED_STATE
+            && halves.iter().any(|half| 3.0 * half.ns() < whole.ns())
+    }
+
+    /// The two halves of a piece, unless it is of no use to divide its space.
+    pub fn halves(&self, piece: &Piece) -> Option<[Piece; 2]> {
+        if piece.shards > 1 || piece.region.volume() == 1 {
+            return None;
+        }
+        // Within one observation's reach, both halves would see nearly every observation.
+        let extent = piece.region.extent();
+        let narrow = (0..3).all(|axis| extent[axis] <= 2 * self.problem.reach[axis] + 1)
+            && piece.region.volume() * self.problem.cell_bytes <= MOST_BLOCK_BYTES;
+        if narrow && (self.problem.divisible || self.work(piece) <= 1.0) {
+            return None;
+        }
+        let mut block = piece.block;
+        let grid = &self.problem.grid;
+        while let Some(all) = block.halves().into_iter().find(|&h| grid.region(h) == piece.region) {
+            block = all;
+        }
+        let halves = block.halves().map(|half| self.piece(half, piece.seat));
+        (!narrow || halves.iter().all(|half| half.ns() < 0.9 * piece.ns())).then_some(halves)
+    }
+
+    /// Joins neighbours in key order that have the same seat, or none, and make a block.
+    pub fn merge(&self, pieces: Vec<Piece>) -> Vec<Piece> {
+        let mut merged: Vec<Piece> = Vec::with_capacity(pieces.len());
+        for mut piece in pieces {
+            while let Some(whole) = merged.last().and_then(|last| self.joined(last, &piece)) {
+                merged.pop();
+                piece = whole;
+            }
+            merged.push(piece);
+        }
+        merged
+    }
+
+    fn joined(&self, low: &Piece, high: &Piece) -> Option<Piece> {
+        let hopeless = low.seat != high.seat
+            || low.shards + high.shards > 2
+            || self.state(low) + self.state(high) > MOST_BLOCK_STATE;
+        if hopeless {
+            return None;
+        }
+        let block = Block::around(low.block.first_key(), low.fork_depth(high));
+        if self.problem.grid.region(block).volume() != low.region.volume() + high.region.volume() {
+            return None;
+        }
+        let whole = self.piece(block, low.seat);
+        (!self.is_too_large(&whole) && !self.is_mixed(&whole, &[*low, *high])).then_some(whole)
+    }
+
+    /// Divides the observations of each block that is still far too much for one piece.
+    pub fn shard(&mut self, pieces: Vec<Piece>) -> Vec<Piece> {
+        let mut sharded = Vec::with_capacity(pieces.len());
+        for piece in pieces {
+            let work = piece.cost.observations_ns / self.share_ns;
+            let worthwhile = piece.cost.observations_ns > 8.0 * piece.cost.shard_ns(usize::MAX);
+            if !self.problem.divisible || work <= 1.5 * MOST_BLOCK_WORK || !worthwhile {
+                sharded.push(piece);
+                continue;
+            }
+            let before = self.previous(piece.block).filter(|a| a.block == piece.block);
+            let before = before.map_or(&[][..], |assignment| &assignment.shards);
+            let affordable = piece.cost.observations_ns / (2.0 * piece.cost.shard_ns(usize::MAX));
+            let wanted = (work / SHARD_WORK).min(affordable).ceil() as usize;
+            // A new number of shards gives every one of them different observations.
+            let steady = (wanted * 3 / 4..=wanted * 3 / 2).contains(&before.len());
+            let shards = if steady { before.len() } else { wanted };
+            sharded.extend((0..shards).map(|shard| {
+                let seat = before.get(shard).and_then(|&node| self.crew.seat(node));
+                Piece { shard, shards, seat: if shard == 0 { piece.seat } else { seat }, ..piece }
+            }));
+        }
+        self.reckon(&sharded);
+        sharded
+    }
+
+    /// The previous plan's assignment for the start of `block`.
+    pub fn previous(&self, block: Block) -> Option<&'a Assignment> {
+        let assignments = &self.problem.previous?.assignments;
+        let first = block.first_key();
+        assignments.get(assignments.partition_point(|a| *a.block.keys().end() < first))
+    }
+}

@@ -1,0 +1,55 @@
+//! Whether a new plan is worth the moves that it takes.
+
+use crate::Plan;
+use crate::cost::Cost;
+use crate::crew::Crew;
+
+/// The busiest node must gain this much. It is more than the error in the estimates.
+const CLEAR_GAIN: f64 = 1.06;
+/// A node that has less of its share than this is as good as idle.
+const IDLE: f64 = 0.5;
+
+/// What a plan asks of each seat, for its speed, with absent nodes passed over.
+pub struct Outlook {
+    work_ns: Vec<f64>,
+    flushed_cells: Vec<f64>,
+    blocks: usize,
+}
+
+impl Outlook {
+    /// `sizes` gives the cost and the number of cells of each of the plan's blocks.
+    pub fn of(plan: &Plan, crew: &Crew, sizes: impl Iterator<Item = (Cost, f64)>) -> Outlook {
+        let (mut work_ns, mut flushed_cells) = (vec![0.0; crew.len()], vec![0.0; crew.len()]);
+        for (assignment, (cost, cells)) in plan.assignments.iter().zip(sizes) {
+            let runner =
+                crew.seats(&assignment.nodes).take(usize::from(assignment.shards.is_empty()));
+            for seat in runner.chain(crew.seats(&assignment.shards)) {
+                work_ns[seat] += cost.shard_ns(assignment.shards.len().max(1)) / crew.speed(seat);
+            }
+            for seat in crew.seats(&assignment.nodes).take(2) {
+                flushed_cells[seat] += cells / crew.speed(seat);
+            }
+        }
+        Outlook { work_ns, flushed_cells, blocks: plan.assignments.len() }
+    }
+
+    /// Whether to give up `old` for this. A gain of one kind must outweigh a loss of the other,
+    /// or two plans could replace each other for ever.
+    pub fn clearly_beats(&self, old: &Outlook) -> bool {
+        let most = |loads: &[f64]| loads.iter().copied().fold(0.0, f64::max);
+        let work_gain = most(&old.work_ns) / most(&self.work_ns);
+        let gain = work_gain * most(&old.flushed_cells) / most(&self.flushed_cells);
+        let idle_ns = IDLE * self.work_ns.iter().sum::<f64>() / self.work_ns.len() as f64;
+        let idle = |outlook: &Outlook| outlook.work_ns.iter().filter(|&&ns| ns < idle_ns).count();
+        let tidier = idle(self) < idle(old) || 3 * self.blocks < 2 * old.blocks;
+        gain > CLEAR_GAIN || tidier && gain > 1.0 / CLEAR_GAIN
+    }
+}
+
+/// Whether every node that the plan names is still there, and every block can lose one more.
+pub fn is_sound(plan: &Plan, crew: &Crew) -> bool {
+    plan.assignments.iter().all(|assignment| {
+        let mut named = assignment.nodes.iter().chain(&assignment.shards);
+        assignment.nodes.len() >= crew.machines().min(3) && named.all(|&n| crew.seat(n).is_some())
+    })
+}

@@ -1,0 +1,76 @@
+//! What holds of every plan, however odd the problem.
+
+use std::collections::BTreeSet;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use stratus_grid::Grid;
+use stratus_planner::{Capacity, MachineId, NodeId, Plan, Problem, Sample, plan};
+
+/// Which of twelve nodes are there, with their speeds, and heaps of observations.
+type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
+
+fn step() -> impl Strategy<Value = Step> {
+    let speed = prop_oneof![1 => Just(None), 4 => Just(Some(1.0)), 1 => (0.05..8.0).prop_map(Some)];
+    (vec(speed, 12), vec((any::<[u32; 3]>(), 1.0f32..1e5, 1..20usize), 0..6))
+}
+
+fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
+    let machine = |id: &NodeId| problem.nodes.iter().find(|n| n.node == *id).map(|n| n.machine);
+    let machines: BTreeSet<_> = problem.nodes.iter().map(|node| node.machine).collect();
+    let volumes = plan.assignments.iter().map(|a| problem.grid.region(a.block).volume());
+    assert!(volumes.clone().all(|cells| cells > 0));
+    assert_eq!(volumes.sum::<usize>(), problem.grid.whole().volume());
+    assert!(plan.assignments.windows(2).all(|p| *p[0].block.keys().end() < p[1].block.first_key()));
+    for assignment in &plan.assignments {
+        assert!(assignment.nodes.iter().chain(&assignment.shards).all(|n| machine(n).is_some()));
+        let apart: BTreeSet<_> = assignment.nodes.iter().map(machine).collect();
+        assert_eq!(apart.len(), assignment.nodes.len());
+        assert!((machines.len().min(3)..=4).contains(&apart.len()));
+        assert!(assignment.shards.is_empty() || problem.divisible && assignment.shards.len() > 1);
+        assert!(assignment.shards.first().is_none_or(|&first| first == assignment.nodes[0]));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(500))]
+
+    #[test]
+    fn plans_cover_the_grid_keep_copies_apart_and_come_to_rest(
+        shape in [1..12u32, 1..50u32, 1..300u32],
+        (periodic, divisible, reach) in (any::<[bool; 3]>(), any::<bool>(), 0..4u32),
+        machines in vec(0..6u32, 12),
+        steps in vec(step(), 1..5),
+    ) {
+        let (grid, mut current) = (Grid::new(shape, periodic)?, None);
+        for (speeds, heaps) in steps {
+            let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
+                Some(Capacity { node: NodeId(id), machine: MachineId(machine), speed: speed? })
+            };
+            let nodes: &Vec<_> = &(0..).zip(speeds).zip(&machines).filter_map(member).collect();
+            let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
+                vec![Sample { key: grid.key([0, 1, 2].map(|a| place[a] % shape[a])), weight }; count]
+            };
+            let mut samples: Vec<_> = heaps.into_iter().flat_map(heap).collect();
+            samples.sort_by_key(|sample| sample.key);
+            let problem = Problem {
+                grid,
+                cell_bytes: 16,
+                reach: [reach; 3],
+                halo: [reach + 1; 3],
+                divisible,
+                nodes,
+                samples: &samples,
+                measurements: &[],
+                previous: None,
+            };
+            let mut plans = 0;
+            while let Some(new) = plan(&Problem { previous: current.as_ref(), ..problem }) {
+                prop_assert_eq!(plan(&Problem { previous: current.as_ref(), ..problem }), Some(new.clone()));
+                assert_valid(&new, &problem);
+                (current, plans) = (Some(new), plans + 1);
+                prop_assert!(plans <= 5, "the planner does not come to rest");
+            }
+        }
+    }
+}

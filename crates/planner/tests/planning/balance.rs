@@ -1,0 +1,88 @@
+//! One plan: how even, how compact and how few blocks.
+
+use std::collections::BTreeSet;
+
+use stratus_planner::{MachineId, Plan, Problem, plan};
+
+use crate::figures::Figures;
+use crate::weather::{Shape, Weather, nodes};
+
+fn first(problem: &Problem<'_>) -> Plan {
+    plan(problem).expect("there is no plan to keep")
+}
+
+#[test]
+fn arithmetic_and_flushed_bytes_are_both_even_for_any_clustering() {
+    use Shape::*;
+    for shape in [Storm(0), ManyStorms, Line, Sheet, Point, Gradient, Half, Even, Nothing] {
+        let weather = Weather::stand_in(shape, 1);
+        for (count, most) in [(3, 1.1), (16, 1.1), (64, 1.15), (400, 1.2)] {
+            let nodes = nodes(count);
+            let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+            assert!(figures.work.max(figures.flushed) < most, "{shape:?} on {count}: {figures:?}");
+        }
+    }
+}
+
+#[test]
+fn a_thousand_nodes_get_few_blocks_few_partners_and_small_halos() {
+    let (weather, nodes) = (Weather::stand_in(Shape::Storm(0), 2), nodes(1000));
+    let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+    assert!(figures.work < 1.25 && figures.flushed < 1.25, "{figures:?}");
+    assert!(figures.halo < 4.5 && figures.neighbours < 50.0, "{figures:?}");
+    assert!(figures.blocks < 10.0 && figures.total_work_s < 2.5, "{figures:?}");
+    assert!(figures.partners < 4.2 && figures.takeover < 0.35, "{figures:?}");
+}
+
+#[test]
+fn at_real_load_halos_are_under_half_the_input_and_blocks_under_4_mib() {
+    for count in [8, 40, 400] {
+        let (weather, nodes) = (Weather::real_load(count, Shape::Storm(0), 3), nodes(count));
+        let plan = first(&weather.problem(&nodes));
+        assert!(Figures::of(&plan, &weather, &nodes).halo < 0.4);
+        assert!(plan.assignments.iter().all(|a| weather.grid.region(a.block).volume() <= 1 << 18));
+    }
+}
+
+#[test]
+fn shares_follow_speeds() {
+    let (weather, mut nodes) = (Weather::stand_in(Shape::Storm(0), 4), nodes(24));
+    for (node, speed) in nodes.iter_mut().zip([0.1, 4.0, 0.5, 2.0, 2.0, 0.5]) {
+        node.speed = speed;
+    }
+    let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+    assert!(figures.work < 1.15 && figures.flushed < 1.25, "{figures:?}");
+}
+
+#[test]
+fn machines_with_different_numbers_of_nodes_share_the_copies() {
+    let weather = Weather::stand_in(Shape::Storm(0), 5);
+    for sizes in [&[8, 8][..], &[6, 5, 2, 1], &[16, 9, 8, 4, 2, 1]] {
+        let mut nodes = nodes(sizes.iter().sum());
+        let machines = (0..).zip(sizes).flat_map(|(id, &size)| vec![MachineId(id); size]);
+        nodes.iter_mut().zip(machines).for_each(|(node, machine)| node.machine = machine);
+        let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+        assert!(figures.work < 1.1 && figures.flushed < 1.25, "{sizes:?}: {figures:?}");
+    }
+}
+
+#[test]
+fn observations_are_divided_only_where_space_cannot_be_and_the_model_allows_it() {
+    let nodes = nodes(16);
+    let has_shards = |shape, divisible| {
+        let weather = Weather::stand_in(shape, 6);
+        let plan = first(&Problem { divisible, ..weather.problem(&nodes) });
+        plan.assignments.iter().any(|assignment| !assignment.shards.is_empty())
+    };
+    assert!(has_shards(Shape::Point, true));
+    assert!(!has_shards(Shape::Point, false));
+    assert!(!has_shards(Shape::Storm(0), true));
+}
+
+#[test]
+fn a_tiny_simulation_uses_few_of_many_nodes() {
+    let (weather, nodes) = (Weather::new([10, 40, 40], 2000.0, Shape::Storm(0), 7), nodes(1000));
+    let plan = first(&weather.problem(&nodes));
+    let used: BTreeSet<_> = plan.assignments.iter().flat_map(|a| &a.nodes).collect();
+    assert!(used.len() <= 8 && plan.assignments.len() <= 100);
+}

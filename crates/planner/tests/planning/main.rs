@@ -1,0 +1,7 @@
+//! What the planner promises, judged by the observations themselves.
+
+mod any_problem;
+mod balance;
+mod figures;
+mod movement;
+mod weather;

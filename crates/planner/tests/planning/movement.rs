@@ -1,0 +1,85 @@
+//! From one plan to the next: what moves, and when nothing does.
+
+use stratus_planner::{Capacity, MachineId, Measurement, NodeId, Plan, Problem, plan};
+
+use crate::figures::{Figures, block_costs_s, moved};
+use crate::weather::{Random, Shape, Weather, nodes};
+
+fn next(weather: &Weather, nodes: &[Capacity], previous: Option<&Plan>) -> Plan {
+    plan(&Problem { previous, ..weather.problem(nodes) }).expect("a new plan is called for")
+}
+
+#[test]
+fn a_moving_storm_moves_little_state_and_few_copies() {
+    let days = [0, 1, 2, 3, 4].map(|steps| Weather::stand_in(Shape::Storm(steps), 1));
+    for nodes in [16, 64, 400].map(nodes) {
+        let mut old = next(&days[0], &nodes, None);
+        for weather in &days[1..] {
+            let new = next(weather, &nodes, Some(&old));
+            let [state, copies] = moved(&weather.grid, &old, &new);
+            assert!(state < 0.06 && copies < 0.1, "{state} and {copies} on {}", nodes.len());
+            assert!(Figures::of(&new, weather, &nodes).work < 1.15);
+            old = new;
+        }
+    }
+}
+
+#[test]
+fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
+    let weather = Weather::stand_in(Shape::Storm(0), 2);
+    let changes: [fn(&mut Vec<Capacity>); 4] = [
+        |nodes| nodes.retain(|member| member.node != NodeId(3)),
+        |nodes| nodes.push(Capacity { node: NodeId(999), machine: MachineId(999), speed: 1.0 }),
+        |nodes| nodes[1].speed = 0.1,
+        |nodes| nodes[1].speed = 1.0,
+    ];
+    for count in [6, 16, 64, 400] {
+        let mut nodes = nodes(count);
+        let mut old = next(&weather, &nodes, None);
+        for change in changes {
+            change(&mut nodes);
+            let new = next(&weather, &nodes, Some(&old));
+            let shares = moved(&weather.grid, &old, &new)[0] * count as f64;
+            assert!((0.5..1.6).contains(&shares), "{shares} shares moved on {count}");
+            assert!(Figures::of(&new, &weather, &nodes).work < 1.2);
+            old = new;
+        }
+    }
+}
+
+/// Runs twenty rounds of measuring and planning, where the truth is the usual cost times `bias`
+/// of the block's x. Returns the number of new plans, and the last one's true imbalance.
+fn follow_measurements(count: usize, bias: impl Fn(u32) -> f64) -> (usize, f64) {
+    let (weather, nodes) = (Weather::stand_in(Shape::ManyStorms, 3), nodes(count));
+    let true_costs_s = |plan: &Plan| -> Vec<f64> {
+        let places = plan.assignments.iter().map(|a| weather.grid.region(a.block).low[2]);
+        block_costs_s(plan, &weather).into_iter().zip(places).map(|(s, x)| s * bias(x)).collect()
+    };
+    let (mut current, mut changes, mut random) = (next(&weather, &nodes, None), 0, Random(4));
+    let mut costs_s = true_costs_s(&current);
+    for _ in 0..20 {
+        let blocks = current.assignments.iter().map(|assignment| assignment.block);
+        let noisy = |(block, s)| Measurement { block, cpu_s: s * (0.7 + 0.6 * random.unit()) };
+        let measurements: &Vec<_> = &blocks.zip(costs_s.iter().copied()).map(noisy).collect();
+        let problem = Problem { measurements, previous: Some(&current), ..weather.problem(&nodes) };
+        if let Some(new) = plan(&problem) {
+            (costs_s, current, changes) = (true_costs_s(&new), new, changes + 1);
+        }
+    }
+    (changes, Figures::with_costs(&current, &weather, &nodes, &costs_s).work)
+}
+
+#[test]
+fn noisy_measurements_move_nothing() {
+    for count in [16, 64, 400] {
+        assert_eq!(follow_measurements(count, |_| 3.0).0, 0);
+    }
+}
+
+#[test]
+fn a_region_that_costs_more_than_predicted_is_shared_out_and_then_left_alone() {
+    for count in [16, 64] {
+        let (changes, work) = follow_measurements(count, |x| if x < 140 { 4.0 } else { 1.0 });
+        assert!((1..=3).contains(&changes) && work < 1.2, "{changes} plans, then {work}");
+    }
+}
