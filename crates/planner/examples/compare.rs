@@ -31,26 +31,21 @@ fn main() {
 
 /// The second cycle of a storm, by each design.
 fn designs() {
-    let designs: [(&str, Design); 4] = [
+    let designs: [(&str, Design); 3] = [
         ("static", by_volume),
-        ("one curve", one_curve),
         ("afresh", |problem| plan(&Problem { previous: None, ..*problem })),
         ("planner", plan),
     ];
     for (real, count) in
         [(false, 16), (false, 64), (false, 400), (false, 1000), (true, 40), (true, 400)]
     {
-        let weather = |shape| match real {
-            true => Weather::real_load(count, shape, 1),
-            false => Weather::stand_in(shape, 1),
-        };
-        let days = [Shape::Nothing, Shape::Storm(0), Shape::Storm(1)].map(weather);
+        let days = [Shape::Nothing, Shape::Storm(0), Shape::Storm(1)].map(|s| sized(real, count, s));
         for (name, design) in designs {
             let mut history = History::new(design, count);
             history.advance(&days[0]);
             history.advance(&days[1]);
             history.show(
-                &format!("{name}, {}", if real { "real load" } else { "stand-in" }),
+                &format!("{name}, {}", size_name(real)),
                 &days[2],
             );
         }
@@ -89,20 +84,29 @@ fn members() {
 
 /// Many cycles, in each of which one node is lost and another joins.
 fn drift() {
-    let mut histories = [16, 64, 1000].map(|count| History::new(plan, count));
-    for cycle in 0..=100 {
-        let weather = Weather::stand_in(Shape::Storm(cycle), 4);
-        for history in &mut histories {
-            match cycle % 10 {
-                0 => history.show(&format!("cycle {cycle}"), &weather),
+    for (real, count) in [(false, 16), (false, 1000), (true, 40)] {
+        let mut history = History::new(plan, count);
+        for cycle in 0..=300 {
+            let weather = sized(real, count, Shape::Storm(cycle));
+            match cycle % 50 {
+                0 => history.show(&format!("cycle {cycle}, {}", size_name(real)), &weather),
                 _ => history.advance(&weather),
             }
-            history.nodes.remove(cycle as usize * 7 % history.nodes.len());
+            history.nodes.remove(cycle as usize * 7 % count);
             history.advance(&weather);
             let id = 1000 + cycle;
             history.nodes.push(Capacity { node: NodeId(id), machine: MachineId(id), speed: 1.0 });
+            history.advance(&weather);
         }
     }
+}
+
+fn sized(real: bool, nodes: usize, shape: Shape) -> Weather {
+    if real { Weather::real_load(nodes, shape, 1) } else { Weather::stand_in(shape, 1) }
+}
+
+fn size_name(real: bool) -> &'static str {
+    if real { "real load" } else { "stand-in" }
 }
 
 struct History {
@@ -149,31 +153,4 @@ fn by_volume(problem: &Problem<'_>) -> Option<Plan> {
         Assignment { block, nodes: ranked.map(|c: Capacity| c.node).collect(), shards: Vec::new() }
     };
     Some(Plan { assignments: blocks.iter().enumerate().map(assign).collect() })
-}
-
-/// One cut of the key order, by the sum of each block's shares of the arithmetic and the bytes.
-fn one_curve(problem: &Problem<'_>) -> Option<Plan> {
-    use stratus_grid::Block;
-    let count = problem.nodes.len();
-    let size = |block: Block| {
-        let samples = &problem.samples[block.span(problem.samples, |sample| sample.key)];
-        let cells = problem.grid.region(block).volume() as f64;
-        [samples.iter().map(|s| 300.0 * f64::from(s.weight)).sum::<f64>() + 12.0 * cells, cells]
-    };
-    let whole = size(Block::ROOT);
-    let (mut pending, mut before, mut assignments) = (vec![Block::ROOT], 0.0, Vec::new());
-    while let Some(block) = pending.pop() {
-        let [ns, cells] = size(block);
-        let weight = (ns / whole[0] + cells / whole[1]) / 2.0 * count as f64;
-        if weight > 0.15 || cells > 262_144.0 {
-            pending.extend(block.halves().into_iter().rev());
-            continue;
-        }
-        let seat = (before + weight / 2.0) as usize;
-        let nodes =
-            [seat, seat + 1 + assignments.len() % 4].map(|at| problem.nodes[at % count].node);
-        assignments.push(Assignment { block, nodes: nodes.to_vec(), shards: Vec::new() });
-        before += weight;
-    }
-    Some(Plan { assignments })
 }

@@ -8,11 +8,8 @@ use crate::tiling::{Piece, Tiler};
 
 /// A node with less of its share than this is given pieces even if no other node has too many.
 const LEAST_LEVEL: f64 = 0.75;
-/// Stretches of calm that a node may have, on average, before all are shared out afresh.
-const MOST_STRETCHES: usize = 4;
-/// The same for the storm, if it is so small a part of the state that moving it all is cheap.
-const MOST_HOT_STRETCHES: usize = 2;
-const CHEAP_TO_MOVE: f64 = 0.04;
+/// The most state, as a part of all, that one plan moves only to keep neighbours together.
+const MOST_TIDYING: f64 = 0.015;
 
 /// Seats every piece of the grid, starting from the previous plan's. They are in key order.
 pub fn seat(tiler: &mut Tiler<'_>, inherited: Vec<Piece>) -> Vec<Piece> {
@@ -29,23 +26,12 @@ pub fn seat(tiler: &mut Tiler<'_>, inherited: Vec<Piece>) -> Vec<Piece> {
     let pieces = tiler.shard(pieces);
     let tiler = &*tiler;
 
-    let (hot, mut calm): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|p| tiler.is_hot(p));
+    let (hot, calm): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|p| tiler.is_hot(p));
     let calm_layer = Layer { tiler, weight: |p: &Piece| tiler.state(p).max(tiler.work(p)) };
-    let count = tiler.crew.len();
-    let nothing = vec![0.0; count];
-    calm = calm_layer.share(calm, &nothing, false);
-    if stretches(&calm).count() > MOST_STRETCHES * count {
-        calm = calm_layer.share(calm, &nothing, true);
-    }
-    let mut pieces = tiler.merge(calm);
     let hot_layer = Layer { tiler, weight: |piece: &Piece| tiler.work(piece) };
-    let base = hot_layer.loads(&pieces, &nothing);
-    let mut hot = hot_layer.share(hot, &base, false);
-    let hot_state = hot.iter().map(|piece| tiler.state(piece)).sum::<f64>() / count as f64;
-    if hot_state < CHEAP_TO_MOVE && stretches(&hot).count() > MOST_HOT_STRETCHES * count {
-        hot = hot_layer.share(hot, &base, true);
-    }
-    pieces.extend(hot);
+    let nothing = vec![0.0; tiler.crew.len()];
+    let mut pieces = tiler.merge(calm_layer.share(calm, &nothing));
+    pieces.extend(hot_layer.share(hot, &hot_layer.loads(&pieces, &nothing)));
     pieces.sort_by_key(Piece::place);
     let mut pieces = tiler.merge(pieces);
     level_off(tiler, &mut pieces);
@@ -63,17 +49,14 @@ struct Layer<'a, W> {
 }
 
 impl<W: Fn(&Piece) -> f64> Layer<'_, W> {
-    /// Seats `pieces` on nodes that already carry `base`; `afresh`, none keeps its seat.
-    fn share(&self, mut pieces: Vec<Piece>, base: &[f64], afresh: bool) -> Vec<Piece> {
+    /// Seats `pieces` on nodes that already carry `base`.
+    fn share(&self, pieces: Vec<Piece>, base: &[f64]) -> Vec<Piece> {
         let total = base.iter().copied().chain(pieces.iter().map(&self.weight)).sum::<f64>();
         let (even, tolerance) = (total / base.len() as f64, self.tiler.tolerance());
         let homes = self.homes(&pieces);
-        if afresh {
-            pieces.iter_mut().for_each(|piece| piece.seat = None);
-            pieces = self.tiler.merge(pieces);
-        }
         // The gap between the level that sheds and the level that fills keeps plans still.
         let mut pieces = self.shed(pieces, base, even + 1.5 * tolerance, even + tolerance / 2.0);
+        self.free_strays(&mut pieces);
         let mut loads = self.loads(&pieces, base);
         self.adopt(&mut pieces, &mut loads, even + tolerance);
 
@@ -137,6 +120,29 @@ impl<W: Fn(&Piece) -> f64> Layer<'_, W> {
         }
         kept.sort_by_key(Piece::place);
         kept
+    }
+
+    /// Every move leaves small stretches far from their nodes' homes, which add halo and
+    /// neighbours. Frees the smallest, but never more weight than must move anyway.
+    fn free_strays(&self, pieces: &mut [Piece]) {
+        let homes = self.homes(pieces);
+        let weight = |stretch: &[Piece]| stretch.iter().map(&self.weight).sum::<f64>();
+        let (mut budget, mut strays) = (0.0_f64, Vec::new());
+        for stretch in pieces.chunk_by_mut(|one, next| one.seat == next.seat) {
+            match stretch[0].seat {
+                None => budget += weight(stretch),
+                Some(seat) if homes[seat] == stretch[0].place().0 => {}
+                Some(_) => strays.push((weight(stretch), stretch)),
+            }
+        }
+        budget = budget.min(MOST_TIDYING * homes.len() as f64);
+        strays.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for (weight, stretch) in strays {
+            budget -= weight;
+            if budget >= 0.0 {
+                stretch.iter_mut().for_each(|piece| piece.seat = None);
+            }
+        }
     }
 
     /// Lets each stretch grow over the free pieces at its ends, while its node is within `limit`.
