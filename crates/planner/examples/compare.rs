@@ -39,15 +39,13 @@ fn designs() {
     for (real, count) in
         [(false, 16), (false, 64), (false, 400), (false, 1000), (true, 40), (true, 400)]
     {
-        let days = [Shape::Nothing, Shape::Storm(0), Shape::Storm(1)].map(|s| sized(real, count, s));
+        let days =
+            [Shape::Nothing, Shape::Storm(0), Shape::Storm(1)].map(|s| sized(real, count, s));
         for (name, design) in designs {
             let mut history = History::new(design, count);
             history.advance(&days[0]);
             history.advance(&days[1]);
-            history.show(
-                &format!("{name}, {}", size_name(real)),
-                &days[2],
-            );
+            history.show(&format!("{name}, {}", size_name(real)), &days[2]);
         }
     }
 }
