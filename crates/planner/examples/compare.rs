@@ -21,8 +21,8 @@ fn main() {
     for (name, table) in tables {
         if wanted.as_ref().is_none_or(|wanted| wanted == name) {
             println!(
-                "\n{name:<30} nodes   work  flush core-s   halo blocks  nbrs partn. takeover \
-                 moved% copies%     ms"
+                "\n{name:<30} nodes   work  least  flush core-s   halo blocks  nbrs partn. \
+                 takeover moved% copies%     ms"
             );
             table();
         }
@@ -129,11 +129,13 @@ impl History {
         let elapsed_ms = start.elapsed().as_secs_f64() * 1e3;
         let new = self.plan.as_ref().expect("the first call gives a plan");
         let [state, copies] = old.map_or([0.0; 2], |old| moved(&weather.grid, &old, new));
-        let Figures { work, flushed, total_work_s, halo, blocks, neighbours, partners, takeover } =
-            Figures::of(new, weather, &self.nodes);
+        let figures = Figures::of(new, weather, &self.nodes);
+        let Figures { work, least_work, flushed, total_work_s, .. } = figures;
+        let Figures { halo, blocks, neighbours, partners, takeover, .. } = figures;
         println!(
-            "{label:<30} {:5} {work:6.2} {flushed:6.2} {total_work_s:6.2} {halo:6.2} {blocks:6.1} \
-             {neighbours:5.1} {partners:6.1} {takeover:8.2} {:6.1} {:7.1} {elapsed_ms:6.1}",
+            "{label:<30} {:5} {work:6.2} {least_work:6.2} {flushed:6.2} {total_work_s:6.2} \
+             {halo:6.2} {blocks:6.1} {neighbours:5.1} {partners:6.1} {takeover:8.2} {:6.1} {:7.1} \
+             {elapsed_ms:6.1}",
             self.nodes.len(),
             100.0 * state,
             100.0 * copies,

@@ -186,13 +186,14 @@ fn level_off(tiler: &Tiler<'_>, pieces: &mut [Piece]) {
         loads[seat] = add(loads[seat], size(piece), 1.0);
     }
     let even = loads.iter().map(|load| load[0]).sum::<f64>() / crew.len() as f64;
+    let mut fed = vec![false; crew.len()];
     let mut open: Vec<usize> = (0..crew.len()).collect();
     for _ in 0..pieces.len() {
         let level = |seat: usize| loads[seat][0] / even / crew.speed(seat);
         open.sort_by(|&a, &b| level(a).total_cmp(&level(b)));
         let [taker, .., giver] = open[..] else { break };
         let crowded = level(giver) > 1.0 + 1.5 * tiler.tolerance();
-        if !crowded && level(taker) >= LEAST_LEVEL {
+        if !crowded && level(taker) >= if fed[taker] { 1.0 } else { LEAST_LEVEL } {
             break;
         }
         let after = |index: usize| add(loads[taker], size(&pieces[index]), 1.0);
@@ -215,6 +216,7 @@ fn level_off(tiler: &Tiler<'_>, pieces: &mut [Piece]) {
                 pieces[index].seat = Some(taker);
                 own[giver].swap_remove(at);
                 own[taker].push(index);
+                fed[taker] = true;
             }
             None => open.retain(|&seat| seat != if crowded { giver } else { taker }),
         }

@@ -49,7 +49,8 @@ proptest! {
             };
             let nodes: &Vec<_> = &(0..).zip(speeds).zip(&machines).filter_map(member).collect();
             let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
-                vec![Sample { key: grid.key([0, 1, 2].map(|a| place[a] % shape[a])), weight }; count]
+                let key = grid.key([0, 1, 2].map(|axis| place[axis] % shape[axis]));
+                vec![Sample { key, weight }; count]
             };
             let mut samples: Vec<_> = heaps.into_iter().flat_map(heap).collect();
             samples.sort_by_key(|sample| sample.key);
@@ -65,8 +66,11 @@ proptest! {
                 previous: None,
             };
             let mut plans = 0;
-            while let Some(new) = plan(&Problem { previous: current.as_ref(), ..problem }) {
-                prop_assert_eq!(plan(&Problem { previous: current.as_ref(), ..problem }), Some(new.clone()));
+            let after = |previous: &Option<Plan>| {
+                plan(&Problem { previous: previous.as_ref(), ..problem })
+            };
+            while let Some(new) = after(&current) {
+                prop_assert_eq!(after(&current), Some(new.clone()));
                 assert_valid(&new, &problem);
                 (current, plans) = (Some(new), plans + 1);
                 prop_assert!(plans <= 5, "the planner does not come to rest");

@@ -12,7 +12,9 @@ use crate::weather::Weather;
 pub struct Figures {
     /// The busiest node's arithmetic over the mean, for its speed.
     pub work: f64,
-    /// The same for the bytes that it flushes.
+    /// The same for the idlest node.
+    pub least_work: f64,
+    /// The same for the most bytes that a node flushes.
     pub flushed: f64,
     pub total_work_s: f64,
     /// Halo bytes between nodes, each block asking for its own, over the observations' bytes.
@@ -89,8 +91,9 @@ impl Figures {
         }
         let count = nodes.len() as f64;
         Figures {
-            work: most_over_mean(&work, nodes),
-            flushed: most_over_mean(&flushed, nodes),
+            work: levels(&work, nodes).fold(0.0, f64::max),
+            least_work: levels(&work, nodes).fold(1.0, f64::min),
+            flushed: levels(&flushed, nodes).fold(0.0, f64::max),
             total_work_s: work.values().sum(),
             halo: 16.0 * halo_cells as f64 / (32.0 * weather.weight * weather.cells.len() as f64),
             blocks: plan.assignments.len() as f64 / count,
@@ -105,10 +108,9 @@ fn workers(assignment: &Assignment) -> &[NodeId] {
     if assignment.shards.is_empty() { &assignment.nodes[..1] } else { &assignment.shards }
 }
 
-fn most_over_mean(loads: &BTreeMap<NodeId, f64>, nodes: &[Capacity]) -> f64 {
+fn levels(loads: &BTreeMap<NodeId, f64>, nodes: &[Capacity]) -> impl Iterator<Item = f64> {
     let mean = loads.values().sum::<f64>() / nodes.iter().map(|node| node.speed).sum::<f64>();
-    let level = |node: &Capacity| loads.get(&node.node).unwrap_or(&0.0) / node.speed / mean;
-    nodes.iter().map(level).fold(0.0, f64::max)
+    nodes.iter().map(move |node| loads.get(&node.node).unwrap_or(&0.0) / node.speed / mean)
 }
 
 /// The parts of the state whose runner changes, and whose copy goes to a node that had none.

@@ -40,8 +40,10 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
             change(&mut nodes);
             let new = next(&weather, &nodes, Some(&old));
             let shares = moved(&weather.grid, &old, &new)[0] * count as f64;
-            assert!((0.5..1.6).contains(&shares), "{shares} shares moved on {count}");
-            assert!(Figures::of(&new, &weather, &nodes).work < 1.2);
+            // Its own share, and at most as much again in tidying.
+            assert!(shares < 2.1, "{shares} shares moved on {count}");
+            let figures = Figures::of(&new, &weather, &nodes);
+            assert!(figures.work < 1.2 && figures.least_work > 0.6, "{count}: {figures:?}");
             old = new;
         }
     }
