@@ -17,6 +17,8 @@ type Then = Box<dyn FnOnce(&mut World, Reply)>;
 #[derive(Default)]
 pub(crate) struct Clients {
     waiting: BTreeMap<Ticket, Waiting>,
+    /// Clients between two attempts.
+    retrying: usize,
     /// Whether the random workload goes on.
     pub active: bool,
     /// Numbers the names of simulations, batches and tags.
@@ -32,7 +34,7 @@ struct Waiting {
 
 impl Clients {
     pub fn are_idle(&self) -> bool {
-        self.waiting.is_empty()
+        self.waiting.is_empty() && self.retrying == 0
     }
 }
 
@@ -71,7 +73,11 @@ impl World {
         let next = move |world: &mut World, reply: Reply| match attempts {
             2.. if !is_final(&reply) => {
                 let pause = world.between(20..640);
-                world.after(pause, move |world| world.persist(retry, attempts - 1, then));
+                world.clients.retrying += 1;
+                world.after(pause, move |world| {
+                    world.clients.retrying -= 1;
+                    world.persist(retry, attempts - 1, then);
+                });
             }
             _ => then(world, reply),
         };

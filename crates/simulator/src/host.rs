@@ -100,6 +100,12 @@ impl ProcessId {
 impl World {
     /// Starts a node with an empty disk on `machine`.
     pub fn add_host(&mut self, machine: usize) -> HostId {
+        let host = self.install(machine);
+        self.start(host);
+        host
+    }
+
+    pub(crate) fn install(&mut self, machine: usize) -> HostId {
         self.hosts.push(Host {
             machine,
             disk: SimulatedDisk::new(self.rng.u64(..)),
@@ -110,9 +116,7 @@ impl World {
             leaving: false,
             slowness: Slowness::NONE,
         });
-        let host = HostId(self.hosts.len() - 1);
-        self.start(host);
-        host
+        HostId(self.hosts.len() - 1)
     }
 
     /// The hosts that have not been destroyed or drained.
@@ -277,8 +281,12 @@ impl World {
     fn stop(&mut self, id: ProcessId, outcome: Result<(), String>) {
         let was_asked = outcome.is_ok() && self[id.host].leaving;
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
-        self.marks.insert("a node drained and left");
         self.kill(id.host);
+        // With nobody to hand over to, it stops and keeps its data. Its operator starts it again.
+        if self.ledger().members.iter().any(|it| it.address == id.host.address() && it.is_alive()) {
+            return self.after(Duration::from_secs(1), move |world| world.start(id.host));
+        }
+        self.marks.insert("a node drained and left");
         self[id.host].retired = true;
         self.consensus.unseat(id.host);
     }

@@ -91,12 +91,14 @@ impl World {
         }
         let (is_repaired, ledger) = (self.is_repaired(), self.describe_ledger());
         Promise::Durable.require(is_repaired, format_args!("copies were not rebuilt in {ledger}"));
-        while !self.simulations().is_empty() {
+        loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
             self.pass(QUIET);
+            // A request to create one can take effect long after its client has given up.
+            if self.simulations().is_empty() {
+                return self.check_nothing_is_left();
+            }
         }
-        self.pass(QUIET);
-        self.check_nothing_is_left();
     }
 
     fn simulations(&self) -> Vec<SimId> {

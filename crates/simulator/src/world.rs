@@ -85,7 +85,8 @@ impl World {
 
     /// Starts one node on each of `machines`, which may repeat. The first founds the cluster.
     pub fn found(&mut self, machines: impl IntoIterator<Item = usize>) {
-        machines.into_iter().for_each(|machine| _ = self.add_host(machine));
+        machines.into_iter().for_each(|machine| _ = self.install(machine));
+        self.hosts().into_iter().for_each(|host| self.start(host));
         self.consensus.seat(HostId(0));
         self.every(Duration::from_millis(50), World::tend_consensus);
         self.every(Duration::from_millis(100), World::tend_network);

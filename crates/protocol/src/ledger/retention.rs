@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Definition, Ledger, Member, Outcome, Simulation};
+use super::{Checkpoint, Definition, Ledger, Member, Outcome, Simulation};
 use crate::{Error, Iteration, ParcelId, Response, SimId, StateId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
@@ -25,6 +25,19 @@ impl Simulation {
     pub fn lasting(&self) -> impl Iterator<Item = Iteration> {
         self.anchors.iter().chain(self.tags.values()).copied()
     }
+
+    fn has_expired(&self, iteration: Iteration) -> bool {
+        iteration < self.oldest() && self.tags.values().all(|&tagged| tagged != iteration)
+    }
+
+    fn expired(&self, iteration: Iteration) -> Error {
+        Error::Expired(format!(
+            "iteration {iteration} of {:?} has expired; the oldest kept is {}. \
+             To keep a commit, tag it, or choose a longer retention",
+            self.name,
+            self.oldest()
+        ))
+    }
 }
 
 impl Ledger {
@@ -41,19 +54,30 @@ impl Ledger {
                 "iteration {iteration} of {name:?} is not committed; the newest is {newest}"
             )));
         }
+        // A lease can outlast the retention, but only for as long as the commit's two copies do.
+        let is_whole = |kept: &Checkpoint| {
+            !sim.has_expired(iteration) || kept.all_holders().all(|holders| !holders.is_empty())
+        };
         let stored = iteration >= sim.base.iteration
-            && self.checkpoints.contains_key(&sim.state(iteration))
+            && self.checkpoints.get(&sim.state(iteration)).is_some_and(is_whole)
             && sim.history.contains_key(&iteration);
         match &sim.halt {
             _ if stored => Ok(()),
-            _ if iteration < sim.oldest() => Err(Error::Expired(format!(
-                "iteration {iteration} of {name:?} has expired; the oldest kept is {}. \
-                 To keep a commit, tag it, or choose a longer retention",
-                sim.oldest()
-            ))),
+            _ if iteration < sim.oldest() => Err(sim.expired(iteration)),
             Some(halt) if halt.iteration <= iteration => sim.check_running(),
             _ => Ok(()),
         }
+    }
+
+    /// An error unless `iteration` can be tagged or forked. One that only a lease keeps cannot:
+    /// its batches are gone, and it could not be recomputed while it lacks its third copy.
+    pub(super) fn check_retained(
+        &self,
+        sim: &Simulation,
+        iteration: Iteration,
+    ) -> Result<(), Error> {
+        self.check_kept(sim, iteration)?;
+        if sim.has_expired(iteration) { Err(sim.expired(iteration)) } else { Ok(()) }
     }
 
     /// Refuses a simulation that cannot fit beside the others.
@@ -94,7 +118,7 @@ impl Ledger {
         tag: String,
         iteration: Iteration,
     ) -> Result<(), Error> {
-        self.check_kept(self.simulation(id)?, iteration)?;
+        self.check_retained(self.simulation(id)?, iteration)?;
         match *self.simulation_mut(id)?.tags.entry(tag.clone()).or_insert(iteration) {
             tagged if tagged == iteration => Ok(()),
             tagged => Err(Error::Conflict(format!(

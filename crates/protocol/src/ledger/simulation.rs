@@ -294,7 +294,7 @@ impl Ledger {
 
     fn check_fork(&self, parent: &Simulation, fork: &Fork) -> Result<(), Error> {
         let (old, new) = (&*parent.definition, &fork.definition);
-        self.check_kept(parent, fork.iteration)?;
+        self.check_retained(parent, fork.iteration)?;
         if (old.grid, &old.model.state) != (new.grid, &new.model.state)
             || old.model.observation != new.model.observation
         {

@@ -22,6 +22,7 @@ pub(super) async fn leave(cx: &Cx) {
         let me = cx.until(draining).await;
         // With no one to take over, its data is better left where the next start will find it.
         if cx.ledger().machines(|member| member.is_alive() && !member.draining) < 2 {
+            tracing::warn!("stopping with nobody to hand over to; keep this node's folder");
             return cx.rt.emit(Effect::Stop(Ok(())));
         }
         if is_dispensable(&cx.ledger(), me) {

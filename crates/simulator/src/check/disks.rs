@@ -161,11 +161,13 @@ impl World {
     /// How many machines have a parcel with all of `rows` in it.
     pub(super) fn machines_holding_rows(&mut self, rows: &[u8]) -> usize {
         self.survey_all();
+        let wanted: BTreeSet<_> = rows.chunks(FIELD_BYTES).collect();
         let has_all = |((name, _), payload): (&(Name, u8), &Bytes)| {
             let stored =
-                || payload.chunks(Origin::BYTES + FIELD_BYTES).map(|row| &row[Origin::BYTES..]);
+                payload.chunks(Origin::BYTES + FIELD_BYTES).map(|row| &row[Origin::BYTES..]);
             matches!(name, Name::Parcel(_))
-                && rows.chunks(FIELD_BYTES).all(|row| stored().any(|it| it == row))
+                && payload.len() >= rows.len()
+                && wanted.is_subset(&stored.collect())
         };
         let holds =
             |member: &&Member| self.oracle.disks.of(member).into_iter().flatten().any(has_all);

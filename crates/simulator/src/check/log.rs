@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Presence, Simulation};
+use stratus_protocol::ledger::{Ack, Cause, Presence, Run, Simulation};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Promise, Seen, reference};
@@ -142,8 +142,8 @@ impl World {
         let placements = || ledger.runs.values().flat_map(|run| &run.open);
         let mut assignments = placements().flat_map(|placement| &placement.plan.assignments);
         let has = |presence| ledger.members.iter().any(|member| member.presence == presence);
-        let is_lost = |run: &stratus_protocol::ledger::Run| {
-            run.replay_to.is_some() && run.replay_to == ledger.simulations[&run.sim].committed
+        let is_lost = |run: &Run| {
+            run.replay_to.is_none() && Some(run.done) < ledger.simulations[&run.sim].committed
         };
         let marks = [
             ("observations were divided", assignments.any(|it| it.shards.len() > 1)),
@@ -154,8 +154,8 @@ impl World {
                 ledger.simulations.values().any(|it| it.oldest() > it.base.iteration),
             ),
             ("a node was given up for dead", has(Presence::Down)),
-            ("a node was slow", has(Presence::Late(stratus_protocol::ledger::Cause::Slow))),
-            ("a node was cut off", has(Presence::Late(stratus_protocol::ledger::Cause::Cut))),
+            ("a node was slow", has(Presence::Late(Cause::Slow))),
+            ("a node was cut off", has(Presence::Late(Cause::Cut))),
         ];
         self.marks.extend(marks.into_iter().filter(|&(_, reached)| reached).map(|(mark, _)| mark));
     }
