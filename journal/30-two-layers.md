@@ -38,8 +38,8 @@ state that changes runner, and *copies* the state whose copy goes to a node that
 ## The options
 
 - **One curve** cuts the key order by the sum of a block's shares of arithmetic and of bytes. A node
-  is then all storm or all calm, and neither is even. It is in the commit "Plan by two layers", and
-  was removed in the next.
+  is then all storm or all calm, and neither is even. It is in commit ab13687, and
+  was removed in the next, as was planning a frayed layer afresh.
 - **Two layers, afresh.** Calm blocks are cut by bytes, and hot blocks then fill each node to the
   same arithmetic. The balance is right, but a storm that covers 2% of the grid shifts every cut
   between its old place and its new one.

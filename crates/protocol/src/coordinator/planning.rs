@@ -50,6 +50,8 @@ struct Basis {
     at: Time,
     /// How many corrections in a row have changed nothing.
     idle_corrections: u32,
+    /// Kept until there are newer ones, or the next plan would undo the correction.
+    measurements: Arc<[Measurement]>,
 }
 
 struct Job {
@@ -134,7 +136,9 @@ impl Planning {
         may_keep: bool,
     ) {
         let same_work = self.basis.take().filter(|basis| !differ(&basis.cohorts, &cohorts));
-        let measurements = self.take_costs(previous.as_ref().filter(|_| same_work.is_some()));
+        let newer = self.take_costs(previous.as_ref().filter(|_| same_work.is_some()));
+        let older = same_work.as_ref().map(|basis| basis.measurements.clone());
+        let measurements = newer.or(older).unwrap_or_default();
         let (from, idle_corrections) =
             same_work.map_or((next, 0), |b| (b.from, b.idle_corrections));
         let portions = view.sim().live(next).flat_map(|(_, portions)| portions);
@@ -142,7 +146,14 @@ impl Planning {
             portions.map(|p| (p.parcel, view.ledger.parcels[&p.parcel].rows)).collect();
         let (cx, coordinator) = (view.cx.clone(), view.coordinator.clone());
         let at = cx.rt.now();
-        self.basis = Some(Basis { nodes: nodes.clone(), cohorts, from, at, idle_corrections });
+        self.basis = Some(Basis {
+            nodes: nodes.clone(),
+            cohorts,
+            from,
+            at,
+            idle_corrections,
+            measurements: measurements.clone(),
+        });
         let definition = view.sim().definition.clone();
         let (result, ended) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
         let (task_result, task_ended) = (result.clone(), ended.clone());
@@ -162,14 +173,13 @@ impl Planning {
     }
 
     /// The mean costs under `plan`, if there are enough to go by.
-    fn take_costs(&mut self, plan: Option<&Arc<Plan>>) -> Vec<Measurement> {
+    fn take_costs(&mut self, plan: Option<&Arc<Plan>>) -> Option<Arc<[Measurement]>> {
         let costs = self.costs.take().filter(|(measured, _, count)| {
             *count >= MEASURED_ITERATIONS && plan.is_some_and(|plan| Arc::ptr_eq(plan, measured))
         });
-        let Some((_, sums, count)) = costs else { return Vec::new() };
-        sums.into_iter()
-            .map(|(block, sum)| Measurement { block, cpu_s: sum / f64::from(count) })
-            .collect()
+        let (_, sums, count) = costs?;
+        let mean = |(block, sum)| Measurement { block, cpu_s: sum / f64::from(count) };
+        Some(sums.into_iter().map(mean).collect())
     }
 }
 
