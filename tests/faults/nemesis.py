@@ -4,6 +4,7 @@ Where the cluster should come through by itself, progress is demanded *while* th
 Sleeps here choose when a fault strikes or how long it lasts; no test waits by them.
 """
 
+import itertools
 import signal
 import time
 from collections.abc import Callable
@@ -276,6 +277,41 @@ def flap(rig: Rig, random: Random) -> None:
         time.sleep(random.uniform(0.05, 1.5))
         rig.cut([])
         time.sleep(random.uniform(0, 0.3))
+
+
+@fault
+def mayhem(rig: Rig, random: Random) -> None:
+    """Any number of faults at once, and each in the midst of others. One disk may forget."""
+    forgetful = random.choice(rig.nodes)
+    rig.copy_disk(forgetful, rig.folder / "snapshot")
+    for _ in range(25):
+        node = random.choice(rig.nodes)
+        match random.choice(["kill", "pause", "disk", "cut", "heal", "mend", "mend", "mend"]):
+            case "kill" if node is forgetful:
+                rig.swap_disk(node, rig.folder / "snapshot")
+            case "kill":
+                node.kill()
+            case "pause":
+                node.pause()
+            case "disk" if node.running:
+                rig.fail_disk(node)
+            case "cut":
+                rig.cut(p for p in itertools.permutations(rig.nodes, 2) if random.random() < 0.15)
+            case "heal":
+                rig.cut([])
+            case _:
+                for ailing in random.sample(rig.nodes, 2):
+                    _mend(rig, ailing)
+        time.sleep(random.uniform(0, 0.5))
+    rig.cut([])
+    for node in rig.nodes:
+        _mend(rig, node)
+
+
+def _mend(rig: Rig, node: LocalNode) -> None:
+    node.resume()
+    node.start()
+    rig.fail_disk(node, False)
 
 
 @fault

@@ -12,7 +12,7 @@ _STEP = np.uint64(0x9E3779B97F4A7C15)
 
 @dataclass(frozen=True)
 class Workload:
-    """The storm model on a small grid, with batches that each have a storm of their own."""
+    """The storm model on a small grid, with batches that cluster in many ways."""
 
     seed: int
     shape: tuple[int, int, int] = (12, 64, 96)
@@ -27,8 +27,10 @@ class Workload:
     def batch(self, id: str) -> Columns:
         random = np.random.default_rng([self.seed, zlib.crc32(id.encode())])
         rows, high = int(random.integers(1, self.rows + 1)), np.array(self.shape) - 1
-        centre = random.random(3) * high
-        near = centre + random.normal(size=(rows, 3)) * high * random.choice([0.002, 0.05, 0.2])
+        # Those that all fall on one spot make the planner divide a block's observations.
+        spread = random.choice([0.002, 0.002, 0.05, 0.2])
+        centre = (np.random.default_rng(self.seed) if spread < 0.01 else random).random(3) * high
+        near = centre + random.normal(size=(rows, 3)) * high * spread
         places = np.where(random.random((rows, 1)) < 0.8, near, random.random((rows, 3)) * high)
         beams = random.normal(size=(rows, 3))
         beams /= np.linalg.norm(beams, axis=1, keepdims=True)
