@@ -68,7 +68,7 @@ def _describe_measuring(add) -> None:
         const="all",
         help="time these too: mpi,ray,dask,spark; default: all four",
     )
-    add("--timeout-s", type=float, default=300, help="give up if an iteration takes this long")
+    add("--timeout-s", type=float, default=3600, help="give up if a cycle takes this long")
 
 
 def _describe_machines(add) -> None:

@@ -139,17 +139,24 @@ class Day:
         inflicted = pool.submit(self._saboteur.inflict, schedule)
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
+        followed = pool.submit(self._follow, before, timing)
         pool.shutdown(wait=False)
-        for iteration in range(before + 1, until + 1):
-            sim.wait(iteration, timeout_s=self._args.timeout_s)
-            timing.commits_s.append(timing.elapsed_s())
-            if iteration % 10 == 0:
-                job.say(f"iteration {iteration} at {timing.commits_s[-1]:.1f} s")
+        sim.wait(until, timeout_s=self._args.timeout_s)
+        timing.cycle_s = timing.elapsed_s()
+        followed.result()
         timing.faults += inflicted.result()
         if sampled is not None:
             self.record.steps += sampled.result() or check.steps(
                 self._storm, cycle, sim.read(until - 1), sim.read(until)
             )
+
+    def _follow(self, before: int, timing: figures.Timing) -> None:
+        """Notes each commit. This can fall behind, so it does not hold the clock."""
+        for iteration in range(before + 1, before + job.ITERATIONS + 1):
+            self._sim.wait(iteration)
+            timing.commits_s.append(timing.elapsed_s())
+            if iteration % 10 == 0:
+                job.say(f"iteration {iteration} at {timing.commits_s[-1]:.1f} s")
 
     def _keep_answer(self, cycle: int) -> None:
         state = self._sim.read((cycle + 1) * job.ITERATIONS)

@@ -21,6 +21,7 @@ class Timing:
 
     start: float
     ingested_s: float = 0
+    cycle_s: float = 0
     killed_s: float | None = None
     commits_s: list[float] = field(default_factory=list)
     receipts: list = field(default_factory=list)
@@ -40,7 +41,7 @@ def cycle(
     iterations_s = np.diff(timing.commits_s)
     firsts = {first for first, _, _ in timing.receipts}
     found = {
-        "cycle_s": timing.commits_s[-1],
+        "cycle_s": timing.cycle_s,
         "median_iteration_s": float(np.median(iterations_s)),
         "slowest_iteration_s": float(iterations_s.max()),
         "iterations_ms": [round(1000 * taken_s) for taken_s in iterations_s],
@@ -49,7 +50,7 @@ def cycle(
         "time_s": _time(timing, tally),
         **_traffic(storm, tally),
         **_balance(storm, tally),
-        **_resources(*usages, tally.leader, timing.commits_s[-1]),
+        **_resources(*usages, tally.leader, timing.cycle_s),
     }
     if timing.killed_s is not None:
         found["acknowledgments"] = _acknowledgments(timing.receipts, timing.killed_s)
@@ -84,7 +85,7 @@ def _time(timing: Timing, tally: Tally) -> dict:
     return {
         "ingest": timing.ingested_s,
         "first_iteration": timing.commits_s[0] - timing.ingested_s,
-        "other_iterations": timing.commits_s[-1] - timing.commits_s[0],
+        "other_iterations": timing.cycle_s - timing.commits_s[0],
         "planning": tally.totals.get("planning_s"),
         "mean_node": {name: float(np.mean(each)) for name, each in spent.items()},
         "worst_node": {name: max(each) for name, each in spent.items()},
