@@ -43,7 +43,7 @@ pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet
             promised.answers.get(&id).copied().filter(|_| same)
         })
     };
-    if promised.has_quorum() {
+    if promised.has_quorum() && me.log.flush_candidacy(request.vote).await {
         let calls = first.keys().map(|&address| (address, Request::Ask)).collect();
         let held = held(&me.peers.gather(calls, ASK_DEADLINE, |r| settled(&held(r))).await);
         // An unchanged vote means an unchanged log, and so the membership that openraft counts by.

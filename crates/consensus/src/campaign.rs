@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use crate::ballot::Count;
-use crate::message::{Reply, Request};
+use crate::message::{Position, Reply, Request};
 use crate::peers::{ASK_DEADLINE, FLUSH_DEADLINE, Replies};
 use crate::quorum::{Answer, Tally, majority, wide};
 use crate::standing::{ELECTION_TIMEOUT, STAGGER};
@@ -50,7 +50,7 @@ pub(crate) async fn stand(voter: &Voter) -> io::Result<()> {
         reseat_partner(voter, &stored, &tally, &replies).await;
         return Ok(());
     }
-    if outdated || awaits_seeds(voter, &tally, &replies) {
+    if outdated || lock(&me.standing).outranked || awaits_seeds(voter, &tally, &replies) {
         return Ok(());
     }
     let positions = replies.values().filter_map(Reply::report).filter_map(|report| {
@@ -60,6 +60,7 @@ pub(crate) async fn stand(voter: &Voter) -> io::Result<()> {
         voter.raise_term(term).await?;
     }
     tracing::info!(voter = %me.peers.id, "standing for election");
+    lock(&me.standing).pledge();
     // A ballot that fails brings this forward.
     lock(&me.standing).stand_after(FLUSH_DEADLINE + ASK_DEADLINE);
     voter.raft.trigger().elect(false).await.map_err(io::Error::other)
@@ -90,9 +91,12 @@ async fn canvass(voter: &Voter, stored: &StoredMembership) -> Replies {
 
 fn tally<'a>(voter: &'a Voter, stored: &'a StoredMembership, replies: &Replies) -> Tally<'a> {
     let (cluster, last) = (voter.me.peers.cluster, voter.me.log.last());
-    Count::new(&voter.me, stored.membership()).tally(replies, |id, reply| {
-        Some(Answer::of(reply.report()?, cluster, id, |other| !other.led && other.last <= last))
-    })
+    let willing = |other: &Position| {
+        let taken = other.pledged && other.vote.leader_id.voted_for != voter.me.peers.id;
+        !other.led && !taken && other.last <= last
+    };
+    Count::new(&voter.me, stored.membership())
+        .tally(replies, |id, reply| Some(Answer::of(reply.report()?, cluster, id, willing)))
 }
 
 fn is_sole(tally: &Tally) -> bool {

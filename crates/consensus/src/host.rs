@@ -231,7 +231,7 @@ impl Host {
             }
             (request, Role::Voting(voter)) if voter.me.seat.cluster == cluster => {
                 voter.me.peers.saw(from, from_address);
-                voter.handle(request).await
+                voter.handle(from, request).await
             }
             (_, role) => role.report().map(Reply::Report),
         }

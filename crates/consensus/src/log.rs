@@ -8,6 +8,7 @@ use std::io;
 use std::ops::RangeBounds;
 use std::sync::{Arc, Mutex};
 
+use futures_util::future::BoxFuture;
 use openraft::storage::{IOFlushed, LogState, RaftLogStorage};
 use openraft::{EntryPayload, RaftLogReader};
 
@@ -22,6 +23,7 @@ const ENTRY_BYTES: usize = 128;
 
 #[derive(Clone)]
 pub(crate) struct Log {
+    id: Option<VoterId>,
     memory: Arc<Mutex<Memory>>,
     pub writer: Arc<Writer>,
 }
@@ -29,6 +31,8 @@ pub(crate) struct Log {
 #[derive(Default)]
 struct Memory {
     vote: Option<Vote>,
+    /// The flush of this voter's latest vote for itself, if it was not waited for.
+    candidacy: Option<(Vote, BoxFuture<'static, io::Result<()>>)>,
     entries: BTreeMap<u64, Entry>,
     /// Those among `entries`.
     memberships: BTreeMap<u64, StoredMembership>,
@@ -70,11 +74,11 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub fn new(Contents { vote, snapshot, entries, .. }: Contents) -> Self {
+    pub fn new(Contents { seat, vote, snapshot, entries }: Contents) -> Self {
         let mut memory = Memory { vote, snapshot, ..Memory::default() };
         memory.purged = memory.covered();
         memory.extend(entries);
-        Self { memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
+        Self { id: seat.voter, memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
     }
 
     /// At least as high as any that this incarnation has granted.
@@ -91,6 +95,13 @@ impl Log {
     /// The membership in force, which is the newest, committed or not.
     pub fn membership(&self) -> StoredMembership {
         lock(&self.memory).membership().cloned().unwrap_or_default()
+    }
+
+    /// Waits for this vote for itself to reach the disk. Returns whether it did.
+    pub async fn flush_candidacy(&self, vote: Vote) -> bool {
+        let candidacy = lock(&self.memory).candidacy.take_if(|(latest, _)| *latest == vote);
+        let Some((_, flushed)) = candidacy else { return false };
+        flushed.await.is_ok()
     }
 
     pub fn snapshot(&self) -> Option<Snapshot> {
@@ -153,7 +164,17 @@ impl RaftLogStorage<Types> for Log {
         // Neither a vote for nobody nor the news that its candidate won promises anything new.
         // Not waiting for them takes two flushes out of an election; later changes queue behind.
         let won = before.is_some_and(|before| before.leader_id == vote.leader_id);
-        if won || vote.leader_id.voted_for == VoterId::NOBODY { Ok(()) } else { flushed.await }
+        if won || vote.leader_id.voted_for == VoterId::NOBODY {
+            return Ok(());
+        }
+        // A ballot counts nothing until the candidate's own vote is flushed, so the others can
+        // flush theirs meanwhile. A sole voter holds no ballot.
+        let stands = Some(vote.leader_id.voted_for) == self.id;
+        if stands && self.membership().voter_ids().any(|voter| Some(voter) != self.id) {
+            lock(&self.memory).candidacy = Some((*vote, Box::pin(flushed)));
+            return Ok(());
+        }
+        flushed.await
     }
 
     async fn append<I>(&mut self, entries: I, done: IOFlushed<Types>) -> io::Result<()>

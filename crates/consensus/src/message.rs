@@ -85,6 +85,8 @@ pub(crate) struct Position {
     pub admitted_by: Option<Vote>,
     /// It leads, or has lately heard from a leader, and so would refuse a vote.
     pub led: bool,
+    /// It has lately voted, and would rather that no other candidate stood just yet.
+    pub pledged: bool,
     /// Where `vote`'s leader is. A voter that was replaced while away can find it no other way.
     pub leader: Option<SocketAddr>,
     /// Its own log makes it a voter.

@@ -46,8 +46,11 @@ pub(crate) struct Standing {
     /// This voter's place in line, as a delay.
     pub stagger: Duration,
     loyal_until: Duration,
+    pledged_until: Duration,
     stand_at: Duration,
     deferred: bool,
+    /// A rival with a better claim has canvassed since this voter last set its timer.
+    pub outranked: bool,
     /// Late messages from a leader that has resigned do not renew loyalty.
     resigned_term: u64,
     /// Nor do the last messages of one that seems to have died.
@@ -64,8 +67,10 @@ impl Standing {
             clock: Stopwatch { read_at: Instant::now(), elapsed: Duration::ZERO },
             stagger: Duration::ZERO,
             loyal_until: Duration::ZERO,
+            pledged_until: Duration::ZERO,
             stand_at: Duration::ZERO,
             deferred: false,
+            outranked: false,
             resigned_term: 0,
             deaf_until: Duration::ZERO,
         }
@@ -85,6 +90,15 @@ impl Standing {
         self.clock.now() < self.loyal_until
     }
 
+    /// A ballot is under way, which a second candidate could only spoil.
+    pub fn pledge(&mut self) {
+        self.pledged_until = self.clock.now() + ELECTION_TIMEOUT / 2;
+    }
+
+    pub fn is_pledged(&mut self) -> bool {
+        self.clock.now() < self.pledged_until
+    }
+
     pub fn is_due_to_stand(&mut self) -> bool {
         self.clock.now() >= self.stand_at + self.stagger
     }
@@ -99,7 +113,7 @@ impl Standing {
 
     pub fn stand_after(&mut self, wait: Duration) {
         self.stand_at = self.clock.now() + wait;
-        self.deferred = false;
+        (self.deferred, self.outranked) = (false, false);
     }
 
     /// Gives a rival time to flush its vote. Only once, since the rival may be deaf.

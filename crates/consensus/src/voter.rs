@@ -205,6 +205,7 @@ impl Voter {
             proven: standing.proven,
             admitted_by: standing.admission.map(|admission| admission.leader),
             led: standing.is_led(),
+            pledged: standing.is_pledged() && !log.vote().committed,
             leader,
             may_stand: self.may_stand(),
         };
@@ -234,11 +235,13 @@ impl Voter {
     }
 
     /// Answers a member of the same cluster.
-    pub async fn handle(&self, request: Request) -> io::Result<Reply> {
+    pub async fn handle(&self, from: VoterId, request: Request) -> io::Result<Reply> {
         let id = self.me.peers.id;
         match request {
             Request::Canvass(last) if last >= self.me.log.last() => {
-                lock(&self.me.standing).defer();
+                let mut standing = lock(&self.me.standing);
+                standing.outranked |= from < id || last > self.me.log.last();
+                standing.defer();
             }
             Request::Admit(incarnation, admission) if incarnation == self.me.incarnation => {
                 let mut standing = lock(&self.me.standing);
@@ -258,10 +261,14 @@ impl Voter {
     }
 
     async fn vote(&self, request: VoteRequest<Types>) -> io::Result<Reply> {
-        let led = lock(&self.me.standing).is_led();
-        if led || !self.cast(request).await? {
+        if lock(&self.me.standing).is_led() {
             return Ok(Reply::Report(self.report()));
         }
+        lock(&self.me.standing).pledge();
+        if !self.cast(request).await? {
+            return Ok(Reply::Report(self.report()));
+        }
+        lock(&self.me.standing).pledge();
         lock(&self.me.standing).stand_after(ELECTION_TIMEOUT);
         Ok(Reply::Granted(self.report()))
     }

@@ -98,6 +98,8 @@ pub fn run(seed: u64) -> u64 {
         nemesis.wait(longest_ms);
     }
     nemesis.world.heal();
+    nemesis.wake_deposed_leader();
+    nemesis.world.heal();
     checker::fingerprint()
 }
 
@@ -235,6 +237,28 @@ impl Nemesis {
             world.start_all();
         }
         world.start(node);
+    }
+
+    /// Offers a leader that slept through its successor's commits an old disk that never knew.
+    fn wake_deposed_leader(&mut self) {
+        let (world, mut side) = (&mut self.world, Vec::new());
+        let (Some(sleeper), 3..) = (world.leader(), world.wanted.len()) else { return };
+        let mut others = world.followers();
+        others.shuffle(&mut world.rng);
+        let traitor = others[0];
+        let image = world.copy_disk(traitor);
+        side.extend(others.iter().skip(world.wanted.len() / 2 + 1).chain([&sleeper]));
+        world.nodes[sleeper].paused_until_ms = u64::MAX;
+        world.isolate(&side);
+        world.until("a successor", |world| world.leader() != Some(sleeper));
+        world.commit();
+        world.swap_disk(traitor, image);
+        side.push(traitor);
+        world.network.heal();
+        world.isolate(&side);
+        world.start(traitor);
+        world.nodes[sleeper].paused_until_ms = 0;
+        world.run_for(3000);
     }
 
     /// Lets a bare majority commit, turns back the disk of one of them, and offers it to the rest.

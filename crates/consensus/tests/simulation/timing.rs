@@ -5,8 +5,6 @@ use rand::Rng;
 use crate::checker;
 use crate::world::{NODES, World};
 
-const TRIES: u64 = 20;
-
 /// The longest wait for a commit by a new leader, with flushes that take up to `flush_ms`.
 fn worst_failover_ms(flush_ms: u64, fault: impl Fn(&mut World, usize)) -> u64 {
     let failover_ms = |seed| {
@@ -20,8 +18,10 @@ fn worst_failover_ms(flush_ms: u64, fault: impl Fn(&mut World, usize)) -> u64 {
         let before = checker::applied();
         elected_ms + world.until("a commit", |_| checker::applied() > before)
     };
-    let worst_ms = (0..TRIES).map(failover_ms).max().expect("some tries");
-    println!("flushes up to {flush_ms} ms: worst of {TRIES} failovers {worst_ms} ms");
+    let mut times_ms = Vec::from_iter(crate::seeds().map(failover_ms));
+    times_ms.sort();
+    let (median_ms, worst_ms) = (times_ms[times_ms.len() / 2], times_ms[times_ms.len() - 1]);
+    println!("flushes up to {flush_ms} ms: median {median_ms} ms, worst {worst_ms} ms");
     worst_ms
 }
 
