@@ -245,11 +245,12 @@ impl Host {
             return Err(io::Error::other("the disk has been opened again"));
         }
         let foreign = report.seat.is_some_and(|held| held.cluster != seat.cluster);
+        // A cluster founded by mistake must not recruit the real one's voters while they restart.
         if let (true, Role::Voting(voter)) = (foreign, &role)
-            && lock(&voter.me.standing).proven
             && voter.me.log.membership().voter_ids().count() > 1
+            && !matches!(voter.status(), Status::Refusing(_))
         {
-            return Err(io::Error::other("it votes in another cluster that is running"));
+            return Err(io::Error::other("it votes in another cluster, which may yet go on"));
         }
         tracing::info!(voter = ?seat.voter, foreign, "taking a new seat");
         self.end(&mut life, Status::Abstaining).await;

@@ -160,3 +160,29 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     assert!(snapshot == expected.0);
     cluster.voters(&voters).await;
 }
+
+#[tokio::test]
+async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
+    let mut cluster = Cluster::new();
+    for node in 1..=3 {
+        cluster.start(node, node == 1).await;
+    }
+    let (_, term, _) = cluster.leader().await;
+    let voters = [1, 2, 3].map(address);
+    cluster.node(1).set_voters(term, voters.to_vec());
+    cluster.voters(&voters).await;
+    cluster.commit(1, term, "kept".into()).await;
+    for node in 1..=3 {
+        cluster.stop(node).await;
+    }
+
+    std::fs::remove_dir_all(cluster.folder(1)).unwrap();
+    for node in [2, 4, 1] {
+        cluster.start(node, node == 1).await;
+    }
+    let (_, term, _) = cluster.leader().await;
+    cluster.node(1).set_voters(term, [1, 2, 4].map(address).to_vec());
+    cluster.voters(&[1, 4].map(address)).await;
+    cluster.start(3, false).await;
+    assert_eq!(cluster.leader().await.2, "kept");
+}

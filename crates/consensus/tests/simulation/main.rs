@@ -19,8 +19,6 @@ use std::sync::Mutex;
 /// Every seed that ever failed.
 const REGRESSIONS: &[u64] = &[67, 738, 797, 1923];
 
-const REPLAYS: usize = 8;
-
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a whole number"))
 }
@@ -63,7 +61,7 @@ fn seeds_that_once_failed_pass() {
 #[test]
 fn a_seed_replays_its_history() {
     let differing = Vec::from_iter(
-        seeds().take(REPLAYS).filter(|&seed| nemesis::run(seed) != nemesis::run(seed)),
+        seeds().step_by(12).filter(|&seed| nemesis::run(seed) != nemesis::run(seed)),
     );
     assert!(differing.is_empty(), "{differing:?}");
 }
