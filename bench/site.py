@@ -18,7 +18,7 @@ from bench.crew import Crew
 from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.local import LocalNode
-from stratus.local.warden import Warden
+from stratus.warden import Warden
 
 _SEEDS = 7
 _JOIN_TIMEOUT_S = 600
