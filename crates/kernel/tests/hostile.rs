@@ -10,7 +10,7 @@ const IMPORTS: &str = r#"
     (import "env" "flush" (func $flush (param i32)))
     (import "env" "fail" (func $fail (param i32 i32 i64 i64 i64)))"#;
 /// The address of the log, or of the cells to be made.
-const OUTPUT: &str = "(i32.load offset=176 (local.get 0))";
+const OUTPUT: &str = "(i32.load offset=200 (local.get 0))";
 
 fn storm() -> Model {
     serde_json::from_str(include_str!("specimens/storm.json")).expect("the specimen is a model")

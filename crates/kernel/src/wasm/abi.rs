@@ -25,22 +25,24 @@ pub(super) mod slot {
     pub const PROGRESS: usize = 0;
     pub const ITERATION: usize = 1;
     pub const SHAPE: usize = 2;
-    pub const PERIODIC: usize = 5;
-    pub const REGION_LOW: usize = 8;
-    pub const REGION_HIGH: usize = 11;
+    /// The edges of the grid. Those of a periodic axis are beyond any index.
+    pub const FIRST_INDEX: usize = 5;
+    pub const LAST_INDEX: usize = 8;
+    pub const REGION_LOW: usize = 11;
+    pub const REGION_HIGH: usize = 14;
     /// A trigger uses only the z of this.
-    pub const FIRST: usize = 14;
-    pub const END: usize = 17;
-    pub const COUNT: usize = 20;
-    pub const ITEMS: usize = 21;
-    pub const OUTPUT: usize = 22;
-    pub const LOG_LIMIT: usize = 23;
+    pub const FIRST: usize = 17;
+    pub const END: usize = 20;
+    pub const COUNT: usize = 23;
+    pub const ITEMS: usize = 24;
+    pub const OUTPUT: usize = 25;
+    pub const LOG_LIMIT: usize = 26;
     /// The start and end of the space for the arrays that one observation or cell makes.
-    pub const ARENA: usize = 24;
-    pub const WINDOW_ROW_BYTES: usize = 26;
+    pub const ARENA: usize = 27;
+    pub const WINDOW_ROW_BYTES: usize = 29;
     /// The middle of a table that gives, for each plane near the current one, the address that
     /// its cell at y = x = 0 would have, modulo 2^32.
-    pub const PLANES: usize = 27 + super::MOST_REACH as usize;
+    pub const PLANES: usize = 30 + super::MOST_REACH as usize;
     pub const SLOTS: usize = PLANES + super::MOST_REACH as usize + 1;
 }
 

@@ -12,7 +12,7 @@ use super::abi::slot;
 use super::arrivals::{Arrival, Arrivals};
 use super::fold::{Item, MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
 use super::sandbox::{Sandbox, Stop};
-use super::window::Window;
+use super::window::{Window, around};
 use crate::{Failure, Input, Model, Outcome, Totals};
 
 const MOST_ITEMS: usize = 64;
@@ -113,7 +113,9 @@ impl<'a> Sweep<'a> {
         sandbox.parts().1.begin(input.region)?;
         sandbox.set(slot::ITERATION, [input.iteration as i64]);
         sandbox.set(slot::SHAPE, input.grid.shape().map(i64::from));
-        sandbox.set(slot::PERIODIC, input.grid.periodic().map(i64::from));
+        let edges = around(input.grid, &input.grid.whole(), [u32::MAX; 3]);
+        sandbox.set(slot::FIRST_INDEX, edges.iter().map(|axis| axis.start));
+        sandbox.set(slot::LAST_INDEX, edges.iter().map(|axis| axis.end - 1));
         sandbox.set(slot::REGION_LOW, input.region.low.map(i64::from));
         sandbox.set(slot::REGION_HIGH, input.region.high.map(i64::from));
         sandbox.set(slot::ITEMS, [items as i64]);
@@ -130,27 +132,24 @@ impl<'a> Sweep<'a> {
     fn trigger_plane(&mut self, z: i64, arrivals: &[Arrival]) -> Result<(), Failure> {
         self.show_planes(z, self.model.reach.read[0]);
         self.sandbox.set(slot::FIRST, [z]);
-        let row_bytes = Origin::BYTES + self.model.observation.bytes();
-        for call in arrivals.chunks(MOST_ITEMS) {
+        let (runs, row_bytes) = (self.input.observations, Origin::BYTES + self.model.observation.bytes());
+        let row = |at: &Arrival| &runs[at.run as usize][at.row as usize * row_bytes..][..row_bytes];
+        for (number, call) in arrivals.chunks(MOST_ITEMS).enumerate() {
+            arrivals.iter().skip((number + 1) * MOST_ITEMS).take(MOST_ITEMS).map(row).for_each(prefetch);
             let (memory, collector) = self.sandbox.parts();
             let places = memory[self.items..].chunks_exact_mut(row_bytes);
-            collector.expect(call.iter().zip(places).map(
-                |(&Arrival { run, row, y, x }, place)| {
-                    let row = &self.input.observations[run as usize][row as usize * row_bytes..];
-                    place.copy_from_slice(&row[..row_bytes]);
-                    place[..4].copy_from_slice(&y.to_le_bytes());
-                    place[4..8].copy_from_slice(&x.to_le_bytes());
-                    Item { origin: Origin::of(row), cell: [z, y.into(), x.into()] }
-                },
-            ));
+            collector.expect(call.iter().zip(places).map(|(arrival @ &Arrival { y, x, .. }, place)| {
+                place.copy_from_slice(row(arrival));
+                place[..4].copy_from_slice(&y.to_le_bytes());
+                place[4..8].copy_from_slice(&x.to_le_bytes());
+                Item { origin: Origin::of(row(arrival)), cell: [z, y.into(), x.into()] }
+            }));
             self.sandbox.set(slot::COUNT, [call.len() as i64]);
-            self.sandbox.trigger().map_err(|stop| {
-                blame(stop, |item| {
-                    let Arrival { run, row, .. } = call[item.min(call.len() - 1)];
-                    let row = &self.input.observations[run as usize][row as usize * row_bytes..];
-                    format!("the trigger of {}", name_observation(Origin::of(row)))
-                })
-            })?;
+            let name = |item: usize| {
+                let origin = Origin::of(row(&call[item.min(call.len() - 1)]));
+                format!("the trigger of {}", name_observation(origin))
+            };
+            self.sandbox.trigger().map_err(|stop| blame(stop, name))?;
         }
         Ok(())
     }
@@ -194,6 +193,19 @@ impl<'a> Sweep<'a> {
         cells.extend_from_slice(made);
         Ok(())
     }
+}
+
+/// Rows lie in key order, so the sweep jumps about among them.
+#[inline(always)]
+fn prefetch(row: &[u8]) {
+    #[cfg(target_arch = "x86_64")]
+    for byte in [row.first(), row.last()].into_iter().flatten() {
+        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
+        // SAFETY: every x86-64 processor has the instruction, and it only reads.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) };
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = row;
 }
 
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {

@@ -9,19 +9,20 @@ class Slot(IntEnum):
     PROGRESS = 0
     ITERATION = 1
     SHAPE = 2
-    PERIODIC = 5
-    REGION_LOW = 8
-    REGION_HIGH = 11
-    FIRST = 14
-    END = 17
-    COUNT = 20
-    ITEMS = 21
-    OUTPUT = 22
-    LOG_LIMIT = 23
-    ARENA = 24
-    ARENA_END = 25
-    WINDOW_ROW_BYTES = 26
-    PLANES = 27 + 128
+    FIRST_INDEX = 5
+    LAST_INDEX = 8
+    REGION_LOW = 11
+    REGION_HIGH = 14
+    FIRST = 17
+    END = 20
+    COUNT = 23
+    ITEMS = 24
+    OUTPUT = 25
+    LOG_LIMIT = 26
+    ARENA = 27
+    ARENA_END = 28
+    WINDOW_ROW_BYTES = 29
+    PLANES = 30 + 128
 
 
 class Record(IntEnum):

@@ -9,9 +9,10 @@ from numba import types
 from numba.core import cgutils
 
 from stratus.model.compiler.abi import ITEM_HEADER_BYTES, Fault, Slot
+from stratus.model.compiler.records import runs
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.unit import Unit
-from stratus.model.compiler.values import F64, I8, I32, I64, STORED, Value, call
+from stratus.model.compiler.values import F64, I8, I32, I64, Value, call
 from stratus.model.layout import record_dtype
 
 
@@ -118,7 +119,6 @@ def _transitions(scope: Scope, compiled: Any, number: Value) -> Any:
 
 
 def _store_cell(unit: Unit, scope: Scope, address: Value) -> None:
-    offset = 0
     for name, dtype in unit.layout.state.items():
         value = scope[f"cell.{name}"]
         if dtype == "i4" and name in unit.assignments:
@@ -126,5 +126,5 @@ def _store_cell(unit: Unit, scope: Scope, address: Value) -> None:
             site = unit.add_site(unit.assignments[name][-1] | {"note": note})
             with scope.builder.if_then(((value < -(2**31)) | (value >= 2**31)).raw, likely=False):
                 scope.fail(Fault.RAISED, site)
-        address.store(value.to(STORED[dtype]), offset)
-        offset += int(dtype[1])
+    for run in runs(unit.layout.state):
+        run.store(address, [scope[f"cell.{name}"] for name in run.names])

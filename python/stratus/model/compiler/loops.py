@@ -29,6 +29,7 @@ class NearbyLoop:
         self.iterator, self.body, self.clipped = iterator, body, clipped
         self.counters: dict[int, Any] = {}
         self.heads: dict[int, llvm.Block] = {}
+        self.latch: llvm.Block | None = None
 
     def _bounds(self, scope: Scope, axis: int) -> tuple[Value, Value]:
         first, last = scope.edges(axis)
@@ -39,8 +40,9 @@ class NearbyLoop:
         centre, reach = scope[f"centre.{axis}"], scope.layout.emit[axis]
         return (first - centre).at_least(-reach), (last - centre).at_most(reach)
 
-    def enter(self, scope: Scope) -> None:
-        """Opens the outer loops. No range is empty: the observation is within reach."""
+    def enter(self, scope: Scope, header: llvm.Block) -> llvm.Block:
+        """Opens the loops and goes to `header`, which asks for the next cell. Returns the block
+        that ends a turn. No range is empty, since the observation is within reach."""
         builder = scope.builder
         for axis in scope.layout.axes:
             counter = self.counters[axis] = cgutils.alloca_once(builder, I64)
@@ -50,18 +52,23 @@ class NearbyLoop:
             self.heads[axis] = builder.append_basic_block("nearby")
             builder.branch(self.heads[axis])
             builder.position_at_end(self.heads[axis])
+        builder.branch(header)
+        self.latch = builder.append_basic_block("nearby.next")
+        with builder.goto_block(self.latch):
+            builder.store(builder.add(builder.load(self.counters[2]), I64(1)), self.counters[2])
+            builder.branch(header)
+        return self.latch
 
-    def advance(self, scope: Scope, header: llvm.Block) -> tuple[list[Value], Value]:
-        """The next cell, and whether there is one. `header` is the block that asks."""
+    def advance(self, scope: Scope) -> tuple[list[Value], Value]:
+        """The next cell, and whether there is one."""
         builder = scope.builder
         offsets = {axis: scope.value(builder.load(at)) for axis, at in self.counters.items()}
-        builder.store((offsets[2] + 1).raw, self.counters[2])
         more = offsets[2] <= scope.layout.emit[2]
         with builder.if_else(more.raw) as (in_row, after_row):
             with in_row:
                 first, last = self._bounds(scope, 2)
                 with builder.if_then(((offsets[2] < first) | (offsets[2] > last)).raw):
-                    builder.branch(header)
+                    builder.branch(self.latch)
             with after_row:
                 for axis in reversed(scope.layout.axes[:-1]):
                     with builder.if_then((offsets[axis] < self._bounds(scope, axis)[1]).raw):

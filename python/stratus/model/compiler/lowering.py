@@ -27,12 +27,16 @@ class ModelLower(lowering.Lower):
         self.loops = (
             find_loops(self.blocks, self.fndesc.typemap, self.views) if self.is_users else {}
         )
+        self.latches: dict[int, llvm.Block] = {}
         if self.is_users:
             self.function.attributes.add("alwaysinline")
 
     def lower_block(self, block: ir.Block) -> None:
         self.label = next(label for label, other in self.blocks.items() if other is block)
         super().lower_block(block)
+        if self.label in self.latches:
+            # All further jumps to a loop's header are from the ends of its turns.
+            self.blkmap[self.label] = self.latches[self.label]
 
     def lower_inst(self, inst: ir.Inst) -> None:
         if not self.is_users or isinstance(inst, ir.Return):
@@ -47,7 +51,10 @@ class ModelLower(lowering.Lower):
             return self._assign(inst)
         loop = self.loops.get(inst.target) if isinstance(inst, ir.Jump) else None
         if loop and self.label not in loop.body:
-            loop.enter(self._scope(loop.iterator))
+            self.latches[inst.target] = loop.enter(
+                self._scope(loop.iterator), self.blkmap[inst.target]
+            )
+            return None
         started, count = self.builder.block, len(self.function.blocks)
         super().lower_inst(inst)
         # Whatever returns from here, other than a `return`, is an exception on its way up.
@@ -141,7 +148,7 @@ class ModelLower(lowering.Lower):
         self._scope(inst.target)[f"cell.{inst.attr}"] = self._numbers([inst.value], kind)[0]
 
     def _next_cell(self, scope: Scope, pair_type: Any) -> Any:
-        cell, more = self.loops[self.label].advance(scope, self.blkmap[self.label])
+        cell, more = self.loops[self.label].advance(scope)
         pair = self.context.make_helper(self.builder, pair_type)
         pair.first = cell[0].raw if len(cell) == 1 else self._tuple(pair_type.first_type, cell)
         pair.second = more.raw

@@ -10,16 +10,10 @@ from llvmlite import ir
 from numba.core import cgutils
 
 from stratus.model.compiler.abi import ABSENT, Fault, Record, Slot
-from stratus.model.compiler.values import F64, I8, I32, I64, STORED, Value, call
+from stratus.model.compiler.records import runs, wide
+from stratus.model.compiler.values import F64, I8, I32, I64, Value, call
 from stratus.model.folds import Max, Min
 from stratus.model.layout import AXES, Layout, Margin, record_dtype
-
-#: Further than any index, and still exact as a float.
-FAR = 2**40
-
-
-def wide(dtype: str) -> ir.Type:
-    return F64 if dtype.startswith("f") else I64
 
 
 class Scope:
@@ -60,9 +54,7 @@ class Scope:
 
     def edges(self, axis: int) -> tuple[Value, Value]:
         """The first and last index along an axis. A periodic axis has none to speak of."""
-        wraps = self.frame(Slot.PERIODIC + axis) > 0
-        last = self.frame(Slot.SHAPE + axis) - 1
-        return self.value(-FAR).where(wraps, 0), self.value(FAR).where(wraps, last)
+        return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
 
     def fail(self, fault: Fault, site: int, offsets: Sequence[Value] = ()) -> None:
         padded = [self.value(0)] * (3 - len(offsets)) + list(offsets)
@@ -94,11 +86,11 @@ class Scope:
 
     def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Value]:
         """Each field of a packed record, widened."""
-        values, offset = {}, 0
-        for name, dtype in fields.items():
-            values[name] = address.load(STORED[dtype], offset).to(wide(dtype))
-            offset += int(dtype[1])
-        return values
+        values = []
+        for run in runs(fields):
+            for pair in run.load(address):
+                values += pair.lanes()
+        return dict(zip(fields, values, strict=True))
 
     def read(self, index: list[Value], reach: Margin, site: int) -> list[Value]:
         """`state[index]`. Beyond an edge, the edge's own cell stands in."""
@@ -114,7 +106,8 @@ class Scope:
         brackets = []
         for axis in self.layout.axes:
             position, (first, last) = self.position(axis), self.edges(axis)
-            low = position.to(I64).at_most(last - 1).at_least(first)
+            centre = self[f"centre.{axis}"]
+            low = centre.where(position >= centre.to(F64), centre - 1).at_most(last - 1).at_least(first)
             brackets.append((position, low, (low + 1).at_most(last)))
         return self._interpolate(brackets)
 
@@ -137,31 +130,15 @@ class Scope:
             corners = [corner + part for corner in corners for part in parts]
             fractions.append(position - low.to(F64))
         results = []
-        for dtype, offset, width in _groups(list(self.layout.state.values())):
-            values = [self._load_lanes(corner, dtype, offset, width) for corner in corners]
-            for fraction in reversed(fractions):
-                f = self._splat(fraction, width)
-                values = [a + f * (b - a) for a, b in zip(values[::2], values[1::2], strict=True)]
-            results += self._lanes(values[0], width)
+        for run in runs(self.layout.state):
+            for column in zip(*(run.load(corner) for corner in corners), strict=True):
+                values = [value.to(F64) if value.is_integer else value for value in column]
+                for fraction in reversed(fractions):
+                    f = Value.vector([fraction] * values[0].width)
+                    pairs = zip(values[::2], values[1::2], strict=True)
+                    values = [a + f * (b - a) for a, b in pairs]
+                results += values[0].lanes()
         return results
-
-    def _load_lanes(self, address: Value, dtype: str, offset: int, width: int) -> Value:
-        if width == 1:
-            return address.load(STORED[dtype], offset).to(F64)
-        return address.load(ir.VectorType(STORED[dtype], 2), offset).to(ir.VectorType(F64, 2))
-
-    def _splat(self, value: Value, width: int) -> Value:
-        if width == 1:
-            return value
-        vector = ir.VectorType(F64, width)(None)
-        for lane in range(width):
-            vector = self.builder.insert_element(vector, value.raw, I32(lane))
-        return self.value(vector)
-
-    def _lanes(self, value: Value, width: int) -> list[Value]:
-        if width == 1:
-            return [value]
-        return [self.value(self.builder.extract_element(value.raw, I32(n))) for n in range(width)]
 
     def emit(self, index: list[Value], values: dict[str, Value], site: int) -> None:
         offsets = self._offsets(index)
@@ -193,13 +170,3 @@ class Scope:
         with self.builder.if_then((end > self.frame(Slot.LOG_LIMIT)).raw, likely=False):
             call(self.builder, "flush", end.to(I32))
             self["log"] = self.frame(Slot.OUTPUT)
-
-
-def _groups(dtypes: list[str]) -> list[tuple[str, int, int]]:
-    """The fields in runs of one, or of two floats of one type: their type, offset and number."""
-    groups, offset = [], 0
-    while dtypes:
-        width = 2 if dtypes[0].startswith("f") and dtypes[1:2] == dtypes[:1] else 1
-        groups.append((dtypes[0], offset, width))
-        offset, dtypes = offset + width * int(dtypes[0][1]), dtypes[width:]
-    return groups

@@ -8,7 +8,6 @@ from numba.core import cgutils
 
 I8, I32, I64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 F32, F64 = ir.FloatType(), ir.DoubleType()
-STORED = {"f4": F32, "f8": F64, "i4": I32, "i8": I64}
 
 
 def _arithmetic(on_integers: str, on_floats: str = "") -> Callable[["Value", Any], "Value"]:
@@ -49,6 +48,30 @@ class Value:
     @property
     def is_integer(self) -> bool:
         return isinstance(self.raw.type, ir.IntType)
+
+    @property
+    def width(self) -> int:
+        return getattr(self.raw.type, "count", 1)
+
+    @staticmethod
+    def vector(lanes: list["Value"]) -> "Value":
+        """Several numbers as a vector. One stays as it is."""
+        if len(lanes) == 1:
+            return lanes[0]
+        builder, raw = lanes[0].builder, ir.VectorType(lanes[0].raw.type, len(lanes))(None)
+        for number, lane in enumerate(lanes):
+            raw = builder.insert_element(raw, lane.raw, I32(number))
+        return Value(builder, raw)
+
+    def lanes(self) -> list["Value"]:
+        if self.width == 1:
+            return [self]
+        return [self.wrap(self.builder.extract_element(self.raw, I32(n))) for n in range(self.width)]
+
+    def shuffle(self, other: "Value", lanes: list[int]) -> "Value":
+        """Some lanes of this vector followed by `other`."""
+        mask = ir.VectorType(I32, len(lanes))(lanes)
+        return self.wrap(self.builder.shuffle_vector(self.raw, other.raw, mask))
 
     def wrap(self, raw: Any) -> "Value":
         return Value(self.builder, raw)
@@ -91,7 +114,7 @@ class Value:
         elif self.is_integer:
             convert = builder.sitofp
         else:
-            convert = builder.fptrunc if kind == F32 else builder.fpext
+            convert = builder.fptrunc if getattr(kind, "element", kind) == F32 else builder.fpext
         return self.wrap(convert(self.raw, kind))
 
     def _pointer(self, kind: ir.Type, offset: int) -> Any:

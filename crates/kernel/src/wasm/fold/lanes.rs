@@ -4,25 +4,22 @@
 //! rare carries out of it are counted aside. So a total overflows if its *final* value does not
 //! fit, whatever the order and however the observations were divided.
 
+use std::array::from_fn;
 use std::collections::BTreeMap;
 
 use stratus_grid::{Cell, Region};
 
-use super::spread::{LINE_LANES, Spreader, Target};
+use super::sums::{Sums, Target};
+use super::vectors::{LINE_LANES, SMALL, round_small};
 use super::{MOST_PATCH_CELLS, MOST_TOTALS_BYTES, Refusal, Shard, ShardWriter, Word};
 use crate::wasm::abi::record::ABSENT;
 use crate::{Failure, Fold, Model};
-
-/// Adding this rounds a number below [`SMALL`] to an integer, ties to even, and leaves that
-/// integer in the low bits. Unlike a conversion, it vectorises on every processor.
-pub(super) const ROUNDER: f64 = (3_u64 << 51) as f64;
-pub(super) const SMALL: f64 = (1_u64 << 51) as f64;
 
 /// The integer nearest to `scaled`, if it is finite and fits.
 #[inline(always)]
 pub(super) fn quanta(scaled: f64) -> Option<i64> {
     if scaled.abs() < SMALL {
-        return Some((scaled + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64);
+        return Some(round_small(scaled));
     }
     (scaled.abs() < i64::MAX as f64).then(|| scaled.round_ties_even() as i64)
 }
@@ -31,7 +28,7 @@ pub(super) struct Lanes {
     folds: Vec<Fold>,
     /// The quantum of each lane of a patch, if every field is a sum.
     patch_quanta: Option<Vec<f64>>,
-    spreader: Option<Spreader>,
+    sums: Option<Sums>,
     region: Region,
     /// The open planes, up to `depth` of them. Every row starts a cache line. All zero between
     /// steps.
@@ -40,7 +37,7 @@ pub(super) struct Lanes {
     row_lanes: usize,
     /// Where each of the region's planes starts in the ring.
     planes: Vec<usize>,
-    /// While this is positive no lane can have overflowed, so a spread need not check.
+    /// While this is positive no lane can have overflowed, so [`Sums`] need not check.
     headroom: f64,
     carries: BTreeMap<(Cell, usize), i64>,
 }
@@ -53,7 +50,7 @@ impl Lanes {
         let quanta: Option<Vec<f64>> = folds.iter().map(quantum).collect();
         Lanes {
             folds,
-            spreader: quanta.as_ref().and_then(|quanta| Spreader::new(quanta, model.reach.emit)),
+            sums: quanta.as_ref().and_then(|quanta| Sums::new(quanta, model.reach.emit)),
             patch_quanta: quanta.map(|quanta| quanta.repeat(MOST_PATCH_CELLS)),
             region: Region { low: [0; 3], high: [0; 3] },
             ring: Vec::new(),
@@ -92,7 +89,7 @@ impl Lanes {
 
     #[inline(always)]
     fn first_lane(&self, cell: Cell) -> usize {
-        let [z, y, x] = std::array::from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize);
+        let [z, y, x] = from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize);
         self.planes[z] + y * self.row_lanes + x * self.folds.len()
     }
 
@@ -114,22 +111,23 @@ impl Lanes {
                 *self.carries.entry((cell, field)).or_default() += addend.signum();
             }
         }
-        self.headroom -= (largest >> 1) as i64 as f64 * 2.0 + 1.0;
+        self.headroom -= largest as f64;
         Ok(())
     }
 
-    /// Folds a whole spread around `cell`, unless its values need to be checked one by one.
-    pub fn spread(&mut self, cell: [i64; 3], values: &[Word], weights: [&[Word]; 3]) -> bool {
-        let Some(spreader) = &mut self.spreader else { return false };
+    /// The quick way to fold what an observation nearest to `cell` emits, if the model has one.
+    #[inline(always)]
+    pub fn around(&mut self, cell: [i64; 3]) -> Option<(&Sums, Target<'_>)> {
+        let Region { low, high } = self.region;
         let target = Target {
             ring: &mut self.ring,
             planes: &self.planes,
             row_lanes: self.row_lanes,
-            extent: self.region.extent().map(i64::from),
+            extent: from_fn(|axis| i64::from(high[axis] - low[axis])),
+            centre: from_fn(|axis| cell[axis] - i64::from(low[axis])),
             headroom: &mut self.headroom,
         };
-        let centre = std::array::from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
-        spreader.add(target, centre, values, weights)
+        Some((self.sums.as_ref()?, target))
     }
 
     fn plane(&self, z: u32) -> Region {
@@ -176,12 +174,14 @@ impl Lanes {
     /// Writes the totals of `patch` as f64, and clears them.
     pub fn deliver(&mut self, patch: &Region, out: &mut [Word]) {
         let used = patch.extent()[2] as usize * self.folds.len();
-        for (index, row) in patch.rows().enumerate() {
-            let first = self.first_lane(row);
-            let (lanes, out) = (&mut self.ring[first..][..used], &mut out[index * used..][..used]);
-            match &self.patch_quanta {
-                Some(quanta) => deliver_sums(lanes, quanta, out),
-                None => deliver_any(lanes, &self.folds, out),
+        let (first, rows) = (self.first_lane(patch.low), patch.extent()[1] as usize);
+        let (ring, out) = (&mut self.ring[first..], &mut out[..rows * used]);
+        match &self.patch_quanta {
+            _ if used == 0 => {}
+            Some(quanta) => deliver_sums(ring, self.row_lanes, &quanta[..used], out),
+            None => {
+                let rows = ring.chunks_mut(self.row_lanes).zip(out.chunks_mut(used));
+                rows.for_each(|(lanes, out)| deliver_any(lanes, &self.folds, out));
             }
         }
     }
@@ -214,19 +214,40 @@ fn unrank(rank: i64) -> f64 {
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn deliver_sums(lanes: &mut [i64], quanta: &[f64], out: &mut [Word]) {
-    for ((lane, quantum), word) in lanes.iter_mut().zip(quanta).zip(out) {
-        *word = (std::mem::take(lane) as f64 * quantum).to_le_bytes();
+fn deliver_sums(ring: &mut [i64], row_lanes: usize, quanta: &[f64], out: &mut [Word]) {
+    for (lanes, out) in ring.chunks_mut(row_lanes).zip(out.chunks_mut(quanta.len())) {
+        for ((word, quantum), lane) in out.iter_mut().zip(quanta).zip(lanes) {
+            *word = (to_float(std::mem::take(lane)) * quantum).to_le_bytes();
+        }
     }
 }
 
+/// `lane as f64` in a form that vectorises without AVX-512: each half is put exactly into the low
+/// bits of a float, and only the last addition rounds.
+#[inline(always)]
+fn to_float(lane: i64) -> f64 {
+    const LOW: u64 = ((1_u64 << 52) as f64).to_bits();
+    const HIGH: u64 = ((1_u128 << 84) as f64).to_bits();
+    const BIASES: f64 = ((1_u128 << 84) + (1 << 63) + (1 << 52)) as f64;
+    let unsigned = (lane ^ i64::MIN) as u64;
+    (f64::from_bits(HIGH | unsigned >> 32) - BIASES) + f64::from_bits(LOW | unsigned & 0xffff_ffff)
+}
+
 fn deliver_any(lanes: &mut [i64], folds: &[Fold], out: &mut [Word]) {
-    for ((lane, fold), word) in lanes.iter_mut().zip(folds.iter().cycle()).zip(out) {
+    for ((word, fold), lane) in out.iter_mut().zip(folds.iter().cycle()).zip(lanes) {
         let total = match (fold, std::mem::take(lane)) {
             (Fold::Sum(quantum), lane) => lane as f64 * quantum,
             (Fold::Min, lane) => -unrank(lane),
             (_, lane) => unrank(lane),
         };
         *word = total.to_le_bytes();
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_lane_becomes_the_nearest_float(lane: i64, shift in 0..64) {
+        assert_eq!(to_float(lane >> shift).to_bits(), ((lane >> shift) as f64).to_bits());
     }
 }

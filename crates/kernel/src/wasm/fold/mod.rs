@@ -3,7 +3,8 @@
 mod lanes;
 mod lists;
 mod shard;
-mod spread;
+mod sums;
+mod vectors;
 
 use std::array::from_fn;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use crate::{Failure, Model};
 use lanes::{Lanes, quanta};
 use lists::Lists;
 pub(super) use shard::{Shard, ShardWriter};
+use vectors::{Portable, Vectors};
 
 /// Cells are aggregated in patches whose totals fit the first-level cache.
 pub(super) const MOST_PATCH_CELLS: usize = 256;
@@ -70,6 +72,11 @@ fn record_words(model: &Model) -> [usize; 3] {
     [2 + fields, 1 + fields + weights, 1 + model.statistics.len()]
 }
 
+#[inline(always)]
+fn unpack_offset(word: Word) -> [i64; 3] {
+    from_fn(|axis| i16::from_le_bytes([word[2 * axis], word[2 * axis + 1]]).into())
+}
+
 impl Collector {
     pub fn new(model: &Arc<Model>) -> Collector {
         Collector {
@@ -115,19 +122,48 @@ impl Collector {
 
     /// Folds a log, which is `None` if the module gave an impossible end for it.
     pub fn read(&mut self, log: Option<&[u8]>) -> Result<(), Failure> {
-        let (mut log, sizes) =
-            (log.ok_or_else(malformed)?.as_chunks().0, record_words(&self.model));
-        while let Some(&header) = log.first() {
-            let header = u64::from_le_bytes(header);
+        #[multiversion::multiversion(targets("x86_64+avx2"))]
+        fn portable(collector: &mut Collector, log: &[Word]) -> Result<(), Failure> {
+            collector.read_with(Portable, log)
+        }
+        let log = log.ok_or_else(malformed)?.as_chunks().0;
+        #[cfg(target_arch = "x86_64")]
+        if let Some(proof) = vectors::Avx512::detect() {
+            #[target_feature(enable = "avx512f,avx512dq,avx512vl")]
+            fn wide(collector: &mut Collector, v: impl Vectors, log: &[Word]) -> Result<(), Failure> {
+                collector.read_with(v, log)
+            }
+            // SAFETY: the processor has those features.
+            return unsafe { wide(self, proof, log) };
+        }
+        portable(self, log)
+    }
+
+    #[inline(always)]
+    fn read_with(&mut self, v: impl Vectors, mut log: &[Word]) -> Result<(), Failure> {
+        let sizes = record_words(&self.model);
+        while let Some(&first) = log.first() {
+            let header = u64::from_le_bytes(first);
             let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
             let size = sizes.get(usize::from(kind)).filter(|_| item < self.items.len());
-            let (words, rest) =
-                size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
+            let (words, rest) = size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
+            if kind != record::STATISTICS
+                && let Keep::Combined(lanes) = &mut self.keep
+                && let Some((sums, mut target)) = lanes.around(self.items[item].cell)
+            {
+                let left = match kind {
+                    record::POINT => sums.points(&mut target, first, log),
+                    _ if sums.spread(v, &mut target, &words[1..]) => rest,
+                    _ => log,
+                };
+                if std::mem::replace(&mut log, left).len() > left.len() {
+                    continue;
+                }
+            }
             let folded = match kind {
                 record::POINT => self.point(item, &words[1..]),
                 record::SPREAD => self.spread(item, &words[1..]),
-                record::STATISTICS => self.count(item, &words[1..]),
-                _ => Err(Refusal::Malformed),
+                _ => self.count(item, &words[1..]),
             };
             folded.map_err(|refusal| self.explain(refusal, item, site))?;
             log = rest;
@@ -135,37 +171,22 @@ impl Collector {
         Ok(())
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn point(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
-        let packed = i64::from_le_bytes(words[0]);
-        let offset: [i64; 3] = from_fn(|axis| ((packed >> (16 * axis)) as i16).into());
+        let offset = unpack_offset(words[0]);
         if (0..3).any(|axis| offset[axis].abs() > self.model.reach.emit[axis].into()) {
             return Err(Refusal::Malformed);
         }
         self.fold(item, offset, words[1..].iter().map(|&word| f64::from_le_bytes(word)))
     }
 
+    #[inline(never)]
     fn spread(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
         let reach = self.model.reach.emit.map(|cells| cells as usize);
         let (values, weights) = words.split_at(self.model.transition.len());
         let (along_z, weights) = weights.split_at(2 * reach[0] + 1);
         let (along_y, along_x) = weights.split_at(2 * reach[1] + 1);
         let weights = [along_z, along_y, along_x];
-        if let Keep::Combined(lanes) = &mut self.keep
-            && lanes.spread(self.items[item].cell, values, weights)
-        {
-            return Ok(());
-        }
-        self.spread_one_by_one(item, values, weights)
-    }
-
-    #[inline(never)]
-    fn spread_one_by_one(
-        &mut self,
-        item: usize,
-        values: &[Word],
-        weights: [&[Word]; 3],
-    ) -> Result<(), Refusal> {
         let along = |axis: usize| {
             let first = -(weights[axis].len() as i64 / 2);
             (first..).zip(weights[axis].iter().map(|&word| f64::from_le_bytes(word)))
@@ -203,6 +224,7 @@ impl Collector {
         }
     }
 
+    #[inline(always)]
     fn count(&mut self, item: usize, values: &[Word]) -> Result<(), Refusal> {
         if self.inside(self.items[item].cell).is_none() {
             return Ok(());

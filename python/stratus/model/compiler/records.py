@@ -1,0 +1,50 @@
+"""Loading and storing packed records, several floats at a time."""
+
+from dataclasses import dataclass
+
+from llvmlite import ir
+
+from stratus.model.compiler.values import F32, F64, I32, I64, Value
+
+STORED = {"f4": F32, "f8": F64, "i4": I32, "i8": I64}
+#: How many fields of each type can share an instruction.
+WIDTHS = {"f4": (4, 2, 1), "f8": (2, 1), "i4": (1,), "i8": (1,)}
+
+
+def wide(dtype: str) -> ir.Type:
+    """The type in which a field's arithmetic is done."""
+    return F64 if dtype.startswith("f") else I64
+
+
+@dataclass(frozen=True)
+class Run:
+    """Consecutive fields of one type."""
+
+    names: list[str]
+    dtype: str
+    offset: int
+
+    def load(self, record: Value) -> list[Value]:
+        """Widened, in pairs; or one number, if that is all there is."""
+        width = len(self.names)
+        if width == 1:
+            return [record.load(STORED[self.dtype], self.offset).to(wide(self.dtype))]
+        stored = record.load(ir.VectorType(STORED[self.dtype], width), self.offset)
+        pairs = [stored.shuffle(stored, [lane, lane + 1]) for lane in range(0, width, 2)]
+        return [pair.to(ir.VectorType(F64, 2)) for pair in pairs]
+
+    def store(self, record: Value, values: list[Value]) -> None:
+        """Rounds widened values to the fields' type."""
+        for number, value in enumerate(values):
+            record.store(value.to(STORED[self.dtype]), self.offset + number * int(self.dtype[1]))
+
+
+def runs(fields: dict[str, str]) -> list[Run]:
+    """A record's fields, in order."""
+    names, found, offset = list(fields), [], 0
+    while names:
+        dtype = fields[names[0]]
+        width = next(n for n in WIDTHS[dtype] if [fields[name] for name in names[:n]] == [dtype] * n)
+        found.append(Run(names[:width], dtype, offset))
+        names, offset = names[width:], offset + width * int(dtype[1])
+    return found
