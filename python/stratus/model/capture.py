@@ -4,6 +4,7 @@ The bytes are the compiler's whole input, so their hash names its output in the 
 bytecode, not source, so it does not matter whether a function came from a file or a notebook.
 """
 
+import builtins
 import dataclasses
 import dis
 import importlib
@@ -20,6 +21,7 @@ import numpy as np
 from stratus.errors import ModelError
 from stratus.model.layout import Layout
 from stratus.model.plain import nearby
+from stratus.model.site import Site
 
 #: Numba has its own implementations of what these hold.
 LIBRARIES = {"builtins", "cmath", "math", "numba", "numpy", "operator", "_operator", "random"}
@@ -105,8 +107,7 @@ class _Freezer:
         code = function.__code__
         frozen = self.functions[function] = Function(marshal.dumps(code, MARSHAL_VERSION))
         steps = [step for inner in _codes(code) for step in dis.get_instructions(inner)]
-        if any(step.opname == "PUSH_EXC_INFO" for step in steps):
-            raise ModelError(f"{code.co_name} uses `try` or `with`, which a model cannot.")
+        _check_steps(function, steps)
         names = {name for inner in _codes(code) for name in inner.co_names}
         used = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
         for name in sorted(used & function.__globals__.keys()):
@@ -131,6 +132,23 @@ class _Freezer:
                     member = getattr(value, name)
                     frozen.attributes[name] = self.freeze(member, f"{label}.{name}", names)
         return self.namespaces[place]
+
+
+def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
+    """Refuses what Numba would accept wrongly, or would refuse without saying where."""
+    code, defined = function.__code__, function.__globals__.keys() | vars(builtins).keys()
+    for step in steps:
+        if step.opname == "PUSH_EXC_INFO":
+            complaint = "it cannot use `try` or `with`."
+        elif step.opname == "STORE_GLOBAL":
+            complaint = "it cannot change a global. Only the state lasts between calls."
+        elif step.opname == "LOAD_GLOBAL" and step.argval not in defined:
+            complaint = f"name {step.argval!r} is not defined."
+        else:
+            continue
+        line = (step.positions and step.positions.lineno) or code.co_firstlineno
+        site = Site(code.co_filename, line, code.co_name)
+        raise ModelError(f"The model does not compile: {complaint}\n{site}")
 
 
 def _is_library(value: Any) -> bool:

@@ -10,7 +10,6 @@ import functools
 import hashlib
 import importlib.metadata
 import json
-import linecache
 import os
 import subprocess
 import sys
@@ -23,6 +22,7 @@ from stratus.errors import ModelError
 from stratus.model.capture import capture
 from stratus.model.folds import Fold, Sum
 from stratus.model.layout import Layout, Margin
+from stratus.model.site import Site
 
 if TYPE_CHECKING:
     from stratus.model.definition import Model
@@ -78,23 +78,16 @@ def compile_model(model: "Model", layout: Layout) -> CompiledModel:
     )
     answer = _answer(request)
     if "error" in answer:
-        place = f"\n{cite(answer['site'])}" if answer["site"] else ""
+        place = f"\n{Site(*answer['site'])}" if answer["site"] else ""
         raise ModelError(f"The model does not compile: {answer['error']}{place}")
     source = {
-        "sites": [cite(site) for site in answer["sites"]],
-        "assignments": ["\n".join(map(cite, sites)) for sites in answer["assignments"]],
+        "sites": [str(Site(*site)) for site in answer["sites"]],
+        "assignments": [
+            "\n".join(str(Site(*at)) for at in sites) for sites in answer["assignments"]
+        ],
     }
     module = base64.b64decode(answer["module"])
     return CompiledModel(layout, model.lifetime, tuple(answer["read"]), module, source)
-
-
-def cite(site: dict[str, Any]) -> str:
-    """A place in the user's code, in the manner of a traceback."""
-    within = f", in {site['function']}" if site["function"] else ""
-    lines = [f'  File "{site["file"]}", line {site["line"]}{within}']
-    if text := linecache.getline(site["file"], site["line"]).strip():
-        lines.append(f"    {text}")
-    return "\n".join([*lines, site["note"]] if site["note"] else lines)
 
 
 def cache_folder() -> Path:

@@ -14,11 +14,12 @@ from numba.extending import typeof_impl
 from stratus.model.compiler import backend, entries, harness
 from stratus.model.compiler.loops import MAY_CLIP
 from stratus.model.compiler.lowering import ModelLower
-from stratus.model.compiler.unit import Site, Unit
+from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import I64
 from stratus.model.compiler.views import Views
 from stratus.model.layout import Layout
 from stratus.model.plain import nearby
+from stratus.model.site import Site
 
 
 class _NearbyFunction:
@@ -71,12 +72,13 @@ def explain(error: Exception, files: set[str]) -> dict[str, Any]:
         lines = [line.strip() for line in text.splitlines()]
         lines = [line for line in lines if line and not line.startswith(noise)]
         gist = " ".join(lines[:2]) if lines and lines[0].endswith(":") else "".join(lines[:1])
+    if "unpack" in gist or "tuple length" in gist:
+        gist += ". Note that `nearby` gives one index for each of the grid's dimensions."
     places = re.findall(r'File "(.+?)", line (\d+)|at (\S+) \((\d+)\)', text)
     for shown, line in [(a or c, b or d) for a, b, c, d in places]:
         for file in sorted(files):
             if file.endswith(shown.lstrip("./")):
-                site: Site = {"file": file, "line": int(line), "function": "", "note": ""}
-                return {"error": gist, "site": site}
+                return {"error": gist, "site": Site(file, int(line))}
     return {"error": gist or type(error).__name__, "site": None}
 
 

@@ -49,7 +49,7 @@ ITEM_HEADER_BYTES = 8
 
 _MATH = (
     "acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 fmax fmin "
-    "fmod hypot ldexp lgamma log log10 log1p log2 nextafter pow round sin sinh tan tanh tgamma"
+    "fmod hypot ldexp lgamma log log10 log1p log2 nextafter pow round sin sinh sqrt tan tanh tgamma"
 )
 
 #: The functions that a module may import.

@@ -44,6 +44,9 @@ def to_webassembly(parts: list[str]) -> bytes:
 def _adapt(text: str) -> str:
     text = re.sub(r"^target (triple|datalayout) = .*$", "", text, flags=re.MULTILINE)
     text = re.sub(r"@llvm\.copysign\.(f32|f64)", r"@copysign_\1", text)
+    # Numba leaves the address of a recursive function for its loader to fill in.
+    unresolved = r'^(@"?\.numba\.unresolved\$([^" ]+)"? =) .*$'
+    text = re.sub(unresolved, r'\1 internal constant ptr @"\2"', text, flags=re.MULTILINE)
     for name in EXPORTS:
         definition = rf'^(define \S+ @"{name}"\(.*\))'
         text = re.sub(definition, rf'\1 "wasm-export-name"="{name}"', text, flags=re.MULTILINE)

@@ -123,7 +123,7 @@ def _store_cell(unit: Unit, scope: Scope, address: Value) -> None:
         value = scope[f"cell.{name}"]
         if dtype == "i4" and name in unit.assignments:
             note = f"OverflowError: `{name}` does not fit in 32 bits. Declare it as 'i8'."
-            site = unit.add_site(unit.assignments[name][-1] | {"note": note})
+            site = unit.add_site(unit.assignments[name][-1]._replace(note=note))
             with scope.builder.if_then(((value < -(2**31)) | (value >= 2**31)).raw, likely=False):
                 scope.fail(Fault.RAISED, site)
     for run in runs(unit.layout.state):

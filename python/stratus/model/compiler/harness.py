@@ -71,7 +71,8 @@ class Thawer:
     def _function(self, frozen: Function) -> Any:
         code = marshal.loads(frozen.code)
         self.files.add(code.co_filename)
-        names: dict[str, Any] = {"__builtins__": builtins, "__name__": "model"}
+        # Under any other module name, Numba would spell a recursive call unlike its callee.
+        names: dict[str, Any] = {"__builtins__": builtins, "__name__": "<dynamic>"}
         cells = tuple(CellType() for _ in frozen.closure)
         function = FunctionType(code, names, None, self.thaw(frozen.defaults), cells)
         dispatcher = self.thawed[id(frozen)] = numba.njit(

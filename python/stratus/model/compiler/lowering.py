@@ -9,10 +9,11 @@ from numba.core import cgutils, ir, lowering
 from stratus.model.compiler.abi import Fault, Slot
 from stratus.model.compiler.loops import RAISES, find_loops
 from stratus.model.compiler.scope import Scope
-from stratus.model.compiler.unit import Site, Unit, site_at
+from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import F64, I32, Value, call
 from stratus.model.compiler.views import Method, Mistake, View, Views
 from stratus.model.layout import AXES, Margin
+from stratus.model.site import Site
 
 
 class ModelLower(lowering.Lower):
@@ -47,7 +48,8 @@ class ModelLower(lowering.Lower):
         if isinstance(inst, RAISES):
             self._fail(self._site(_describe_raise(inst)))
             return self.builder.unreachable()
-        if isinstance(inst, ir.SetAttr) and isinstance(self.typeof(inst.target.name), View):
+        target = self.typeof(inst.target.name) if isinstance(inst, ir.SetAttr) else None
+        if isinstance(target, View | types.BaseTuple):
             return self._assign(inst)
         loop = self.loops.get(inst.target) if isinstance(inst, ir.Jump) else None
         if loop and self.label not in loop.body:
@@ -56,7 +58,10 @@ class ModelLower(lowering.Lower):
             )
             return None
         started, count = self.builder.block, len(self.function.blocks)
-        super().lower_inst(inst)
+        try:
+            super().lower_inst(inst)
+        except NotImplementedError as error:
+            raise Mistake(f"this line is not supported ({error}).", self.loc) from None
         # Whatever returns from here, other than a `return`, is an exception on its way up.
         blocks = [started, *self.function.blocks[count:]]
         if exits := [block for block in blocks if isinstance(block.terminator, llvm.Ret)]:
@@ -92,7 +97,7 @@ class ModelLower(lowering.Lower):
         return Scope(self.unit.layout, self.builder, self.loadvar(var.name))
 
     def _here(self, note: str = "") -> Site:
-        return site_at(self.loc, self.func_ir.func_id.func_name, note)
+        return Site(self.loc.filename, self.loc.line, self.func_ir.func_id.func_name, note)
 
     def _site(self, note: str = "") -> int:
         return self.unit.add_site(self._here(note))
@@ -138,7 +143,10 @@ class ModelLower(lowering.Lower):
     def _assign(self, inst: ir.SetAttr) -> None:
         view, given = self.typeof(inst.target.name), self.typeof(inst.value.name)
         if view != self.views.cell or inst.attr not in self.unit.layout.state:
-            raise Mistake(f"`{view.label}.{inst.attr}` can only be read.", self.loc)
+            raise Mistake(
+                f"`{inst.attr}` can only be read here. Only `aggregate` writes, to its `cell`.",
+                self.loc,
+            )
         kind = view.attributes[inst.attr]
         allowed = (types.Integer, types.Boolean, *[types.Float] * (kind == types.float64))
         if not isinstance(given, allowed):

@@ -44,7 +44,9 @@ def runs(fields: dict[str, str]) -> list[Run]:
     names, found, offset = list(fields), [], 0
     while names:
         dtype = fields[names[0]]
-        width = next(n for n in WIDTHS[dtype] if [fields[name] for name in names[:n]] == [dtype] * n)
+        width = next(
+            n for n in WIDTHS[dtype] if [fields[name] for name in names[:n]] == [dtype] * n
+        )
         found.append(Run(names[:width], dtype, offset))
         names, offset = names[width:], offset + width * int(dtype[1])
     return found

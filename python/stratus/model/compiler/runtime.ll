@@ -93,6 +93,46 @@ define void @NRT_Free(ptr %data) alwaysinline {
   ret void
 }
 
+; Gives an array in C order the strides of its new shape. Refuses an array in any other order.
+define i32 @numba_attempt_nocopy_reshape(i64 %axes, ptr %shape, ptr %strides, i64 %new_axes,
+                                         ptr %new_shape, ptr %new_strides, i64 %size, i32 %order) {
+start:
+  br label %check
+check:
+  %left = phi i64 [ %axes, %start ], [ %axis, %compare ]
+  %expected = phi i64 [ %size, %start ], [ %outer, %compare ]
+  %checked = icmp eq i64 %left, 0
+  br i1 %checked, label %fill, label %compare
+compare:
+  %axis = sub i64 %left, 1
+  %length_at = getelementptr i64, ptr %shape, i64 %axis
+  %stride_at = getelementptr i64, ptr %strides, i64 %axis
+  %length = load i64, ptr %length_at
+  %stride = load i64, ptr %stride_at
+  %outer = mul i64 %expected, %length
+  %thin = icmp sle i64 %length, 1
+  %packed = icmp eq i64 %stride, %expected
+  %fine = or i1 %thin, %packed
+  br i1 %fine, label %check, label %refuse
+fill:
+  %new_left = phi i64 [ %new_axes, %check ], [ %new_axis, %assign ]
+  %new_stride = phi i64 [ %size, %check ], [ %new_outer, %assign ]
+  %filled = icmp eq i64 %new_left, 0
+  br i1 %filled, label %done, label %assign
+assign:
+  %new_axis = sub i64 %new_left, 1
+  %new_length_at = getelementptr i64, ptr %new_shape, i64 %new_axis
+  %new_stride_at = getelementptr i64, ptr %new_strides, i64 %new_axis
+  %new_length = load i64, ptr %new_length_at
+  store i64 %new_stride, ptr %new_stride_at
+  %new_outer = mul i64 %new_stride, %new_length
+  br label %fill
+done:
+  ret i32 1
+refuse:
+  ret i32 0
+}
+
 ; Numba's own names for some math functions.
 
 declare double @tgamma(double)

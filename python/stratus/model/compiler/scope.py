@@ -107,7 +107,11 @@ class Scope:
         for axis in self.layout.axes:
             position, (first, last) = self.position(axis), self.edges(axis)
             centre = self[f"centre.{axis}"]
-            low = centre.where(position >= centre.to(F64), centre - 1).at_most(last - 1).at_least(first)
+            low = (
+                centre.where(position >= centre.to(F64), centre - 1)
+                .at_most(last - 1)
+                .at_least(first)
+            )
             brackets.append((position, low, (low + 1).at_most(last)))
         return self._interpolate(brackets)
 

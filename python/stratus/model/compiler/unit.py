@@ -4,8 +4,7 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from stratus.model.layout import Layout
-
-Site = dict[str, Any]
+from stratus.model.site import Site
 
 
 @dataclass
@@ -28,8 +27,3 @@ class Unit:
 
     def note_read(self, reach: list[int] | tuple[int, ...]) -> None:
         self.read = [max(pair) for pair in zip(self.read, reach, strict=True)]
-
-
-def site_at(loc: Any, function: str, note: str = "") -> Site:
-    """A site for one of Numba's locations."""
-    return {"file": loc.filename, "line": loc.line, "function": function, "note": note}

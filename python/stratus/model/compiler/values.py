@@ -66,7 +66,9 @@ class Value:
     def lanes(self) -> list["Value"]:
         if self.width == 1:
             return [self]
-        return [self.wrap(self.builder.extract_element(self.raw, I32(n))) for n in range(self.width)]
+        return [
+            self.wrap(self.builder.extract_element(self.raw, I32(n))) for n in range(self.width)
+        ]
 
     def shuffle(self, other: "Value", lanes: list[int]) -> "Value":
         """Some lanes of this vector followed by `other`."""
