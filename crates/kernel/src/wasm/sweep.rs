@@ -132,18 +132,26 @@ impl<'a> Sweep<'a> {
     fn trigger_plane(&mut self, z: i64, arrivals: &[Arrival]) -> Result<(), Failure> {
         self.show_planes(z, self.model.reach.read[0]);
         self.sandbox.set(slot::FIRST, [z]);
-        let (runs, row_bytes) = (self.input.observations, Origin::BYTES + self.model.observation.bytes());
+        let (runs, row_bytes) =
+            (self.input.observations, Origin::BYTES + self.model.observation.bytes());
         let row = |at: &Arrival| &runs[at.run as usize][at.row as usize * row_bytes..][..row_bytes];
         for (number, call) in arrivals.chunks(MOST_ITEMS).enumerate() {
-            arrivals.iter().skip((number + 1) * MOST_ITEMS).take(MOST_ITEMS).map(row).for_each(prefetch);
+            arrivals
+                .iter()
+                .skip((number + 1) * MOST_ITEMS)
+                .take(MOST_ITEMS)
+                .map(row)
+                .for_each(prefetch);
             let (memory, collector) = self.sandbox.parts();
             let places = memory[self.items..].chunks_exact_mut(row_bytes);
-            collector.expect(call.iter().zip(places).map(|(arrival @ &Arrival { y, x, .. }, place)| {
-                place.copy_from_slice(row(arrival));
-                place[..4].copy_from_slice(&y.to_le_bytes());
-                place[4..8].copy_from_slice(&x.to_le_bytes());
-                Item { origin: Origin::of(row(arrival)), cell: [z, y.into(), x.into()] }
-            }));
+            collector.expect(call.iter().zip(places).map(
+                |(arrival @ &Arrival { y, x, .. }, place)| {
+                    place.copy_from_slice(row(arrival));
+                    place[..4].copy_from_slice(&y.to_le_bytes());
+                    place[4..8].copy_from_slice(&x.to_le_bytes());
+                    Item { origin: Origin::of(row(arrival)), cell: [z, y.into(), x.into()] }
+                },
+            ));
             self.sandbox.set(slot::COUNT, [call.len() as i64]);
             let name = |item: usize| {
                 let origin = Origin::of(row(&call[item.min(call.len() - 1)]));

@@ -73,8 +73,8 @@ class ModelLower(lowering.Lower):
     def lower_expr(self, resty: Any, expr: ir.Expr) -> Any:
         subject = {"call": "func", "getattr": "value", "iternext": "value", "getiter": "value"}
         subject |= {"getitem": "value", "static_getitem": "value"}
-        var = getattr(expr, subject[expr.op]) if expr.op in subject else None
-        kind = self.typeof(var.name) if var else None
+        var: Any = getattr(expr, subject[expr.op]) if expr.op in subject else None
+        kind: Any = self.typeof(var.name) if var else None
         if not (isinstance(kind, View) or kind == self.views.cells):
             return super().lower_expr(resty, expr)
         if expr.op == "getiter":
@@ -111,7 +111,7 @@ class ModelLower(lowering.Lower):
 
     def _numbers(self, variables: list[ir.Var], to: types.Type) -> list[Value]:
         """The values of numbers and of tuples of numbers, in one list."""
-        found = []
+        found: list[tuple[Any, Any]] = []
         for var in variables:
             value, kind = self.loadvar(var.name), self.typeof(var.name)
             if isinstance(kind, types.BaseTuple):

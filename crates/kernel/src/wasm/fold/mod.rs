@@ -130,7 +130,11 @@ impl Collector {
         #[cfg(target_arch = "x86_64")]
         if let Some(proof) = vectors::Avx512::detect() {
             #[target_feature(enable = "avx512f,avx512dq,avx512vl")]
-            fn wide(collector: &mut Collector, v: impl Vectors, log: &[Word]) -> Result<(), Failure> {
+            fn wide(
+                collector: &mut Collector,
+                v: impl Vectors,
+                log: &[Word],
+            ) -> Result<(), Failure> {
                 collector.read_with(v, log)
             }
             // SAFETY: the processor has those features.
@@ -146,7 +150,8 @@ impl Collector {
             let header = u64::from_le_bytes(first);
             let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
             let size = sizes.get(usize::from(kind)).filter(|_| item < self.items.len());
-            let (words, rest) = size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
+            let (words, rest) =
+                size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
             if kind != record::STATISTICS
                 && let Keep::Combined(lanes) = &mut self.keep
                 && let Some((sums, mut target)) = lanes.around(self.items[item].cell)

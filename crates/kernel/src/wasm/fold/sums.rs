@@ -83,7 +83,8 @@ impl Sums {
         let (fields, first_cell) = (self.scales.len(), target.centre[2] - self.reach[2]);
         // Without the cells beyond the region, the padding after each row stays zero.
         let along_x = &along_x[..(cells.end as i64 - first_cell) as usize];
-        let mut lines = cells.start * fields / LINE_LANES..(cells.end * fields).div_ceil(LINE_LANES);
+        let mut lines =
+            cells.start * fields / LINE_LANES..(cells.end * fields).div_ceil(LINE_LANES);
         while !lines.is_empty() {
             let lane = lines.start * LINE_LANES;
             let strip = Strip {
@@ -139,7 +140,8 @@ impl Sums {
             let gz = v.splat(f64::from_le_bytes(gz));
             for (y, &gy) in along_y.iter().enumerate() {
                 // SAFETY: `span` was checked, and it ends with the last row's lines.
-                let row: &mut [Line<i64>; LINES] = unsafe { &mut *rows.add(y * strip.row_lanes).cast() };
+                let row: &mut [Line<i64>; LINES] =
+                    unsafe { &mut *rows.add(y * strip.row_lanes).cast() };
                 let gzy = v.multiply(gz, v.splat(f64::from_le_bytes(gy)));
                 for n in 0..LINES {
                     v.accumulate(&mut row[n], v.multiply(v.multiply(gzy, gx[n]), scaled[n]));

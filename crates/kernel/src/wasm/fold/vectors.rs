@@ -158,7 +158,10 @@ mod avx512 {
         fn accumulate(self, lanes: &mut Line<i64>, values: __m512d) {
             // SAFETY: `self` proves the instructions, and `lanes` is a whole vector.
             unsafe {
-                let sums = _mm512_add_epi64(_mm512_loadu_epi64(lanes.as_ptr()), _mm512_cvtpd_epi64(values));
+                let sums = _mm512_add_epi64(
+                    _mm512_loadu_epi64(lanes.as_ptr()),
+                    _mm512_cvtpd_epi64(values),
+                );
                 _mm512_storeu_epi64(lanes.as_mut_ptr(), sums);
             }
         }
