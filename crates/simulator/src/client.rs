@@ -21,6 +21,8 @@ pub(crate) struct Clients {
     retrying: usize,
     /// Whether the random workload goes on.
     pub active: bool,
+    /// A host that clients have learned to avoid.
+    pub shunned: Option<HostId>,
     /// Numbers the names of simulations, batches and tags.
     pub last_name: u64,
 }
@@ -67,8 +69,9 @@ impl World {
 
     /// Sends a request to one node after another, up to `attempts` times.
     pub(crate) fn persist(&mut self, request: Request, attempts: u32, then: Then) {
-        let host = self.pick(self.hosts()).expect("some host is left");
-        let patience = self.between(if self.clients.active { 100..25_600 } else { 30_000..60_000 });
+        let hosts = self.hosts().into_iter().filter(|&host| Some(host) != self.clients.shunned);
+        let host = self.pick(hosts.collect::<Vec<_>>()).expect("some host is left");
+        let patience = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
         let retry = request.clone();
         let next = move |world: &mut World, reply: Reply| match attempts {
             2.. if !is_final(&reply) => {

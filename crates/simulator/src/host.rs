@@ -77,11 +77,13 @@ impl Slowness {
 }
 
 impl HostId {
-    pub(crate) fn address(self) -> SocketAddr {
+    /// Where other nodes reach it.
+    pub fn address(self) -> SocketAddr {
         SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
     }
 
-    pub(crate) fn at(address: SocketAddr) -> HostId {
+    /// The inverse of [`HostId::address`].
+    pub fn at(address: SocketAddr) -> HostId {
         HostId(address.port().into())
     }
 }

@@ -265,6 +265,25 @@ impl Nemesis {
     }
 }
 
+/// Gives `host` a fault that does not end by itself.
+pub(crate) fn afflict(world: &mut World, host: HostId) {
+    let (kind, all) = (world.rng.u32(..10), world.hosts());
+    let other = Vec::from_iter(world.pick(all.clone()));
+    world.trace(format_args!("fault: lasting fault {kind} at {host}, with {other:?}"));
+    match kind {
+        0 => world.kill(host),
+        1 => world.cut_power(host),
+        2 => world.set_paused(host, true),
+        3 => world.cut(&[host], &all),
+        4 => world.cut(&all, &[host]),
+        5 => world.cut(&[host], &other),
+        6 => world.fail_disk(host, Some(Failure::Flushes)),
+        7 => world.set_disk_full(host, true),
+        8 => world.set_starved(host, true),
+        _ => world.set_slowness(host, Slowness { processor: 100, disk: 100, link: 10 }),
+    }
+}
+
 /// A node that could not open its disk meanwhile is started again.
 fn mend_disk(world: &mut World, host: HostId) {
     world.fail_disk(host, None);

@@ -9,7 +9,7 @@ use stratus_protocol::{Error, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
-use crate::nemesis::{Nemesis, staying_machines};
+use crate::nemesis::{Nemesis, afflict, staying_machines};
 
 /// Longer than a node keeps anything that it might be asked for again.
 const QUIET: Duration = Duration::from_secs(70);
@@ -65,8 +65,8 @@ impl World {
         self.recover();
     }
 
-    /// Heals every fault, and requires that all is there, that work goes on, and that nothing is
-    /// left once everything is deleted.
+    /// Heals every fault, and requires that all is there, that work goes on, even round one node
+    /// that stays broken, and that nothing is left once everything is deleted.
     pub fn recover(&mut self) {
         self.trace(format_args!("healing"));
         self.clients.active = false;
@@ -78,25 +78,44 @@ impl World {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
-        for sim in self.simulations() {
-            match self.exercise(sim) {
-                Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => {}
-                Err(error) => Promise::Progress.broken(format_args!("{error:?} after healing")),
-            }
+        self.exercise_all();
+        self.await_repair();
+        if staying_machines(self, &[]) >= 3 && self.consensus.seated().count() >= 3 {
+            let victims = [self.pick(self.hosts()), self.leader()];
+            let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);
+            self.clients.shunned = Some(victim);
+            afflict(self, victim);
+            self.exercise_all();
+            self.clients.shunned = None;
+            self.heal();
         }
-        for _ in 0..180 {
-            if !self.is_repaired() {
-                self.pass(Duration::from_secs(1));
-            }
-        }
-        let (is_repaired, ledger) = (self.is_repaired(), self.describe_ledger());
-        Promise::Durable.require(is_repaired, format_args!("copies were not rebuilt in {ledger}"));
         loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
             self.pass(QUIET);
             // A request to create one can take effect long after its client has given up.
             if self.simulations().is_empty() {
                 return self.check_nothing_is_left();
+            }
+        }
+    }
+
+    /// Waits until what cannot be recomputed has all its copies again.
+    pub fn await_repair(&mut self) {
+        for _ in 0..180 {
+            if self.is_repaired() {
+                return;
+            }
+            self.pass(Duration::from_secs(1));
+        }
+        Promise::Durable
+            .broken(format_args!("copies were not rebuilt in {}", self.describe_ledger()));
+    }
+
+    fn exercise_all(&mut self) {
+        for sim in self.simulations() {
+            match self.exercise(sim) {
+                Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => {}
+                Err(error) => Promise::Progress.broken(format_args!("{error:?} after healing")),
             }
         }
     }

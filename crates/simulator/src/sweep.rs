@@ -1,12 +1,11 @@
 //! Many seeds, on several threads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Mutex;
 
 use crate::{Violation, simulate};
 
-/// What a range of seeds came to.
+/// What some seeds came to.
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// The seeds that failed, in order.
@@ -16,7 +15,11 @@ pub struct Sweep {
 }
 
 /// Runs `seeds` on `threads` threads, but starts no more once `most_violations` have failed.
-pub fn sweep(seeds: Range<u64>, threads: usize, most_violations: usize) -> Sweep {
+pub fn sweep(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    most_violations: usize,
+) -> Sweep {
     let shared = Mutex::new((seeds, Sweep::default()));
     let lock = || shared.lock().expect("nothing panics under this lock");
     let next_seed = || {

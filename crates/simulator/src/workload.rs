@@ -161,7 +161,7 @@ impl World {
         let mut definition = (*parent.definition).clone();
         definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
         let without = parent.batches.keys().filter(|_| self.one_in(5)).cloned().collect();
-        let name = format!("{}-of-{}", self.new_name("fork"), parent.id);
+        let name = self.new_name("fork");
         Request::Fork(Fork { parent: parent.id, iteration, name, without, definition })
     }
 

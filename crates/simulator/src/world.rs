@@ -83,6 +83,16 @@ impl World {
         }
     }
 
+    /// Sets what nodes are told of their memory and disk, from their next start.
+    pub fn set_budgets(&mut self, memory_bytes: u64, disk_bytes: u64) {
+        self.pace = Pace { memory_bytes, disk_bytes, ..self.pace };
+    }
+
+    /// The bytes that the store on `host` has in use, or 0 if no node runs there.
+    pub fn stored_bytes(&self, host: HostId) -> u64 {
+        self[host].process.as_ref().map_or(0, |process| process.store.usage().used_bytes)
+    }
+
     /// Starts one node on each of `machines`, which may repeat. The first founds the cluster.
     pub fn found(&mut self, machines: impl IntoIterator<Item = usize>) {
         machines.into_iter().for_each(|machine| _ = self.install(machine));

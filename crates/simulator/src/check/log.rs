@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Presence, Run, Simulation};
+use stratus_protocol::ledger::{Ack, Cause, Fork, Presence, Run, Simulation};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Promise, Seen, reference};
@@ -39,7 +39,7 @@ impl World {
     /// A fork starts with its parent's batches, but for those left out and those that have expired.
     fn check_origin(&mut self, sim: &Simulation) -> Seen {
         self.oracle.origins.insert(sim.id, sim.clone());
-        let Some(without) = self.oracle.left_out.get(&sim.name) else {
+        let Some(Fork { parent, without, .. }) = self.oracle.forks.get(&sim.name) else {
             let cells =
                 Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
             self.oracle.states.insert(sim.base, cells);
@@ -47,9 +47,7 @@ impl World {
         };
         self.marks.insert("a simulation was forked");
         let (from, name) = (sim.base.iteration, &sim.name);
-        let parent = name.rsplit_once("-of-").and_then(|(_, id)| id.parse().ok()).map(SimId);
-        let parent = parent.and_then(|id| self.oracle.simulations.get(&id));
-        let parent = parent.expect("a fork's name ends with its parent's id");
+        let parent = &self.oracle.simulations[parent];
         for (id, ack) in &parent.batches {
             let last = sim.definition.last_iteration(ack.first_iteration);
             let may_have_expired = ack.first_iteration > from + 1 && last <= parent.oldest;

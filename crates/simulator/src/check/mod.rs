@@ -18,7 +18,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use stratus_grid::Cells;
-use stratus_protocol::ledger::{Ack, Member, Simulation};
+use stratus_protocol::ledger::{Ack, Fork, Member, Simulation};
 use stratus_protocol::{Iteration, SimId, StateId};
 
 pub(crate) use replies::Circumstances;
@@ -56,8 +56,8 @@ pub(crate) struct Oracle {
     asked_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
-    /// The batches that clients have asked forks to leave out, by the fork's name.
-    left_out: BTreeMap<String, Vec<String>>,
+    /// The forks that clients have asked for, by name.
+    forks: BTreeMap<String, Fork>,
     /// The members and simulations as of the entry before.
     members: Vec<Member>,
     simulations: BTreeMap<SimId, Seen>,

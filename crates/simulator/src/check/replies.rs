@@ -45,9 +45,7 @@ impl World {
                 *asked = *until.max(asked);
             }
             Request::Delete { sim } => oracle.doomed.push(*sim),
-            Request::Fork(fork) => {
-                _ = oracle.left_out.insert(fork.name.clone(), fork.without.clone())
-            }
+            Request::Fork(fork) => _ = oracle.forks.insert(fork.name.clone(), fork.clone()),
             _ => {}
         }
         let sim = subject(request).0.and_then(|sim| self.ledger().simulations.get(&sim));

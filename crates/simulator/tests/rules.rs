@@ -1,0 +1,274 @@
+//! The rules that close known holes in the design, each driven into its hole by hand.
+//!
+//! The checkers run throughout, so every commit and read here is also compared with the reference.
+
+#![allow(clippy::unwrap_used)]
+
+mod scene;
+
+use scene::{SECOND, Scene, each_seed};
+use stratus_protocol::ledger::{Fork, Presence};
+use stratus_protocol::{Error, Request, Response};
+use stratus_simulator::model::{ENDLESS, POISON, with_last_value};
+use stratus_simulator::{HostId, Slowness};
+
+#[test]
+fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |it| it.model.lifetime = Some(4));
+        let crowd = scene.rows(1).repeat(8000);
+        scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+        scene.start_running(4);
+        let plan = scene.head().open[0].plan.clone();
+        let divided = plan.assignments.iter().find(|it| it.shards.len() > 1).unwrap();
+        let (helper, opened) = (scene.host_of(divided.shards[1]), scene.simulation().opened);
+        scene.world.set_paused(helper, true);
+        assert!(scene.observe("late").first_iteration > opened);
+        scene.world.add_host(9);
+        scene.world.run(scene.sim, 8).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn rule_2_nothing_opens_unasked_and_a_resent_batch_keeps_its_first_iteration() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+        scene.world.run(scene.sim, 5).unwrap();
+        scene.world.pass(10 * SECOND);
+        let rows = scene.rows(10);
+        let ack = scene.world.observe(scene.sim, "batch", rows.clone()).unwrap();
+        assert_eq!(ack.first_iteration, 6);
+        scene.world.run(scene.sim, 55).unwrap();
+        scene.world.until("the batch is freed", |world| world.ledger().parcels.is_empty());
+        assert_eq!(scene.world.observe(scene.sim, "batch", rows), Ok(ack));
+        scene.world.run(scene.sim, 57).unwrap();
+    });
+}
+
+#[test]
+fn rule_3_one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 20).unwrap();
+        let head = scene.world.ledger().head(scene.sim).unwrap().0;
+        scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
+        scene.world.replace_disk(HostId(seed as usize % 3), None);
+        scene.world.heal();
+        scene.world.read(scene.sim, 20).unwrap();
+        assert!(scene.world.ledger().runs.keys().eq([&head]), "something was recomputed");
+        scene.world.run(scene.sim, 22).unwrap();
+    });
+}
+
+#[test]
+fn rule_3_an_upload_is_kept_until_the_log_gives_it_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        scene.world.pass(5 * SECOND);
+        let (origin, leader) = (scene.follower(), scene.world.leader().unwrap());
+        let before = scene.stored_bytes_but(origin);
+        scene.world.cut(&[origin], &[leader]);
+        let batch =
+            Request::Observe { sim: scene.sim, id: "lost".into(), rows: scene.rows(5).into() };
+        assert!(scene.world.call_once(origin, batch, 4 * SECOND).is_none());
+        scene.world.cut_power(origin);
+        scene.world.pass(SECOND);
+        assert!(scene.stored_bytes_but(origin) > before && scene.member(origin).is_alive());
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn rule_4_a_node_back_with_an_old_disk_is_listed_only_for_what_it_has() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let host = scene.follower();
+        scene.world.run(scene.sim, 3).unwrap();
+        let (old, before) = (scene.world.back_up(host), scene.member(host));
+        scene.observe("batch");
+        scene.world.run(scene.sim, 9).unwrap();
+        scene.world.replace_disk(host, Some(old));
+        scene.world.start(host);
+        scene.world.until("it is back", |world| world.is_ready(host));
+        let after = scene.member(host);
+        assert!(after.id == before.id && after.incarnation > before.incarnation);
+        assert!(scene.world.ledger().parcels.values().all(|it| !it.holders.contains(&after.id)));
+        scene.world.await_repair();
+    });
+}
+
+/// That it does not vote either is shown by the consensus crate's own simulation.
+#[test]
+fn rule_5_a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_it_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (host, all) = (scene.world.leader().unwrap(), scene.world.hosts());
+        scene.world.run(scene.sim, 2).unwrap();
+        scene.world.kill(host);
+        scene.world.run(scene.sim, 4).unwrap();
+        scene.world.cut(&all, &[host]);
+        scene.world.start(host);
+        let newest = Request::Pin { sim: scene.sim, iteration: None };
+        let reply = scene.world.call_once(host, newest.clone(), 60 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::Unavailable(_)))) && !scene.world.is_ready(host));
+        scene.world.heal();
+        let reply = scene.world.call_once(host, newest, 60 * SECOND);
+        assert!(matches!(reply, Some(Ok(Response::Iteration(4)))));
+    });
+}
+
+#[test]
+fn rule_6_halos_that_went_to_a_paused_node_are_asked_for_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.start_running(30);
+        let (host, sim) = (scene.follower(), scene.sim);
+        // The others run as far ahead of it as the window allows, and then it stops altogether.
+        scene.world.set_slowness(host, Slowness { processor: 100, disk: 100, link: 1 });
+        scene.world.pass(SECOND / 10);
+        scene.world.set_paused(host, true);
+        scene.world.until("the run ends", |it| it.ledger().simulations[&sim].committed == Some(30));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn rule_7_a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_batch() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        scene.observe("good");
+        scene.world.run(scene.sim, 3).unwrap();
+        let bad = with_last_value(scene.rows(5), [POISON, ENDLESS][seed as usize % 2]);
+        scene.world.observe(scene.sim, "bad", bad).unwrap();
+        assert!(matches!(scene.world.run(scene.sim, 10), Err(Error::Failed(_))));
+        assert_eq!(scene.simulation().halt.as_ref().unwrap().iteration, 4);
+        let rows = scene.rows(5);
+        assert!(matches!(scene.world.observe(scene.sim, "more", rows), Err(Error::Failed(_))));
+        let fork = Fork { without: vec!["bad".into()], ..scene.fork(3) };
+        let Ok(Response::Simulation(child)) = scene.world.call(Request::Fork(fork)) else {
+            panic!()
+        };
+        scene.world.run(child, 10).unwrap();
+        scene.world.read(scene.sim, 3).unwrap();
+    });
+}
+
+#[test]
+fn rule_7_one_machine_that_runs_out_of_time_stops_nothing() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        scene.world.set_starved(HostId(seed as usize % 4), true);
+        scene.world.run(scene.sim, 10).unwrap();
+    });
+}
+
+#[test]
+fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 3 * Scene::STATE_BYTES, |_| {});
+        for iteration in 1..=8 {
+            scene.world.run(scene.sim, iteration).unwrap();
+            scene.world.call(Request::Pin { sim: scene.sim, iteration: None }).unwrap();
+        }
+        scene.world.pass(SECOND);
+        assert!(scene.simulation().pins.keys().eq(&[7, 8]));
+        scene.world.read(scene.sim, 3).unwrap();
+        let sim = scene.sim;
+        scene.world.until("leases lapse", |it| it.ledger().simulations[&sim].pins.is_empty());
+        scene.world.run(sim, 51).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        assert!(matches!(scene.world.read(sim, 3), Err(Error::Expired(_))));
+    });
+}
+
+#[test]
+fn rule_8_a_damaged_block_is_never_served() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.run(scene.sim, 10).unwrap();
+        scene
+            .world
+            .call(Request::Tag { sim: scene.sim, tag: "ten".into(), iteration: 10 })
+            .unwrap();
+        scene.world.run(scene.sim, 12).unwrap();
+        scene.world.pass(5 * SECOND);
+        scene.world.flip_bits(HostId(seed as usize % 3), 2000);
+        scene.world.read(scene.sim, 10).unwrap();
+        scene.world.await_repair();
+    });
+}
+
+#[test]
+fn rule_9_the_window_shrinks_to_fit_the_disk() {
+    each_seed(|seed| {
+        let widest_window = |disk_bytes| {
+            let mut scene = Scene::with_disk(seed, 3, disk_bytes, |_| {});
+            let (sim, mut widest) = (scene.sim, 0);
+            scene.start_running(20);
+            scene.world.until("the run ends", |world| {
+                let (_, head) = world.ledger().head(sim).unwrap();
+                widest = head.open.len().max(widest);
+                head.done == 20
+            });
+            widest
+        };
+        assert_eq!(widest_window(3 * Scene::STATE_BYTES), 1);
+        assert!(widest_window(1 << 30) > 1);
+    });
+}
+
+#[test]
+fn a_commit_whose_two_copies_are_destroyed_is_recomputed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 12).unwrap();
+        let state = scene.simulation().state(12);
+        for node in scene.world.ledger().checkpoints[&state].holders(0).into_iter().take(2) {
+            scene.world.destroy(scene.host_of(node));
+        }
+        scene.world.read(scene.sim, 12).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        let host = scene.follower();
+        scene.world.set_disk_full(host, true);
+        scene.world.call(Request::Run { sim: scene.sim, until: 5 }).unwrap();
+        let (node, sim) = (scene.member(host).id, scene.sim);
+        scene.world.until("it is late", |it| it.ledger().member(node).presence != Presence::Up);
+        scene.world.call_once(host, Request::Sync, 60 * SECOND).unwrap().unwrap();
+        let batch = Request::Observe { sim, id: "batch".into(), rows: scene.rows(5).into() };
+        let reply = scene.world.call_once(host, batch, 60 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("disk")));
+        scene.world.read(sim, 0).unwrap();
+        scene.world.heal();
+        scene.world.until("the run ends", |it| it.ledger().simulations[&sim].committed == Some(5));
+    });
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(10));
+        let sim = scene.sim;
+        scene.observe("batch");
+        scene.world.run(sim, 5).unwrap();
+        scene.world.call(Request::Pin { sim, iteration: Some(5) }).unwrap();
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.read(sim, 5).unwrap();
+        for request in
+            [Request::Tag { sim, tag: "five".into(), iteration: 5 }, Request::Fork(scene.fork(5))]
+        {
+            assert!(matches!(scene.world.call(request), Err(Error::Expired(_))));
+        }
+    });
+}

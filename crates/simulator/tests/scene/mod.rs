@@ -1,0 +1,104 @@
+//! A healthy cluster with one simulation in it, from which each scenario starts.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use stratus_grid::{Dtype, Field, Grid, Schema};
+use stratus_kernel::{Fold, Reach};
+use stratus_protocol::ledger::{Ack, Definition, Fork, Member, Run, Simulation};
+use stratus_protocol::{Iteration, NodeId, Request, SimId};
+use stratus_simulator::{HostId, World, model};
+
+pub const SECOND: Duration = Duration::from_secs(1);
+
+pub struct Scene {
+    pub world: World,
+    pub sim: SimId,
+    rng: Rng,
+}
+
+/// Each seed has other speeds of network, disk and processor, and so another order of events.
+pub fn each_seed(scenario: impl Fn(u64)) {
+    (0..6).inspect(|seed| println!("seed {seed}")).for_each(scenario);
+}
+
+impl Scene {
+    pub const STATE_BYTES: u64 = 24 * 24 * 8;
+
+    pub fn new(seed: u64, machines: usize, adjust: impl Fn(&mut Definition)) -> Scene {
+        Scene::with_disk(seed, machines, 1 << 30, adjust)
+    }
+
+    pub fn with_disk(
+        seed: u64,
+        machines: usize,
+        disk_bytes: u64,
+        adjust: impl Fn(&mut Definition),
+    ) -> Scene {
+        let (mut world, mut rng) = (World::new(seed), Rng::with_seed(seed));
+        world.set_budgets(1 << 30, disk_bytes);
+        world.found(0..machines);
+        let voters = if machines == 4 { 3 } else { machines };
+        world.until("the cluster has formed", |world| {
+            world.ledger().voters.len() == voters
+                && world.hosts().iter().all(|&it| world.is_ready(it))
+        });
+        let mut definition = model::random_definition(&mut rng);
+        (definition.grid, definition.retention) =
+            (Grid::new([1, 24, 24], [false, true, false]).unwrap(), 0);
+        let model = &mut definition.model;
+        model.state = Schema(vec![Field { name: "value".into(), dtype: Dtype::I8 }]);
+        model.reach = Reach { emit: [0, 1, 1], read: [0, 1, 1], neighbours: [0, 1, 1] };
+        (model.ordered, model.transition[0].fold, model.lifetime) = (false, Fold::Sum(1.0), None);
+        adjust(&mut definition);
+        Scene { sim: world.create(definition), world, rng }
+    }
+
+    pub fn simulation(&self) -> &Simulation {
+        &self.world.ledger().simulations[&self.sim]
+    }
+
+    pub fn head(&self) -> &Run {
+        self.world.ledger().head(self.sim).unwrap().1
+    }
+
+    pub fn member(&self, host: HostId) -> Member {
+        let members = self.world.ledger().members.iter();
+        members.rev().find(|member| member.address == host.address()).unwrap().clone()
+    }
+
+    pub fn host_of(&self, node: NodeId) -> HostId {
+        HostId::at(self.world.ledger().member(node).address)
+    }
+
+    pub fn follower(&self) -> HostId {
+        self.world.hosts().into_iter().find(|&host| Some(host) != self.world.leader()).unwrap()
+    }
+
+    pub fn stored_bytes_but(&self, left_out: HostId) -> u64 {
+        let others = self.world.hosts().into_iter().filter(|&host| host != left_out);
+        others.map(|host| self.world.stored_bytes(host)).sum()
+    }
+
+    pub fn rows(&mut self, count: usize) -> Vec<u8> {
+        let grid = self.simulation().definition.grid;
+        model::random_rows(&mut self.rng, &grid, count)
+    }
+
+    pub fn observe(&mut self, id: &str) -> Ack {
+        let rows = self.rows(30);
+        self.world.observe(self.sim, id, rows).unwrap()
+    }
+
+    /// Returns as soon as an iteration is open.
+    pub fn start_running(&mut self, until: Iteration) {
+        let sim = self.sim;
+        self.world.call(Request::Run { sim, until }).unwrap();
+        self.world.until("it opens", |it| !it.ledger().head(sim).unwrap().1.open.is_empty());
+    }
+
+    pub fn fork(&self, iteration: Iteration) -> Fork {
+        let (parent, definition) = (self.sim, (*self.simulation().definition).clone());
+        Fork { parent, iteration, name: "fork".into(), without: Vec::new(), definition }
+    }
+}

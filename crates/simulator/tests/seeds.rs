@@ -1,0 +1,50 @@
+//! Random clusters under random faults. `make soak` runs many more.
+
+use stratus_simulator::{simulate, sweep};
+
+/// A seed draws the same cluster, clients and kinds of fault for ever, but the moments at which
+/// they meet shift whenever the protocol's timing does. So what each found is also a scenario.
+const ONCE_FAILED: &[u64] =
+    &[3, 8, 16, 19, 30, 32, 40, 44, 48, 49, 51, 53, 189, 245, 419, 488, 622, 1353];
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn every_promise_is_kept_and_the_rare_paths_are_reached() {
+    let sweep = sweep(0..200, cores(), 1);
+    assert_eq!(sweep.violations, []);
+    let rare = [
+        "a client was held back",
+        "a deposed leader proposed",
+        "a model failed",
+        "a node drained and left",
+        "a node was cut off",
+        "a node was given up for dead",
+        "a process ended during a write",
+        "a proposal was late",
+        "a proposal was lost",
+        "a read found rot",
+        "a simulation was forked",
+        "a write failed",
+        "an anchor expired",
+        "observations were divided",
+        "scrubbing found rot",
+        "the newest commit was recomputed",
+        "two machines were damaged",
+    ];
+    for mark in rare {
+        assert!(sweep.marks.contains_key(mark), "there was no run in which {mark}");
+    }
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    assert_eq!(sweep(ONCE_FAILED.iter().copied(), cores(), 1).violations, []);
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    (0..4).for_each(|seed| assert_eq!(simulate(seed, false), simulate(seed, false)));
+}
