@@ -227,7 +227,9 @@ impl Coordinator {
         self.outlines.review(cx, self, ledger);
         if is_tick {
             let mut watch = self.watch.borrow_mut();
-            decisions.extend(watch.judge(ledger, now));
+            let tallies = tracks.values().flat_map(|track| track.tallies.values());
+            let outdone: Vec<_> = tallies.flat_map(tally::Tally::outdone).collect();
+            decisions.extend(watch.judge(ledger, &outdone, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
             decisions.extend(self.course.borrow_mut().steer(ledger, now));
         }

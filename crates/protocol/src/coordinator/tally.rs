@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 use stratus_grid::Block;
 use stratus_kernel::Failure;
-use stratus_planner::{Measurement, Plan};
+use stratus_planner::{Measurement, NodeId, Plan};
 
 use crate::Ledger;
 use crate::ledger::{Commit, Holders, Placement, Summary, Witness};
@@ -57,6 +57,15 @@ impl Tally {
                 || ledger.vouch(witnesses).len() >= 2 && !self.receipts.contains_key(block)
         });
         self.alarm.clone().or(established.map(|(_, (failure, _))| failure.message.clone()))
+    }
+
+    /// The nodes that ran out of time or memory on a block which another has computed.
+    pub fn outdone(&self) -> impl Iterator<Item = NodeId> {
+        self.failures.iter().flat_map(|(block, (_, failed))| {
+            let succeeded = self.receipts.get(block).map(|(_, witnesses)| witnesses);
+            let outdone = move |it: &&Witness| succeeded.is_some_and(|others| !others.contains(it));
+            failed.iter().filter(outdone).map(|&(node, _)| node)
+        })
     }
 
     /// The commit, if every block has matching receipts that stand from two machines.

@@ -93,7 +93,8 @@ impl Watch {
             && self.unchanged_for(member, now) < ABSENCE_TO_REPLAN
     }
 
-    pub fn judge(&mut self, ledger: &Ledger, now: Time) -> Vec<Decision> {
+    /// The nodes in `outdone` cannot take steps that others can.
+    pub fn judge(&mut self, ledger: &Ledger, outdone: &[NodeId], now: Time) -> Vec<Decision> {
         self.keep_time(ledger, now);
         let reports = self.nodes.values().filter_map(|watched| watched.report.as_ref());
         self.pace.review(ledger, reports, now);
@@ -105,6 +106,10 @@ impl Watch {
             verdict
                 .into_iter()
                 .for_each(|(_, presence)| *presence = Presence::Late(Cause::Cut).max(*presence));
+        }
+        for (_, presence) in verdicts.iter_mut().filter(|(member, _)| outdone.contains(&member.id))
+        {
+            *presence = Presence::Late(Cause::Slow).max(*presence);
         }
         keep_two_machines(&mut verdicts);
         verdicts.retain(|(member, presence)| member.presence != *presence);

@@ -39,6 +39,12 @@ impl Stage {
             if left.is_empty() {
                 return;
             }
+            // A second try leans on no other node's shard, which may be what failed.
+            for duty in &mut left {
+                if let Duty::Step(_, shards) = duty {
+                    *shards = 0;
+                }
+            }
             self.cx.rt.sleep(RETRY).await;
         }
     }
@@ -111,10 +117,12 @@ impl Stage {
                 shelf.attempts.borrow_mut().insert((id, share), totals);
             }
             Duty::Step(block, shards) => {
-                let stepped = async {
-                    let totals = self.totals(block, shards).await?;
-                    self.step(block, inputs.await?, totals).await
-                };
+                let totals = self.totals(block, shards).await;
+                // One starved machine must not count twice, as itself and through this node.
+                if totals.as_ref().is_err_and(|failure| !failure.certain) {
+                    return;
+                }
+                let stepped = async { self.step(block, inputs.await?, totals?).await };
                 if let Err(failure) = stepped.await {
                     self.report(BlockResult::Failure(block, failure.clone()));
                     self.cx.outbox.hurry();
