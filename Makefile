@@ -7,7 +7,7 @@ export PATH := $(BIN):$(PATH)
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: test lint demo bench soak launchers setup
+.PHONY: browser test lint demo bench soak launchers setup
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -39,6 +39,11 @@ launchers: EXTRA_GROUPS = --extra ray
 launchers: setup
 	which slurmd slurmctld || { apt-get update && apt-get install -y slurmctld slurmd slurm-client; }
 	$(BIN)/pytest -m launchers $(ARGS)
+
+## Test the dashboard in Chromium, which must be installed.
+browser: EXTRA_GROUPS = --group browser
+browser: setup
+	$(BIN)/pytest -m browser $(ARGS)
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: $(BIN)/uv

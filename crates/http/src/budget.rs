@@ -76,6 +76,12 @@ impl Budget {
     }
 }
 
+impl Upload {
+    pub fn join(&self) -> Vec<u8> {
+        self.parts.concat()
+    }
+}
+
 impl Share {
     /// Keeps the share until `bytes` have left for the client.
     pub fn attach(self, bytes: Bytes) -> Bytes {

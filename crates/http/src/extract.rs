@@ -5,6 +5,7 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 
 use crate::Shared;
+use crate::aside::aside;
 use crate::error::{Error, Kind, Result};
 
 const MOST_JSON_BYTES: usize = 16 << 20;
@@ -33,15 +34,16 @@ impl<T: DeserializeOwned> FromRequestParts<Shared> for Query<T> {
     }
 }
 
-impl<T: DeserializeOwned> FromRequest<Shared> for Given<T> {
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Shared> for Given<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, server: &Shared) -> Result<Self> {
         let upload = server.uploads.receive(request.into_body(), MOST_JSON_BYTES).await?;
-        serde_json::from_slice(&upload.parts.concat()).map(Given).map_err(|error| {
-            Kind::Invalid
-                .says(format!("the body is not what this takes: {:.500}", error.to_string()))
-        })
+        let refusal = |error: serde_json::Error| {
+            let why = error.to_string();
+            Kind::Invalid.says(format!("the body is not what this route takes: {why:.500}"))
+        };
+        aside(move || serde_json::from_slice(&upload.join()).map(Given).map_err(refusal)).await
     }
 }
 

@@ -7,6 +7,7 @@
 //! `routes` lists every route with the role that it needs. Start there.
 
 mod access;
+mod aside;
 pub mod batch;
 mod budget;
 mod cluster;
@@ -62,8 +63,7 @@ pub async fn serve(listener: TcpListener, node: Handle, config: Config) -> Infal
         admin_hash: access::hash(&config.admin_token),
         decoder: config.decoder,
         uploads: Budget::new(2 * MOST_BATCH_BYTES, Duration::from_secs(2)),
-        // Zarr readers do not retry, so they wait rather than being turned away.
-        answers: Budget::new(2 * routes::MOST_WINDOW_BYTES, Duration::from_secs(120)),
+        answers: Budget::new(2 * routes::MOST_WINDOW_BYTES, routes::READERS_PATIENCE),
         traffic: metrics::Traffic::default(),
     };
     connections::accept(listener, config.tls, routes::all(Arc::new(server))).await

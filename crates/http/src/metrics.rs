@@ -69,6 +69,8 @@ pub(crate) async fn scrape(
     let mut registry = Registry::with_prefix("stratus");
     add_traffic(&mut registry, &server);
     add_counters(&mut registry, &counters);
+    let wire = ConstCounter::new(server.cluster.node.traffic().received_bytes);
+    registry.register("wire_bytes", "Bytes received from other nodes", wire);
     add_members(&mut registry, &members);
     add_simulations(&mut registry, &simulations);
     let mut text = String::new();

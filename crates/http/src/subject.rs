@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde_json::json;
 use stratus_protocol::SimId;
 use stratus_protocol::ledger::{Definition, Simulation};
 
@@ -15,14 +16,13 @@ use crate::extract::Path;
 use crate::metadata::Metadata;
 use crate::{Server, Shared};
 
-/// What this layer keeps in a definition's `attributes`.
+/// The first line of a definition's `attributes`. The second is its [`Metadata`], which can be
+/// long and is seldom needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Notes {
     /// How many of the grid's three axes its owner sees.
     pub dimensions: usize,
     pub readers: Vec<String>,
-    /// A [`Metadata`], which can be long and is seldom needed.
-    pub metadata: Box<RawValue>,
 }
 
 /// What never changes about a simulation.
@@ -40,15 +40,14 @@ pub(crate) struct Readable(pub Subject);
 pub(crate) struct Owned(pub Subject);
 
 impl Notes {
-    pub fn to_attributes(&self) -> String {
-        serde_json::to_string(self).expect("notes are plain data")
+    pub fn to_attributes(&self, metadata: &Metadata) -> String {
+        format!("{}\n{}", json!(self), json!(metadata))
     }
 }
 
 impl Subject {
     pub fn of(sim: &Simulation) -> Subject {
-        let notes =
-            serde_json::from_str(&sim.definition.attributes).expect("this layer wrote them");
+        let notes = line(sim.definition.attributes.lines().next());
         Subject { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone(), notes }
     }
 
@@ -57,7 +56,7 @@ impl Subject {
     }
 
     pub fn metadata(&self) -> Metadata {
-        serde_json::from_str(self.notes.metadata.get()).expect("it was checked at creation")
+        line(self.definition.attributes.lines().nth(1))
     }
 
     /// The entries of `all` for the axes that the owner sees.
@@ -84,6 +83,10 @@ impl Subject {
         let missing = Kind::NotFound.says(format!("there is no simulation named '{name:.200}'"));
         cluster.look(move |ledger| ledger.named(&name).map(Subject::of).ok_or(missing)).await
     }
+}
+
+fn line<T: DeserializeOwned>(text: Option<&str>) -> T {
+    text.and_then(|text| serde_json::from_str(text).ok()).expect("this layer wrote the attributes")
 }
 
 /// Puts `value` on the axes that the owner of a grid does not see.

@@ -9,11 +9,13 @@
 
 use std::ffi::OsString;
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::Stdio;
 
 use bytes::Bytes;
-use rustix::process::{Resource, Rlimit, setrlimit};
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::process::{Child, Command};
 use tokio::sync::Semaphore;
@@ -51,14 +53,10 @@ impl Decoder {
         table: &[Bytes],
     ) -> io::Result<Result<Bytes, Refusal>> {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
-        let mut child = Command::new(&self.program)
-            .arg(&self.argument)
-            .env_clear()
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::null())
-            .kill_on_drop(true)
-            .spawn()?;
+        let mut command = Command::new(&self.program);
+        command.arg(&self.argument).env_clear().kill_on_drop(true);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut child = tokio::task::spawn_blocking(move || command.spawn()).await??;
         send(&mut child, target, table).await?;
         match receive(&mut child).await {
             Ok(answer) => Ok(answer),
@@ -69,6 +67,7 @@ impl Decoder {
 
 async fn send(child: &mut Child, target: &Target, table: &[Bytes]) -> io::Result<()> {
     let mut input = child.stdin.take().expect("it was piped");
+    widen(&input);
     let mut head = Vec::new();
     write_frame(&mut head, &postcard::to_stdvec(target).map_err(io::Error::other)?)?;
     head.extend((table.iter().map(Bytes::len).sum::<usize>() as u32).to_le_bytes());
@@ -79,8 +78,15 @@ async fn send(child: &mut Child, target: &Target, table: &[Bytes]) -> io::Result
     Ok(())
 }
 
+/// The usual 64 KiB would have the two processes take turns hundreds of times for one batch.
+fn widen(_pipe: &impl AsFd) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::pipe::fcntl_setpipe_size(_pipe, 1 << 20);
+}
+
 async fn receive(child: &mut Child) -> io::Result<Result<Bytes, Refusal>> {
     let mut output = child.stdout.take().expect("it was piped");
+    widen(&output);
     match postcard::from_bytes(&receive_frame(&mut output).await?).map_err(io::Error::other)? {
         Some(refusal) => Ok(Err(refusal)),
         None => receive_frame(&mut output).await.map(Ok),
@@ -100,9 +106,6 @@ async fn receive_frame(output: &mut (impl AsyncRead + Unpin)) -> io::Result<Byte
 
 /// Decides whether a decoder that gave no answer died of its table, or was stopped from outside.
 async fn blame(mut child: Child, error: io::Error) -> io::Result<Refusal> {
-    use rustix::process::Signal;
-    use std::os::unix::process::ExitStatusExt;
-
     let status = child.wait().await?;
     let from_outside = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
     if status.signal().is_some_and(|signal| from_outside.contains(&signal)) {
@@ -125,8 +128,7 @@ pub fn run_decoder() -> io::Result<()> {
         Err(refusal) => (Some(refusal), Vec::new()),
     };
     // Standard output is buffered by lines, which would search the rows for newlines.
-    let mut output =
-        std::fs::File::from(std::os::fd::AsFd::as_fd(&io::stdout()).try_clone_to_owned()?);
+    let mut output = std::fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     write_frame(&mut output, &postcard::to_stdvec(&refusal).map_err(io::Error::other)?)?;
     write_frame(&mut output, &rows)
 }

@@ -1,5 +1,7 @@
 //! What comes out: committed iterations, pinned, tagged, and read as Zarr or as plain windows.
 
+use std::time::{Duration, Instant};
+
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response as HttpResponse};
@@ -9,8 +11,9 @@ use serde::Deserialize;
 use serde_json::json;
 use stratus_grid::{Cell, Digest, Region};
 use stratus_protocol::{Iteration, Request, Response, SimId};
+use tokio::time::sleep;
 
-use super::{Answer, done};
+use super::{Answer, brief, done};
 use crate::Shared;
 use crate::access::Caller;
 use crate::error::{Kind, Result};
@@ -19,6 +22,8 @@ use crate::subject::{Owned, Readable, Subject, on_three_axes};
 use crate::zarr::{Chunk, Store};
 
 pub(crate) const MOST_WINDOW_BYTES: usize = 256 << 20;
+/// Zarr readers do not retry, so they wait for room rather than being turned away.
+pub(crate) const READERS_PATIENCE: Duration = Duration::from_secs(120);
 const NEWEST: &str = "newest";
 
 #[derive(Deserialize)]
@@ -76,11 +81,11 @@ pub(super) async fn pin(
         }
     };
     let iteration = lease(&server, id, wanted).await?;
-    Ok(Json(json!({
+    brief(json!({
         "iteration": iteration,
         "digest": digest(&server, &caller, id, iteration).await?.to_string(),
         "zarr": format!("/v1/simulations/~{id}/iterations/{iteration}/state.zarr"),
-    })))
+    }))
 }
 
 pub(super) async fn lease(server: &Shared, sim: SimId, iteration: Option<u64>) -> Result<u64> {
@@ -95,7 +100,7 @@ pub(super) async fn zarr(
     Extension(caller): Extension<Caller>,
     Readable(sim): Readable,
     Path((name, iteration, key)): Path<(String, Iteration, String)>,
-) -> Result<HttpResponse> {
+) -> Answer {
     let Subject { id, definition, notes, .. } = &sim;
     if !name.starts_with('~') {
         let message = format!("a store's path has the simulation's id, ~{id}, and not its name");
@@ -143,7 +148,7 @@ pub(super) async fn cells(
     Readable(sim): Readable,
     Path((_, iteration)): Path<(String, Iteration)>,
     Query(window): Query<Window>,
-) -> Result<HttpResponse> {
+) -> Answer {
     let (region, field) = (window.region(&sim)?, window.field(&sim)?);
     let state = &sim.definition.model.state;
     let bytes = region.volume() * field.map_or(state.bytes(), |f| state.0[f].dtype.bytes());
@@ -174,10 +179,16 @@ async fn read(
     region: Region,
     field: Option<usize>,
 ) -> Result<Bytes> {
-    match server.cluster.ask(Request::Read { sim, iteration, region, field }).await {
-        Ok(Response::Cells(cells)) => Ok(cells),
-        Ok(_) => unreachable!("a read gives cells"),
-        Err(error) => Err(error.recast(Kind::NotFound, Kind::Expired)),
+    let started = Instant::now();
+    loop {
+        match server.cluster.ask(Request::Read { sim, iteration, region, field }).await {
+            Ok(Response::Cells(cells)) => return Ok(cells),
+            Ok(_) => unreachable!("a read gives cells"),
+            Err(error) if error.kind == Kind::Busy && started.elapsed() < READERS_PATIENCE => {
+                sleep(Duration::from_millis(20)).await;
+            }
+            Err(error) => return Err(error.recast(Kind::NotFound, Kind::Expired)),
+        }
     }
 }
 

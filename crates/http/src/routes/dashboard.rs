@@ -10,13 +10,27 @@ use crate::Shared;
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'";
 
-macro_rules! file {
-    ($path:literal, $name:literal, $kind:literal) => {
-        ($path, concat!($kind, "; charset=utf-8"), include_str!(concat!("../../dashboard/", $name)))
+macro_rules! asset {
+    ($name:literal, $kind:literal) => {
+        (concat!("/dashboard/", $name), $kind, include_str!(concat!("../../dashboard/", $name)))
     };
 }
 
-const FILES: &[(&str, &str, &str)] = &[file!("/", "index.html", "text/html")];
+/// Each one's path, type and content.
+const FILES: &[(&str, &str, &str)] = &[
+    ("/", "text/html", include_str!("../../dashboard/index.html")),
+    asset!("blocks.js", "text/javascript"),
+    asset!("canvas.js", "text/javascript"),
+    asset!("cycle.js", "text/javascript"),
+    asset!("logo.svg", "image/svg+xml"),
+    asset!("main.js", "text/javascript"),
+    asset!("maps.js", "text/javascript"),
+    asset!("node.js", "text/javascript"),
+    asset!("nodes.js", "text/javascript"),
+    asset!("page.js", "text/javascript"),
+    asset!("slice.js", "text/javascript"),
+    asset!("style.css", "text/css"),
+];
 
 pub(super) fn routes() -> Router<Shared> {
     FILES.iter().fold(Router::new(), |routes, &(path, kind, content)| {

@@ -3,7 +3,6 @@
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
-use serde_json::value::to_raw_value;
 use stratus_grid::Grid;
 use stratus_kernel::Model;
 use stratus_protocol::ledger::{Definition, Fork};
@@ -12,6 +11,7 @@ use stratus_protocol::{Iteration, Request, Response};
 use super::{Answer, commits, simulations};
 use crate::Shared;
 use crate::access::Caller;
+use crate::aside::aside;
 use crate::error::{Error, Kind, Result};
 use crate::extract::{Given, Path, check_name};
 use crate::metadata::Metadata;
@@ -51,11 +51,12 @@ pub(super) async fn create(
     Given(creation): Given<Creation>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
-    let definition = creation.define(&caller)?;
+    let is_admin = caller.is_admin();
+    let definition = aside(move || creation.define(&caller)).await?;
     match existing {
         // First, so that the owner of a simulation that an administrator favoured may resume it.
         Some((sim, _)) if *sim.definition == definition => simulations::show(&server, sim.id).await,
-        _ if definition.priority > 0 && !caller.is_admin() => {
+        _ if definition.priority > 0 && !is_admin => {
             Err(Kind::Forbidden.says("only an administrator may ask for a priority above 0"))
         }
         _ => make(&server, Request::Create { name, definition }).await,
@@ -69,7 +70,7 @@ pub(super) async fn fork(
     Given(Forking { name, iteration, without, model }): Given<Forking>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
-    let definition = inherit(&parent, &caller, model)?;
+    let definition = inherit(&parent, &caller, model);
     let iteration = match existing {
         // A repeat must mean the same commit, though the parent may have a newer one by now.
         Some((_, base)) => iteration.unwrap_or(base),
@@ -100,25 +101,22 @@ async fn make(server: &Shared, request: Request) -> Answer {
     simulations::show(server, id).await
 }
 
-fn inherit(parent: &Subject, caller: &Caller, model: Option<Model>) -> Result<Definition> {
+fn inherit(parent: &Subject, caller: &Caller, model: Option<Model>) -> Definition {
     let mut definition = Definition::clone(&parent.definition);
-    if let Some(model) = model {
-        stratus_kernel::check(&model).map_err(invalid)?;
-        definition.model = model;
-    }
+    definition.model = model.unwrap_or(definition.model);
     if !caller.may_change(&definition.owner) {
+        let notes = Notes { readers: Vec::new(), ..parent.notes };
         definition.owner = caller.user().into();
-        definition.attributes = Notes { readers: vec![], ..parent.notes.clone() }.to_attributes();
+        definition.attributes = notes.to_attributes(&parent.metadata());
     }
     if !caller.is_admin() {
         definition.priority = definition.priority.min(0);
     }
-    Ok(definition)
+    definition
 }
 
 impl Creation {
     fn define(self, caller: &Caller) -> Result<Definition> {
-        stratus_kernel::check(&self.model).map_err(invalid)?;
         let grid = self.grid()?;
         let owner = self.owner.unwrap_or_else(|| caller.user().into());
         let readers = self.readers.unwrap_or_default();
@@ -128,8 +126,8 @@ impl Creation {
             return Err(Kind::Forbidden.says("only an administrator may name another owner"));
         }
         let metadata = self.metadata.unwrap_or_default().complete(&self.shape, &self.model.state);
-        let metadata = to_raw_value(&metadata.map_err(invalid)?).map_err(invalid)?;
-        let attributes = Notes { dimensions: self.shape.len(), readers, metadata }.to_attributes();
+        let notes = Notes { dimensions: self.shape.len(), readers };
+        let attributes = notes.to_attributes(&metadata.map_err(invalid)?);
         if attributes.len() > MOST_NOTES_BYTES {
             let message = "the metadata is over 1 MiB; describe coordinates by a projection";
             return Err(Kind::TooLarge.says(message));

@@ -1,15 +1,16 @@
 //! What goes in: pieces of the initial state, and batches of observations.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
-use axum::{Extension, Json};
 use serde_json::json;
 use stratus_grid::{Region, Schema};
 use stratus_protocol::{Request, Response};
 
-use super::{Answer, done, simulations};
+use super::{Answer, brief, done, simulations};
 use crate::Shared;
 use crate::access::Caller;
+use crate::aside::{aside, render};
 use crate::batch::{MOST_BATCH_BYTES, Target};
 use crate::budget::Upload;
 use crate::error::{Kind, Result};
@@ -25,11 +26,11 @@ pub(super) async fn pieces(
 ) -> Answer {
     server.cluster.sync(caller.arrived).await?;
     let pieces = server.cluster.look(move |ledger| Ok(ledger.pieces(ledger.simulation(sim.id)?)));
-    let pieces = pieces.await?.into_iter().enumerate().map(|(index, (region, loaded))| {
+    let pieces = pieces.await?.into_iter().enumerate().map(move |(index, (region, loaded))| {
         let (low, high) = (sim.seen(region.low), sim.seen(region.high));
         json!({"index": index, "low": low, "high": high, "loaded": loaded})
     });
-    Ok(Json(json!({"pieces": pieces.collect::<Vec<_>>()})))
+    render(|| json!({"pieces": pieces.collect::<Vec<_>>()})).await
 }
 
 pub(super) async fn load(
@@ -46,12 +47,11 @@ pub(super) async fn load(
         Ok(place.map(|place| sim.definition.grid.region(place.block)))
     });
     let (region, id) = (region.await?, sim.id);
-    let checking = tokio::task::spawn_blocking(move || {
+    let checking = aside(move || {
         let cells = parts.concat();
         region.map_or(Ok(()), |region| check_piece(&sim, region, &cells)).map(|()| cells.into())
     });
-    let cells = checking.await.map_err(|_| Kind::Unavailable.says("this node is stopping"))??;
-    done(&server, Request::Load { sim: id, piece, cells }).await
+    done(&server, Request::Load { sim: id, piece, cells: checking.await? }).await
 }
 
 fn check_piece(sim: &Subject, region: Region, cells: &[u8]) -> Result<()> {
@@ -100,5 +100,5 @@ pub(super) async fn observe(
     let Response::Ack(ack) = server.cluster.ask(request).await? else {
         unreachable!("a batch gets an acknowledgment")
     };
-    Ok(Json(simulations::receipt(&id, &ack)))
+    brief(simulations::receipt(&id, &ack))
 }

@@ -11,18 +11,19 @@ mod status;
 mod tokens;
 
 use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post, put};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use stratus_protocol::ledger::Role;
 
-pub(crate) use commits::MOST_WINDOW_BYTES;
+pub(crate) use commits::{MOST_WINDOW_BYTES, READERS_PATIENCE};
 
 use crate::access::{Freshness, guard};
 use crate::error::{Kind, Result};
 use crate::{Shared, metrics};
 
-type Answer = Result<Json<Value>>;
+type Answer = Result<Response>;
 
 pub(crate) fn all(server: Shared) -> Router {
     let guarded = |role, freshness, routes: Router<Shared>| {
@@ -85,7 +86,12 @@ fn administering() -> Router<Shared> {
         .route("/v1/tokens/{name}", delete(tokens::revoke))
 }
 
+fn brief(answer: Value) -> Answer {
+    Ok(Json(answer).into_response())
+}
+
 /// Carries out a request whose success has nothing to report.
 async fn done(server: &Shared, request: stratus_protocol::Request) -> Answer {
-    server.cluster.ask(request).await.map(|_| Json(json!({})))
+    server.cluster.ask(request).await?;
+    brief(json!({}))
 }

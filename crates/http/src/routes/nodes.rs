@@ -1,14 +1,14 @@
 //! The cluster's members.
 
-use axum::Json;
 use axum::extract::State;
 use serde::Serialize;
 use serde_json::json;
 use stratus_protocol::ledger::{Cause, Ledger, Presence};
 use stratus_protocol::{NodeId, Request};
 
-use super::{Answer, done};
+use super::{Answer, brief, done};
 use crate::Shared;
+use crate::aside::render;
 use crate::extract::Path;
 
 /// A member, as the ledger has it.
@@ -59,11 +59,13 @@ pub(crate) fn listings(ledger: &Ledger) -> Vec<Listing> {
 }
 
 pub(super) async fn health(State(server): State<Shared>) -> Answer {
-    server.cluster.check_ready().map(|()| Json(json!({})))
+    server.cluster.check_ready()?;
+    brief(json!({}))
 }
 
 pub(super) async fn list(State(server): State<Shared>) -> Answer {
-    Ok(Json(json!({"nodes": server.cluster.look(|ledger| Ok(listings(ledger))).await?})))
+    let nodes = server.cluster.look(|ledger| Ok(listings(ledger))).await?;
+    render(move || json!({"nodes": nodes})).await
 }
 
 pub(super) async fn drain(State(server): State<Shared>, Path(id): Path<u32>) -> Answer {

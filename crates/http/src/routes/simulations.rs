@@ -3,17 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
-use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
-use stratus_protocol::ledger::{Ack, Halt, Simulation};
+use stratus_kernel::Model;
+use stratus_protocol::ledger::{Ack, Halt, Simulation, Summary};
 use stratus_protocol::{Iteration, Request, SimId};
 use tokio::time::sleep;
 
 use super::{Answer, done};
 use crate::Shared;
 use crate::access::Caller;
+use crate::aside::render;
 use crate::error::{Kind, Result};
 use crate::extract::{Given, Query};
 use crate::subject::{Owned, Readable, Subject};
@@ -129,9 +131,12 @@ pub(super) async fn show(server: &Shared, id: SimId) -> Answer {
         Ok(ledger.simulation(id).map(|sim| (Subject::of(sim), Standing::of(sim)))?)
     });
     let (sim, standing) = found.await.map_err(|e| e.recast(Kind::NotFound, Kind::Expired))?;
-    let mut description = outline(&sim, &standing);
-    description["metadata"] = json!(sim.metadata());
-    Ok(Json(description))
+    let description = move || {
+        let mut description = outline(&sim, &standing);
+        description["metadata"] = json!(sim.metadata());
+        description
+    };
+    render(description).await
 }
 
 pub(super) async fn list(
@@ -140,8 +145,8 @@ pub(super) async fn list(
 ) -> Answer {
     server.cluster.sync(caller.arrived).await?;
     let all = readable(&server, &caller).await?;
-    let outlines: Vec<_> = all.iter().map(|(sim, standing)| outline(sim, standing)).collect();
-    Ok(Json(json!({"simulations": outlines})))
+    let outlines = all.into_iter().map(|(sim, standing)| outline(&sim, &standing));
+    render(|| json!({"simulations": outlines.collect::<Value>()})).await
 }
 
 pub(super) async fn describe(
@@ -213,17 +218,24 @@ pub(super) async fn history(
         Ok(ledger.simulation(sim.id).map(|sim| (sim.history.clone(), sim.batches.clone()))?)
     });
     let (commits, batches) = record.await?;
-    let commits = commits.into_iter().map(|(iteration, summary)| {
-        let declared = sim.definition.model.statistics.iter().zip(summary.statistics);
-        let statistics: Map<_, _> = declared
+    render(move || chronicle(&sim.definition.model, commits, batches)).await
+}
+
+fn chronicle(
+    model: &Model,
+    commits: BTreeMap<Iteration, Summary>,
+    batches: BTreeMap<String, Ack>,
+) -> Value {
+    let commits = commits.into_iter().map(|(iteration, Summary { digest, statistics })| {
+        let statistics: Map<_, _> = (model.statistics.iter().zip(statistics))
             .map(|(each, quanta)| (each.name.clone(), json!(quanta as f64 * each.quantum)))
             .collect();
-        json!({"iteration": iteration, "digest": summary.digest.to_string(), "statistics": statistics})
+        json!({"iteration": iteration, "digest": digest.to_string(), "statistics": statistics})
     });
     let mut batches: Vec<_> = batches.into_iter().collect();
     batches.sort_by_key(|(_, ack)| ack.sequence);
-    let batches: Vec<_> = batches.iter().map(|(id, ack)| receipt(id, ack)).collect();
-    Ok(Json(json!({"commits": commits.collect::<Vec<_>>(), "batches": batches})))
+    let batches = batches.iter().map(|(id, ack)| receipt(id, ack));
+    json!({"commits": commits.collect::<Value>(), "batches": batches.collect::<Value>()})
 }
 
 pub(super) fn receipt(id: &str, ack: &Ack) -> Value {

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::extract::State;
-use axum::{Extension, Json};
 use serde_json::{Value, json};
 use stratus_protocol::ledger::Member;
 use stratus_protocol::{Activity, NodeStatus, Progress, Request, Response, Status};
@@ -15,6 +15,7 @@ use super::nodes::{Listing, listings};
 use super::simulations::{Standing, outline, readable};
 use crate::Shared;
 use crate::access::Caller;
+use crate::aside::render;
 use crate::error::{Kind, Result};
 use crate::subject::{Readable, Subject};
 
@@ -26,41 +27,52 @@ pub(super) async fn cluster(
     Extension(caller): Extension<Caller>,
 ) -> Answer {
     let view = coordinators_view(&server).await.ok();
-    let leader = view.as_ref().and_then(|view| view.leader);
-    let reports: BTreeMap<_, _> = view.iter().flat_map(|v| &v.nodes).map(|r| (r.node, r)).collect();
-    let members = server.cluster.look(|ledger| {
-        let total = |of: fn(&Member) -> u32| ledger.members.iter().map(of).sum::<u32>();
-        Ok((listings(ledger), total(|member| member.times_late), total(|member| member.times_down)))
+    let own = server.cluster.node.inspect(|own| {
+        let total = |of: fn(&Member) -> u32| own.ledger.members.iter().map(of).sum::<u32>();
+        let status = json!({
+            "node": own.id,
+            "lacking_copies": own.ledger.lacking_copies(),
+            "declared_late": total(|member| member.times_late),
+            "declared_dead": total(|member| member.times_down),
+        });
+        (status, listings(own.ledger))
     });
-    let (members, late, dead) = members.await?;
+    let (mut status, members) = own.await?;
+    status["voting"] = json!(server.cluster.node.voting().to_string());
+    let simulations = readable(&server, &caller).await?;
+    render(move || join(status, view.as_deref(), &members, &simulations)).await
+}
+
+fn join(
+    mut status: Value,
+    view: Option<&Status>,
+    members: &[Listing],
+    simulations: &[(Subject, Standing)],
+) -> Value {
+    let leader = view.and_then(|view| view.leader);
+    let reports: BTreeMap<_, _> = view.iter().flat_map(|v| &v.nodes).map(|r| (r.node, r)).collect();
     let nodes = members
         .iter()
         .map(|member| node(member, leader == Some(member.id), reports.get(&member.id).copied()));
-    let simulations = readable(&server, &caller).await?.into_iter().map(|(sim, standing)| {
+    let simulations = simulations.iter().map(|(sim, standing)| {
         let progress = view.iter().flat_map(|view| &view.simulations).find(|p| p.sim == sim.id);
-        simulation(&sim, &standing, progress)
+        simulation(sim, standing, progress)
     });
-    Ok(Json(json!({
-        "node": server.cluster.node.inspect(|view| view.id).await?,
-        "leader": leader,
-        "voting": server.cluster.node.voting().to_string(),
-        "lacking_copies": server.cluster.look(|ledger| Ok(ledger.lacking_copies())).await?,
-        "planning_s": view.as_ref().map(|view| view.planning_s),
-        "declared_late": late,
-        "declared_dead": dead,
-        "nodes": nodes.collect::<Vec<_>>(),
-        "simulations": simulations.collect::<Vec<_>>(),
-    })))
+    status["leader"] = json!(leader);
+    status["planning_s"] = json!(view.map(|view| view.planning_s));
+    status["nodes"] = nodes.collect();
+    status["simulations"] = simulations.collect();
+    status
 }
 
 pub(super) async fn blocks(State(server): State<Shared>, Readable(sim): Readable) -> Answer {
     let view = coordinators_view(&server).await?;
-    let blocks = view.simulations.iter().filter(|p| p.sim == sim.id).flat_map(|p| &p.blocks);
-    let blocks = blocks.map(|block| {
+    let progress = view.simulations.into_iter().find(|progress| progress.sim == sim.id);
+    let blocks = progress.into_iter().flat_map(|progress| progress.blocks).map(move |block| {
         let (low, high) = (sim.seen(block.region.low), sim.seen(block.region.high));
         json!({"low": low, "high": high, "node": block.runner, "cost": block.cpu_s})
     });
-    Ok(Json(json!({"blocks": blocks.collect::<Vec<_>>()})))
+    render(|| json!({"blocks": blocks.collect::<Value>()})).await
 }
 
 async fn coordinators_view(server: &Shared) -> Result<Box<Status>> {

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use stratus_protocol::Request;
 use stratus_protocol::ledger::{Role, Token};
 
-use super::{Answer, done};
+use super::{Answer, brief, done};
 use crate::Shared;
 use crate::access::{Caller, hash};
 use crate::error::Kind;
@@ -34,7 +34,7 @@ pub(super) async fn list(
         let valid = ledger.tokens.iter().filter(|(_, token)| !token.revoked);
         Ok(valid.map(|(name, token)| json!({"name": name, "role": token.role})).collect::<Vec<_>>())
     });
-    Ok(Json(json!({"tokens": tokens.await?})))
+    brief(json!({"tokens": tokens.await?}))
 }
 
 pub(super) async fn grant(
@@ -49,7 +49,7 @@ pub(super) async fn grant(
     let secret = format!("stratus_{}", BASE64_URL_SAFE_NO_PAD.encode(random));
     let token = Token { role, hash: hash(&secret), revoked: false };
     server.cluster.ask(Request::Grant { name: name.clone(), token }).await?;
-    Ok(Json(json!({"name": name, "role": role, "secret": secret})))
+    brief(json!({"name": name, "role": role, "secret": secret}))
 }
 
 pub(super) async fn revoke(State(server): State<Shared>, Path(name): Path<String>) -> Answer {

@@ -1,0 +1,134 @@
+// A simulation's cycle: how far it is, whether it will make its deadline, and if not, why.
+
+import { $, count, duration, html, median, percent, svg } from "./page.js";
+
+const RECENT_ITERATIONS = 10;
+// An iteration is held up once it has taken this many times the usual, and at least this long.
+const SLOW_FACTOR = 3;
+const SLOW_S = 1;
+
+/** A cycle is one lifetime of a batch, and is timed while it has an iteration due. */
+export function cycleOf(sim, deadlineS) {
+  const committed = sim.committed ?? 0;
+  const length = sim.model.lifetime > 1 ? sim.model.lifetime : Infinity;
+  const inside = Math.max(committed < sim.until ? committed : committed - 1, 0);
+  const from = inside - (inside % length);
+  const to = Math.min(from + length, sim.until);
+  const seconds = (iterations) => iterations.map((each) => each.duration_s);
+  const paceS = median(seconds(sim.iterations.slice(-RECENT_ITERATIONS)));
+  const timed = seconds(sim.iterations.filter((each) => each.iteration > from));
+  const holdup = sim.status === "running" ? sim.waiting_for[0] : undefined;
+  const waitedS = holdup?.waited_s ?? 0;
+  // A new leader has no times for what came before it.
+  const untimedS = Math.max(committed - from - timed.length, 0) * (paceS ?? 0);
+  const elapsedS = timed.reduce((a, b) => a + b, untimedS + waitedS);
+  const expectedS = paceS && elapsedS + (to - committed) * paceS - Math.min(waitedS, paceS);
+  const slowS = Math.max(SLOW_S, SLOW_FACTOR * (paceS ?? 0));
+  return {
+    ...{ from, to, committed, paceS, slowS, waitedS, elapsedS, expectedS, deadlineS },
+    holdup: waitedS > slowS ? holdup : undefined,
+    overdue: expectedS > deadlineS,
+  };
+}
+
+export function showCycle(sim, cycle, nodes) {
+  $("name").textContent = sim.name;
+  Object.assign($("status"), { textContent: sim.status, className: `pill ${sim.status}` });
+  const facts = [`${sim.shape.join(" × ")} cells`, sim.owner];
+  if (sim.priority) facts.push(`priority ${sim.priority}`);
+  if (sim.digest) facts.push(`digest ${sim.digest}`);
+  $("facts").textContent = facts.join(" · ");
+  [$("verdict").className, $("verdict").textContent] = verdict(sim, cycle, nodes);
+  showFigures(sim, cycle);
+  showGauges(cycle);
+  showTimes(sim, cycle);
+}
+
+function verdict(sim, { committed, holdup, overdue, expectedS, deadlineS }, nodes) {
+  if (sim.failure) {
+    return ["failed", `Iteration ${sim.failure.iteration} failed: ${sim.failure.message}`];
+  }
+  if (sim.status === "loading") return ["idle", "Its initial state is being loaded."];
+  if (sim.status === "idle") {
+    return ["idle", `Iteration ${committed} is committed, and no more are due.${absent(nodes)}`];
+  }
+  if (holdup) {
+    const machine = nodes.find((node) => node.id === holdup.node)?.machine;
+    const who = holdup.node === null ? "" : ` for node ${holdup.node} on ${machine}`;
+    const waited = `Iteration ${committed + 1} has waited ${duration(holdup.waited_s)}`;
+    return ["late", `${waited}${who}: ${holdup.reason}.`];
+  }
+  const margin = duration(Math.abs(deadlineS - expectedS));
+  if (overdue) return ["late", `At this pace it misses its deadline by ${margin}.${absent(nodes)}`];
+  const outlook = deadlineS && expectedS ? `On time, with ${margin} to spare.` : "Committing.";
+  return ["good", outlook + absent(nodes)];
+}
+
+function absent(nodes) {
+  const away = nodes.filter((node) => node.status === "late" || node.status === "down");
+  if (away.length === 0) return "";
+  const [{ id, machine, status }] = away;
+  if (away.length > 1) return ` ${away.length} nodes are late or down, and others do their work.`;
+  return ` Node ${id} on ${machine} is ${status}, and others do its work.`;
+}
+
+function showFigures(sim, { committed, paceS, elapsedS, expectedS, overdue }) {
+  const figure = (name, value, tone = "") =>
+    html("div", { class: tone }, html("dt", {}, name), html("dd", {}, value));
+  const time = (seconds) => (seconds ? duration(seconds) : "–");
+  $("figures").replaceChildren(
+    figure("Committed", sim.committed === null ? "–" : `${committed} of ${sim.until}`),
+    figure("An iteration", time(paceS)),
+    figure("This cycle so far", time(elapsedS)),
+    figure("Expected in all", time(expectedS), overdue ? "late" : ""),
+  );
+}
+
+function showGauges({ from, to, committed, elapsedS, expectedS, deadlineS, overdue }) {
+  const bar = (share, kind = "") => html("i", { class: kind, style: { width: percent(share) } });
+  const row = (name, tone, bars, end) => [
+    html("small", {}, name),
+    html("div", { class: `track ${tone}` }, ...bars),
+    html("small", {}, end),
+  ];
+  const done = bar((committed - from) / Math.max(to - from, 1));
+  const rows = row("Work", "running", [done], count(to - from, "iteration"));
+  if (deadlineS) {
+    const wholeS = Math.max(deadlineS, expectedS ?? 0, elapsedS);
+    const mark = html("i", { class: "deadline", style: { left: percent(deadlineS / wholeS) } });
+    const bars = [bar((expectedS ?? 0) / wholeS, "expected"), bar(elapsedS / wholeS), mark];
+    rows.push(...row("Time", overdue ? "late" : "good", bars, `deadline ${duration(deadlineS)}`));
+  }
+  $("gauges").replaceChildren(...rows);
+}
+
+function showTimes(sim, { from, to, committed, slowS, waitedS }) {
+  const { width, height } = $("times").getBoundingClientRect();
+  const [left, top, bottom] = [48, 8, height - 16];
+  const last = Math.min(to, committed + 50);
+  const first = Math.max(1, last - 99);
+  const bars = sim.iterations.filter(({ iteration }) => first <= iteration && iteration <= last);
+  if (waitedS) bars.push({ iteration: committed + 1, duration_s: waitedS, open: true });
+  if (bars.length === 0) return $("times").replaceChildren();
+  const longestS = Math.max(...bars.map((bar) => bar.duration_s), 0.001);
+  const step = Math.min((width - left) / (last - first + 1), 24);
+  const x = (iteration) => left + (iteration - first) * step;
+  const y = (seconds) => bottom - (seconds / longestS) * (bottom - top);
+  const rule = (seconds) => [
+    svg("line", { x1: left, x2: width, y1: y(seconds), y2: y(seconds) }),
+    svg("text", { x: left - 6, y: y(seconds) + 4, "text-anchor": "end" }, duration(seconds)),
+  ];
+  const tick = (k) => svg("text", { x: x(k) + 0.4 * step, y: height, "text-anchor": "middle" }, k);
+  const bar = ({ iteration, duration_s: seconds, open }) => {
+    const age = open ? "open" : iteration <= from ? "earlier" : "";
+    const size = { width: 0.8 * step, height: bottom - y(seconds), rx: 1 };
+    const tone = `${seconds > slowS ? "late" : "running"} ${age}`;
+    const title = svg("title", {}, `iteration ${iteration}: ${duration(seconds)}`);
+    return svg("rect", { class: tone, x: x(iteration), y: y(seconds), ...size }, title);
+  };
+  $("times").replaceChildren(
+    ...[longestS / 2, longestS].flatMap(rule),
+    ...bars.map(bar),
+    ...[...new Set([first, (first + last) >> 1, last])].map(tick),
+  );
+}

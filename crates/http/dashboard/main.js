@@ -1,0 +1,104 @@
+// Signs in, asks for the cluster's status once a second, and shows it.
+
+import { cycleOf, showCycle } from "./cycle.js";
+import { Maps } from "./maps.js";
+import { Refusal, json, token } from "./node.js";
+import { showNodes } from "./nodes.js";
+import { $, html, percent } from "./page.js";
+
+const STATUS_EVERY_MS = 1000;
+const STATUS_PATIENCE_MS = 6000;
+
+let maps;
+let latest;
+
+function signIn(refusal = "") {
+  token.forget();
+  $("board").hidden = $("leave").hidden = true;
+  $("login").hidden = false;
+  $("refusal").textContent = refusal;
+  $("summary").textContent = $("trouble").textContent = "";
+  $("token").focus();
+}
+
+async function watch() {
+  while (token.get()) {
+    if (!document.hidden) await refresh().catch(complain);
+    await new Promise((resolve) => setTimeout(resolve, STATUS_EVERY_MS));
+  }
+}
+
+async function refresh() {
+  latest = await json("status", { patienceMs: STATUS_PATIENCE_MS });
+  if ($("leave").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
+  $("board").hidden = $("leave").hidden = false;
+  $("board").classList.remove("stale");
+  const leaderless = "This node reaches no leader. Nothing commits until most voters are up.";
+  $("trouble").textContent = latest.leader === null ? leaderless : "";
+  show();
+}
+
+function complain(error) {
+  if (error.kind === "unauthenticated") return signIn(error.message);
+  $("board").classList.add("stale");
+  if (error instanceof Refusal) return void ($("trouble").textContent = error.message);
+  console.warn(error);
+  const other = latest?.nodes.find((node) => node.status === "up" && node.id !== latest.node);
+  const advice = other ? [" Try ", html("a", { href: other.url }, `node ${other.id}`), "."] : [];
+  $("trouble").replaceChildren("This node does not answer.", ...advice);
+}
+
+function show() {
+  // By default the one that matters most: the highest priority, and then the oldest that runs.
+  const rank = (sim) => 2 * sim.priority + (sim.status === "running");
+  const listed = latest.simulations.toSorted((a, b) => b.priority - a.priority || a.id - b.id);
+  const sim =
+    listed.find(({ id }) => location.hash === `#${id}`) ??
+    listed.toSorted((a, b) => rank(b) - rank(a))[0];
+  $("simulations").replaceChildren(...listed.map((each) => link(each, each === sim)));
+  $("empty").hidden = Boolean(sim);
+  document.querySelectorAll(".of-simulation").forEach((card) => (card.hidden = !sim));
+  if (!sim) return showNodes(latest);
+  if (maps?.id !== sim.id) select(sim);
+  const cycle = cycleOf(sim, maps.metadata?.deadline_s ?? undefined);
+  const culprit = cycle.holdup?.node ?? undefined;
+  document.title = `${sim.name}: ${sim.committed ?? 0} of ${sim.until} · Stratus`;
+  showCycle(sim, cycle, latest.nodes);
+  showNodes(latest, culprit);
+  maps.update?.(sim, culprit);
+}
+
+/** A description needs a leader. The rest of the page does not wait for it. */
+async function select({ id }) {
+  maps?.close?.();
+  const pending = (maps = { id });
+  const description = await json(`simulations/~${id}`).catch(() => undefined);
+  if (maps !== pending) return;
+  maps = description && new Maps(description);
+  if (maps) show();
+}
+
+function link(sim, current) {
+  const { from, to, committed } = cycleOf(sim);
+  const done = html("i", { style: { width: percent((committed - from) / (to - from) || 0) } });
+  return html(
+    "a",
+    { href: `#${sim.id}`, title: sim.name, ...(current && { "aria-current": "page" }) },
+    html("b", {}, sim.name),
+    html("small", {}, `${sim.owner} · ${sim.status}`),
+    html("div", { class: `track ${sim.status}` }, done),
+  );
+}
+
+$("login").onsubmit = (event) => {
+  event.preventDefault();
+  token.set($("token").value.trim());
+  location.reload();
+};
+$("leave").onclick = () => {
+  token.forget();
+  location.reload();
+};
+window.onhashchange = window.onresize = () => latest && show();
+if (token.get()) watch();
+else signIn();

@@ -1,0 +1,101 @@
+// Keeps the slice and the map of blocks up to date for one simulation, without burdening it.
+
+import { measure, showBlocks } from "./blocks.js";
+import { fit, onThreeAxes } from "./canvas.js";
+import { json } from "./node.js";
+import { $, html } from "./page.js";
+import { partOf, readSlice, showSlice } from "./slice.js";
+
+const BLOCKS_EVERY_MS = 2000;
+const SLICE_EVERY_MS = 5000;
+
+export class Maps {
+  #blocks = [];
+  #busy = new Set();
+  #closed = false;
+  #due = { blocks: 0, slice: 0 };
+  #centre;
+  #culprit;
+  #shown;
+  #sim;
+
+  /** `sim` is a whole description, with its metadata. */
+  constructor(sim) {
+    this.#sim = sim;
+    this.id = sim.id;
+    this.metadata = sim.metadata;
+    const [levels, rows, columns] = onThreeAxes(sim.shape, 1);
+    $("field").replaceChildren(...sim.model.state.map(({ name }) => html("option", {}, name)));
+    Object.assign($("level"), { max: levels - 1, value: levels >> 1 });
+    $("levels").hidden = levels === 1;
+    $("field").onchange = $("level").oninput = () => this.#changed();
+    fit($("slice"), rows, columns);
+    ["slice-legend", "slice-note"].forEach((id) => $(id).replaceChildren());
+  }
+
+  close() {
+    this.#closed = true;
+  }
+
+  update(sim, culprit) {
+    [this.#sim, this.#culprit] = [sim, culprit];
+    this.#drawBlocks();
+    if (sim.committed === null) return;
+    this.#refresh("blocks", BLOCKS_EVERY_MS, () => this.#fetchBlocks());
+    if (this.#shown !== this.#wanted()) this.#refresh("slice", SLICE_EVERY_MS, () => this.#fetchSlice());
+  }
+
+  #changed() {
+    this.#due.slice = 0;
+    this.update(this.#sim, this.#culprit);
+  }
+
+  /** Until the user picks a place, the slice follows the costliest block. */
+  #part() {
+    const costlier = (a, b) => (b.density > a.density ? b : a);
+    const { low, high } = this.#blocks.reduce(costlier, { low: [0, 0, 0], high: [0, 0, 0], density: -1 });
+    const centre = this.#centre ?? [1, 2].map((axis) => (low[axis] + high[axis]) / 2);
+    return partOf(this.#sim, $("level").valueAsNumber, centre);
+  }
+
+  #wanted() {
+    return JSON.stringify([this.#sim.committed, $("field").value, this.#part()]);
+  }
+
+  /** One request of a kind at a time. If it fails, what is shown stays until the next. */
+  async #refresh(kind, everyMs, fetch) {
+    if (this.#busy.has(kind) || performance.now() < this.#due[kind]) return;
+    this.#busy.add(kind);
+    this.#due[kind] = performance.now() + everyMs;
+    try {
+      await fetch();
+    } catch (error) {
+      if (!this.#closed) $(kind === "slice" ? "slice-note" : "map-note").textContent = error.message;
+    } finally {
+      this.#busy.delete(kind);
+    }
+  }
+
+  async #fetchBlocks() {
+    this.#blocks = measure((await json(`simulations/~${this.id}/blocks`)).blocks);
+    if (!this.#closed) this.#drawBlocks();
+  }
+
+  async #fetchSlice() {
+    const [wanted, field] = [this.#wanted(), $("field").value];
+    const slice = await readSlice(this.#sim, field, this.#part());
+    if (this.#closed) return;
+    showSlice(slice, this.metadata.fields[field]?.units);
+    this.#shown = wanted;
+  }
+
+  #drawBlocks() {
+    const level = $("level").valueAsNumber;
+    $("level").nextElementSibling.textContent = level;
+    const onPick = (centre) => {
+      this.#centre = centre;
+      this.#changed();
+    };
+    showBlocks(this.#sim, this.#blocks, { level, culprit: this.#culprit, part: this.#part(), onPick });
+  }
+}

@@ -1,0 +1,27 @@
+// Asks the node that served this page. The token lasts as long as the tab, and is never in a URL.
+
+const TOKEN = "stratus-token";
+const PATIENCE_MS = 20_000;
+
+export class Refusal extends Error {
+  constructor({ kind, message }) {
+    super(message);
+    this.kind = kind;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem(TOKEN),
+  set: (secret) => sessionStorage.setItem(TOKEN, secret),
+  forget: () => sessionStorage.removeItem(TOKEN),
+};
+
+export async function ask(path, { method = "GET", patienceMs = PATIENCE_MS } = {}) {
+  const headers = { Authorization: `Bearer ${token.get()}` };
+  const signal = AbortSignal.timeout(patienceMs);
+  const answer = await fetch(`v1/${path}`, { method, headers, signal, cache: "no-store" });
+  if (!answer.ok) throw new Refusal((await answer.json()).error);
+  return answer;
+}
+
+export const json = async (path, options) => (await ask(path, options)).json();

@@ -1,0 +1,35 @@
+// Building the page. Text only ever goes in as text, since names and messages come from users.
+
+export const $ = (id) => document.getElementById(id);
+
+export const html = (tag, ...rest) => fill(document.createElement(tag), ...rest);
+
+export const svg = (tag, ...rest) =>
+  fill(document.createElementNS("http://www.w3.org/2000/svg", tag), ...rest);
+
+function fill(element, { style = {}, ...attributes } = {}, ...children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  for (const [name, value] of Object.entries(style)) element.style.setProperty(name, value);
+  element.append(...children);
+  return element;
+}
+
+export const percent = (share) => `${100 * Math.min(Math.max(share, 0), 1)}%`;
+
+export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
+
+export function duration(seconds) {
+  if (seconds < 0.9995) return `${Math.round(seconds * 1000)} ms`;
+  if (seconds < 59.5) return `${Number(seconds.toFixed(seconds < 10 ? 1 : 0))} s`;
+  const [minutes, rest] = [Math.floor(Math.round(seconds) / 60), Math.round(seconds) % 60];
+  return rest ? `${minutes} min ${rest} s` : `${minutes} min`;
+}
+
+export function bytes(amount) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(amount, 1)) / 3), 4);
+  return `${Number((amount / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+export function median(values) {
+  return values.toSorted((a, b) => a - b)[values.length >> 1];
+}

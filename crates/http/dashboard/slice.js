@@ -1,0 +1,59 @@
+// One level of one field of the newest commit.
+
+import { RAMPS, colour, fit, legend, onThreeAxes } from "./canvas.js";
+import { ask, json } from "./node.js";
+import { $ } from "./page.js";
+
+// Reading takes the cluster's time, so of a larger grid only a part is shown.
+const MOST_CELLS = 1 << 19;
+const ARRAYS = { f4: Float32Array, f8: Float64Array, i4: Int32Array, i8: BigInt64Array };
+
+/** The cells to show: a whole level if it is small enough, or else those round `[y, x]`. */
+export function partOf(sim, level, [y, x]) {
+  const [, rows, columns] = onThreeAxes(sim.shape, 1);
+  const scale = Math.min(Math.sqrt(MOST_CELLS / (rows * columns)), 1);
+  const [[y0, y1], [x0, x1]] = [[y, rows], [x, columns]].map(([centre, length]) => {
+    const size = Math.ceil(length * scale);
+    const low = Math.min(Math.max(Math.round(centre - size / 2), 0), length - size);
+    return [low, low + size];
+  });
+  return { low: [level, y0, x0], high: [level + 1, y1, x1] };
+}
+
+export async function readSlice(sim, field, part) {
+  const commits = `simulations/~${sim.id}/iterations`;
+  const { iteration } = await json(`${commits}/newest/pin`, { method: "POST" });
+  const [low, high] = [part.low, part.high].map((corner) => corner.slice(-sim.shape.length));
+  const answer = await ask(`${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field })}`);
+  const { dtype } = sim.model.state.find(({ name }) => name === field);
+  const values = Float64Array.from(new ARRAYS[dtype](await answer.arrayBuffer()), Number);
+  return { iteration, part, values };
+}
+
+export function showSlice({ iteration, part, values }, units = "") {
+  const [rows, columns] = [1, 2].map((axis) => part.high[axis] - part.low[axis]);
+  const [ramp, low, high] = scale(values);
+  const palette = Array.from({ length: 256 }, (_, step) => [...colour(ramp, step / 255), 255]);
+  const image = new ImageData(columns, rows);
+  values.forEach((value, index) => {
+    const step = Math.round((255 * (value - low)) / (high - low)) || 0;
+    image.data.set(palette[step], 4 * index);
+  });
+  const cells = new OffscreenCanvas(columns, rows);
+  cells.getContext("2d").putImageData(image, 0, 0);
+  const [canvas, context] = [$("slice"), fit($("slice"), rows, columns)];
+  context.imageSmoothingEnabled = canvas.width < 4 * columns;
+  context.scale(1, -1);
+  context.drawImage(cells, 0, -canvas.height, canvas.width, canvas.height);
+  const short = (value) => `${Number(value.toPrecision(3))}`;
+  legend($("slice-legend"), ramp, short(low), `${short(high)} ${units}`);
+  $("slice-note").textContent = `iteration ${iteration}`;
+}
+
+/** A field that swings well to both sides of zero is centred on it. */
+function scale(values) {
+  const [low, high] = [Math.min, Math.max].map((pick) => values.reduce((a, b) => pick(a, b)));
+  const extreme = Math.max(-low, high);
+  const signed = Math.min(-low, high) > extreme / 3;
+  return signed ? [RAMPS.signed, -extreme, extreme] : [RAMPS.amount, low, high];
+}

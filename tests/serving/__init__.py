@@ -1,0 +1,1 @@
+"""The HTTP interface, as clients that know nothing of Stratus meet it."""

@@ -1,0 +1,133 @@
+"""A bare HTTP client, which neither retries nor tries another node, and what it sends."""
+
+import http.client
+import io
+import json
+import ssl
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlsplit
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+import stratus
+
+SHAPE = [40, 50]
+
+model = stratus.Model(
+    state={"t": "f4", "seen": "i8"},
+    observation={"t": "f4"},
+    transition={"pull": stratus.Sum(), "count": stratus.Sum()},
+    reach=1,
+    lifetime=3,
+)
+
+
+@model.trigger
+def trigger(obs, state, emit):
+    for cell in stratus.nearby(obs):
+        emit(cell, pull=obs.t - state.interpolate(obs).t, count=1.0)
+
+
+@model.aggregate
+def aggregate(cell, total):
+    cell.t += total.pull / (total.count + 1)
+    cell.seen += int(total.count)
+
+
+@dataclass
+class Answer:
+    status: int
+    body: bytes
+    headers: http.client.HTTPMessage
+
+    @property
+    def json(self) -> Any:
+        return json.loads(self.body)
+
+    @property
+    def error(self) -> tuple[int, str]:
+        return self.status, self.json["error"]["kind"]
+
+
+@dataclass
+class Client:
+    url: str
+    token: str | None
+    trust: ssl.SSLContext | None = None
+
+    def connect(self) -> http.client.HTTPConnection:
+        place = urlsplit(self.url)
+        if place.scheme == "https":
+            return http.client.HTTPSConnection(place.netloc, timeout=120, context=self.trust)
+        return http.client.HTTPConnection(place.netloc, timeout=120)
+
+    def send(self, method: str, path: str, body: Any = None, **headers: str) -> Answer:
+        if self.token:
+            headers["Authorization"] = f"Bearer {self.token}"
+        connection = self.connect()
+        try:
+            sent = json.dumps(body) if isinstance(body, dict) else body
+            connection.request(method, path, sent, headers)
+            response = connection.getresponse()
+            return Answer(response.status, response.read(), response.headers)
+        finally:
+            connection.close()
+
+    def ok(self, method: str, path: str, body: Any = None) -> Any:
+        answer = self.send(method, path, body)
+        assert answer.status == 200, (method, path, answer.body)
+        return answer.json
+
+    def grant(self, name: str, role: str) -> "Client":
+        secret = self.ok("POST", "/v1/tokens", {"name": name, "role": role})["secret"]
+        return Client(self.url, secret, self.trust)
+
+    def simulation(self, name: str, until: int = 0, **more: Any) -> str:
+        """Makes and loads a simulation, runs it on one batch, and returns its path."""
+        made = self.ok("PUT", f"/v1/simulations/{name}", definition(**more))
+        path = f"/v1/simulations/~{made['id']}"
+        for piece in self.ok("GET", f"{path}/pieces")["pieces"]:
+            box = tuple(map(slice, piece["low"], piece["high"]))
+            self.ok("PUT", f"{path}/pieces/{piece['index']}", initial(made["shape"])[box].tobytes())
+        if until:
+            self.ok("POST", f"{path}/batches/first", parquet(table()))
+        self.run(path, until)
+        return path
+
+    def run(self, path: str, until: int) -> None:
+        now = self.ok("POST", f"{path}/run", {"until": until})
+        while now["status"] in ("loading", "running"):
+            now = self.ok("GET", f"{path}/wait?until={until}")
+        assert now["committed"] >= until, now
+
+
+def definition(**more: Any) -> dict[str, Any]:
+    shape = more.get("shape", SHAPE)
+    return {"shape": shape, "model": model.compile(len(shape)).to_json(), **more}
+
+
+def initial(shape: list[int]) -> np.ndarray:
+    cells = np.zeros(shape, [("t", "<f4"), ("seen", "<i8")])
+    cells["t"] = np.random.default_rng(0).normal(size=shape)
+    cells["seen"] = np.arange(cells.size).reshape(shape)
+    return cells
+
+
+def table(rows: int = 100) -> pa.Table:
+    y, x, t = np.random.default_rng(1).uniform(0, min(SHAPE) - 1, (3, rows))
+    return pa.table({"y": y, "x": x, "t": t})
+
+
+def parquet(rows: pa.Table, **options: Any) -> bytes:
+    pq.write_table(rows, sink := io.BytesIO(), **options)
+    return sink.getvalue()
+
+
+def arrow(rows: pa.Table, compression: str | None = None) -> bytes:
+    sink, options = io.BytesIO(), pa.ipc.IpcWriteOptions(compression=compression)
+    with pa.ipc.new_stream(sink, rows.schema, options=options) as writer:
+        writer.write_table(rows)
+    return sink.getvalue()

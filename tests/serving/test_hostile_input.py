@@ -1,0 +1,122 @@
+"""Requests that would crash or exhaust a careless server. Each must leave no trace."""
+
+import socket
+import struct
+from urllib.parse import urlsplit
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from serving.client import SHAPE, arrow, definition, initial, parquet, table
+
+MOST_BATCH_BYTES = 256 << 20
+
+
+@pytest.fixture(scope="module")
+def sim(admin):
+    path = admin.simulation("target", until=1)
+    before = admin.ok("GET", f"{path}/history")
+    yield path
+    assert admin.ok("GET", f"{path}/history") == before
+    admin.ok("POST", f"{path}/batches/sound", arrow(table()))
+    admin.run(path, 2)
+
+
+def test_bad_rows_are_reported_as_data(admin, sim):
+    rows = pa.table({"y": [1.0, 99.0, 99.0], "x": [1, 2, 3], "t": [np.nan, 0, None]})
+    assert admin.send("POST", f"{sim}/batches/bad", arrow(rows)).json["error"]["reasons"] == [
+        {"reason": "off_grid", "column": "y", "rows": 2, "first_row": 1},
+        {"reason": "null", "column": "t", "rows": 1, "first_row": 2},
+        {"reason": "not_finite", "column": "t", "rows": 1, "first_row": 0},
+    ]
+
+
+def test_a_batch_in_another_format_is_the_same_batch(admin, sim):
+    answer = admin.ok("PUT", f"{sim}/batches/first", iter([arrow(table(), "lz4")]))
+    assert (answer["sequence"], answer["first_iteration"]) == (0, 1)
+
+
+@pytest.mark.parametrize("encode", [parquet, lambda rows: arrow(rows, "zstd")])
+def test_a_small_body_of_too_many_rows_is_refused(admin, sim, encode):
+    zeros = pa.chunked_array([np.zeros(1 << 20, "u1")] * 20)
+    bomb = encode(pa.table({"y": zeros, "x": zeros, "t": zeros}))
+    assert len(bomb) < 1 << 20
+    assert admin.send("POST", f"{sim}/batches/bomb", bomb).error == (413, "too_large")
+
+
+def test_a_buffer_that_claims_a_terabyte_stops_only_its_decoder(admin, sim):
+    zeros = np.zeros(12_345)
+    honest = arrow(pa.table({"y": zeros, "x": zeros, "t": zeros}), "zstd")
+    lying = honest.replace(struct.pack("<q", zeros.nbytes), struct.pack("<q", 1 << 40))
+    assert lying != honest
+    assert admin.send("POST", f"{sim}/batches/bomb", lying).error == (400, "invalid")
+
+
+def test_a_schema_nested_beyond_any_stack_stops_only_its_decoder(admin, sim):
+    # Thrift's compact form of a list of 200,000 groups, each the only child of the one before.
+    group = b"\x35\x00\x18\x01a\x15\x02\x00"
+    leaf = b"\x15\x08\x25\x00\x18\x01t\x00"
+    footer = b"\x15\x02\x19\xfc\xc1\x9a\x0c" + group * 200_000 + leaf + b"\x16\x00\x19\x0c\x00"
+    body = b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+    assert admin.send("POST", f"{sim}/batches/deep", body).error == (400, "invalid")
+
+
+def test_a_refusal_reaches_a_client_that_is_still_sending(admin):
+    answer = admin.send("POST", "/v1/simulations/absent/batches/a", bytes(64 << 20))
+    assert answer.error == (404, "not_found")
+
+
+def announce(client, path, length):
+    """Starts an upload, and returns its socket and the status that it gets before any body."""
+    place = urlsplit(client.url)
+    upload = socket.create_connection((place.hostname, place.port))
+    upload.sendall(
+        f"POST {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {client.token}\r\n"
+        f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
+    )
+    return upload, upload.recv(4096)
+
+
+def test_uploads_are_refused_before_they_are_read_when_too_large_or_too_many(admin, sim):
+    lengths = [MOST_BATCH_BYTES + 1, MOST_BATCH_BYTES, MOST_BATCH_BYTES, 1]
+    uploads = [announce(admin, f"{sim}/batches/big", length) for length in lengths]
+    try:
+        assert [head.split()[1] for _, head in uploads] == [b"413", b"100", b"100", b"429"]
+        assert b"retry-after" in uploads[-1][1]
+        assert admin.send("GET", f"{sim}/iterations/1/cells").status == 200
+    finally:
+        for upload, _ in uploads:
+            upload.close()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"shape": []},
+        {"shape": [0, 5]},
+        {"shape": [1, 1, 1, 1]},
+        {"shape": [1 << 30, 1 << 30]},
+        {"periodic": [True]},
+        {"retension": 5},
+        {"readers": ["ada:laptop"]},
+        {"metadata": {"dimensions": ["x", "x"]}},
+        {"metadata": {"coordinates": {"x": {"dimensions": ["x"], "values": [1]}}}},
+        {"model": {}},
+    ],
+)
+def test_a_definition_that_makes_no_sense_is_refused(admin, change):
+    answer = admin.send("PUT", "/v1/simulations/nonsense", definition() | change)
+    assert answer.error == (400, "invalid")
+
+
+def test_a_piece_of_the_wrong_size_or_with_nan_is_refused(admin):
+    admin.ok("PUT", "/v1/simulations/pieces", definition())
+    cells, path = initial(SHAPE), "/v1/simulations/pieces/pieces"
+    assert admin.send("PUT", f"{path}/0", cells.tobytes()[:-1]).error == (400, "invalid")
+    assert admin.send("PUT", f"{path}/1", cells.tobytes()).status in (400, 404)
+    cells["t"][3, 7] = np.nan
+    assert (
+        b"'t' is not finite at cell [3, 7]" in admin.send("PUT", f"{path}/0", cells.tobytes()).body
+    )
+    admin.simulation("pieces")
