@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import stratus
-from cluster.cases import Case, assert_same_bits, nudging, observe
+from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
 
 CASE = Case((10, 90, 110))
 
@@ -115,6 +115,35 @@ def test_restarting_every_node_in_turn_changes_no_bit_and_fails_no_call(drain):
     iterations = sorted(seen)
     for iteration in {*iterations[:: -(-len(iterations) // 8)], iterations[-1]}:
         assert_same_bits(seen[iteration], CASE.expected(model, sent, iteration))
+
+
+def test_the_leader_may_die_as_soon_as_a_restarted_voter_says_that_it_is_healthy():
+    with stratus.LocalCluster(3) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        for until in range(1, 4):
+            leader = eventually(lambda: leading(cluster))
+            other = next(node for node in cluster.nodes if node is not leader)
+            other.kill()
+            other.start()
+            other.wait()
+            leader.kill()
+            simulation.run(until)
+            leader.start()
+            cluster.wait()
+
+
+def leading(cluster):
+    addresses = [node["address"] for node in cluster.status()["nodes"] if node["leader"]]
+    return next((node for node in cluster.nodes if node.address in addresses), None)
+
+
+def test_a_client_of_a_folder_outlives_every_node_that_it_knew():
+    with stratus.LocalCluster(3) as cluster:
+        client, first = stratus.connect(cluster.dir), list(cluster.nodes)
+        for node in first:
+            cluster.add_node()
+            node.stop(drain=True)
+        assert client.url in [node.url for node in cluster.nodes if node not in first]
 
 
 def test_a_copy_of_a_stopped_cluster_restores_it(tmp_path):

@@ -1,6 +1,7 @@
 """The storm cycle that each launcher must carry through its faults."""
 
 import contextlib
+import subprocess
 
 import psutil
 
@@ -41,6 +42,9 @@ def crash_and_await_return(cluster, scratch, machine, victim=lambda node: node):
     victim(before).kill()
     eventually(lambda: nodes_in(scratch).get(machine, before) != before)
     eventually(lambda: machine in machines(cluster, "up"))
+    # "up" may still describe the process that died. Only the node itself knows that it is back.
+    (url,) = (node["url"] for node in cluster.status()["nodes"] if node["machine"] == machine)
+    eventually(lambda: subprocess.run(["curl", "-sf", f"{url}/v1/health"]).returncode == 0)
 
 
 def machines(cluster, status):

@@ -28,12 +28,17 @@ impl Cluster {
 
     /// A node that came back with an old or empty disk must not answer before it has caught up.
     pub fn check_ready(&self) -> Result<()> {
-        if self.node.ready() {
-            return Ok(());
-        }
+        if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
+    }
+
+    /// A rolling restart stops the next node on this word, so this one's vote must count by then.
+    pub fn check_health(&self) -> Result<()> {
+        if self.node.abstains() { Err(self.not_caught_up()) } else { self.check_ready() }
+    }
+
+    fn not_caught_up(&self) -> Error {
         let voting = self.node.voting();
-        Err(Kind::Unavailable
-            .says(format!("this node has not joined and caught up yet ({voting})")))
+        Kind::Unavailable.says(format!("this node has not joined and caught up yet ({voting})"))
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {

@@ -111,6 +111,11 @@ impl Handle {
         self.0.consensus.status()
     }
 
+    /// Whether it holds a voter's seat that does not count yet, as for a moment after a restart.
+    pub fn abstains(&self) -> bool {
+        matches!(self.voting(), Status::Abstaining | Status::Waiting(_) | Status::Refusing(_))
+    }
+
     /// Has the node hand over its work and data, after which its driver returns.
     pub fn drain(&self) {
         self.0.inbox.report(Event::Drain);

@@ -59,7 +59,7 @@ pub(crate) fn listings(ledger: &Ledger) -> Vec<Listing> {
 }
 
 pub(super) async fn health(State(server): State<Shared>) -> Answer {
-    server.cluster.check_ready()?;
+    server.cluster.check_health()?;
     brief(json!({}))
 }
 
