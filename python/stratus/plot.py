@@ -8,7 +8,7 @@ from matplotlib.axes import Axes
 from matplotlib.collections import PatchCollection
 from matplotlib.colors import LogNorm
 from matplotlib.patches import Rectangle
-from matplotlib.ticker import MaxNLocator
+from matplotlib.ticker import LogLocator, MaxNLocator
 
 from stratus.errors import InvalidError
 
@@ -17,7 +17,7 @@ if TYPE_CHECKING:
 
     from stratus.client.simulation import Simulation
 
-ARROWS_ACROSS = 28
+ARROWS_ACROSS = 20
 WIND = {"x": "u", "y": "v", "z": "w"}
 
 
@@ -124,7 +124,9 @@ def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
     ax.set_aspect("equal" if len(simulation.shape) > 1 else "auto")
     nodes = len({block["node"] for block in plan})
     ax.set_title(f"{simulation.name}: {len(plan)} blocks on {nodes} nodes", loc="left")
-    ax.figure.colorbar(patches, ax=ax, label="cost of a column, over the mean", shrink=0.8)
+    key = ax.figure.colorbar(patches, ax=ax, label="cost of a column, over the mean", shrink=0.8)
+    key.ax.yaxis.set(major_locator=LogLocator(subs=(1, 2, 5)), major_formatter="{x:g}")
+    key.minorticks_off()
     return ax
 
 
@@ -144,7 +146,7 @@ def _draw_arrows(ax: Axes, plane: "xr.Dataset", pair: Any, across: str, up: str)
     first, second = (sparse[name].to_numpy() for name in pair)
     if not (fastest := float(np.hypot(first, second).max())):
         return
-    look: dict[str, Any] = {"color": "0.1", "edgecolor": "white", "linewidth": 0.4, "width": 0.003}
+    look: dict[str, Any] = {"color": "0.1", "edgecolor": "white", "linewidth": 0.3, "width": 0.005}
     scale = fastest * len(sparse[across]) / 1.4
     drawn = ax.quiver(sparse[across], sparse[up], first, second, scale=scale, pivot="mid", **look)
     key = float(f"{fastest:.1g}")

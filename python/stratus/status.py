@@ -30,6 +30,14 @@ def render(status: dict[str, Any], *, every_node: bool = False) -> str:
     return "\n\n".join(parts)
 
 
+def has_its_voters(nodes: Sequence[dict[str, Any]]) -> bool:
+    """Whether these nodes include as many voters as their machines allow."""
+    present = [node for node in nodes if node["status"] in ("up", "late")]
+    machines = len({node["machine"] for node in present})
+    wanted = 5 if machines >= 5 else min(machines, 3)
+    return sum(node["voter"] for node in present) >= max(wanted, 1)
+
+
 def describe_wait(simulation: dict[str, Any], nodes: Sequence[dict[str, Any]]) -> str:
     """Who holds up a simulation's next commit."""
     names = {node["id"]: f"node {node['id']} on {node['machine']}" for node in nodes}

@@ -51,6 +51,7 @@ def connect(
             )
         token, ca = token or folder.token(), ca or folder.ca
     else:
+        folder = None
         urls = where.split(",") if isinstance(where, str) else list(where)
         token, ca = token or os.environ.get("STRATUS_TOKEN"), ca or os.environ.get("STRATUS_CA")
     if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
@@ -60,7 +61,7 @@ def connect(
             "No usable token was given. Set $STRATUS_TOKEN, or pass `token=`. "
             "An administrator makes one with `stratus token create`."
         )
-    transport = Transport(urls, token, Path(ca) if ca else None, timeout_s, discover)
+    transport = Transport(urls, token, Path(ca) if ca else None, timeout_s, discover, folder)
     transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
     return Cluster(transport)
 
@@ -84,7 +85,7 @@ class Cluster:
     @property
     def url(self) -> str:
         """A node that answers now. Its front page is the dashboard."""
-        return self._transport.send(Request("GET", "/v1/health"))[0]
+        return self._transport.send(Request("GET", "/v1/whoami"))[0]
 
     @property
     def token(self) -> str:
@@ -168,7 +169,9 @@ class Cluster:
 
     def status(self) -> dict[str, Any]:
         """The nodes with their counters, and the simulations with who is holding each up."""
-        return self._transport.json("GET", "/v1/status", kind="status")
+        status = self._transport.json("GET", "/v1/status", kind="status")
+        self._transport.learn(status["nodes"])
+        return status
 
     def create_token(self, name: str, role: str = "write") -> str:
         """A new secret, shown only this once. `ada:laptop` belongs to the user `ada`."""

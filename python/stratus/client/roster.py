@@ -37,9 +37,10 @@ class Roster:
         _random.shuffle(urls)
         self._urls, self._unwell = urls, set(unwell)
 
-    def add(self, url: str) -> None:
-        """Takes one more seed."""
-        self.seeds, self._urls = [*self.seeds, url], [*self._urls, url]
+    def add(self, seeds: Collection[str]) -> None:
+        """Takes more seeds."""
+        self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
+        self._urls = list(dict.fromkeys([*self._urls, *seeds]))
 
     def choose(self, tried: Collection[str], busy: Collection[str]) -> str | None:
         """The best node that is not `busy`. First tries take turns, to spread the load."""

@@ -21,6 +21,7 @@ from urllib.parse import quote
 from stratus import errors
 from stratus.client.connections import Answer, Attempt, Body, Pool
 from stratus.client.roster import Pace, Roster
+from stratus.folder import ClusterFolder
 
 DEFAULT_TIMEOUT_S = 60.0
 #: How many timeouts a patient request gets.
@@ -75,6 +76,7 @@ class Transport:
         ca: Path | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
         discover: bool = True,
+        folder: ClusterFolder | None = None,
     ) -> None:
         self.roster = Roster(url.rstrip("/") for url in urls)
         self.timeout_s = timeout_s
@@ -84,11 +86,13 @@ class Transport:
         self.pool = Pool(self.tls)
         self.pace = Pace()
         self.token, self._ca, self._discover = token, ca, discover
+        self._folder = folder
         self._discovered_at = time.monotonic()
         self._stopped: str | None = None
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Transport, (self.roster.urls, self.token, self._ca, self.timeout_s, self._discover)
+        options = self._ca, self.timeout_s, self._discover, self._folder
+        return Transport, (self.roster.urls, self.token, *options)
 
     def json(self, method: str, path: str, content: Any = None, **expectations: Any) -> Any:
         """Sends JSON, if any, and returns the JSON answer."""
@@ -110,7 +114,10 @@ class Transport:
 
     def discover(self, timeout_s: float) -> None:
         """Asks which nodes there are, which also proves the token."""
-        nodes = json.loads(self.send(Request("GET", "/v1/nodes"), timeout_s)[1])["nodes"]
+        self.learn(json.loads(self.send(Request("GET", "/v1/nodes"), timeout_s)[1])["nodes"])
+
+    def learn(self, nodes: list[dict[str, Any]]) -> None:
+        """Takes the cluster's list of its nodes."""
         if self._discover:
             # Where the caller chose HTTPS, the token never travels without it.
             nodes = [node for node in nodes if not self.tls or node["url"].startswith("https:")]
@@ -118,6 +125,12 @@ class Transport:
                 well=[node["url"] for node in nodes if node["status"] == "up"],
                 unwell=[node["url"] for node in nodes if node["status"] != "up"],
             )
+
+    def reseed(self) -> None:
+        """Looks in the cluster folder again: every known node may have been replaced."""
+        if self._folder is not None and self._discover:
+            with contextlib.suppress(errors.Error):
+                self.roster.add(self._folder.urls())
 
     def stop(self, reason: str) -> None:
         """Makes later calls fail at once, for a cluster that is known to be gone."""
@@ -181,6 +194,7 @@ class _Call:
             del self._started[displaced]
         if url in self._tried:
             self._tried.clear()
+            self._transport.reseed()
         self._tried.add(url)
         attempt = Attempt(self._transport.pool, url)
         self._started[attempt] = time.monotonic()

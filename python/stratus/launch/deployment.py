@@ -11,6 +11,7 @@ from typing import Any
 from stratus.client.cluster import Cluster, connect
 from stratus.errors import InvalidError, LaunchError, UnavailableError
 from stratus.folder import ClusterFolder, StrPath
+from stratus.status import has_its_voters
 
 #: Nodes talk to each other on this port, and to clients on the next.
 DEFAULT_PORT = 7470
@@ -63,7 +64,7 @@ class Deployment:
             with contextlib.suppress(UnavailableError), connect(self.folder.path, timeout_s=2) as c:
                 status = c.status()
                 missing = set(machines) - {n["machine"] for n in status["nodes"] if _is_up(n)}
-                if status["leader"] is not None and not missing:
+                if not missing and has_its_voters(status["nodes"]):
                     self.folder.write(self.folder.read() | {"formed": True})
                     return connect(self.folder.path)
             time.sleep(0.2)

@@ -22,6 +22,7 @@ from stratus.errors import InvalidError, LaunchError
 from stratus.folder import ClusterFolder, StrPath
 from stratus.local import ports, shares
 from stratus.local.node import JOIN_TIMEOUT_S, LocalNode
+from stratus.status import has_its_voters
 from stratus.warden import Warden
 
 DEFAULT_NODES = 4
@@ -92,7 +93,7 @@ class LocalCluster(Cluster):
         with self._lock:
             (node,) = self._add([machine or _label(len(self.nodes))], **fields)
         node.start()
-        self._transport.roster.add(node.url)
+        self._transport.roster.add([node.url])
         node.wait()
         return node
 
@@ -101,20 +102,17 @@ class LocalCluster(Cluster):
         running = [node for node in self.nodes if node.running]
         for node in running:
             node.wait()
-        machines = len({node.machine for node in running})
-        wanted = 5 if machines >= 5 else 3 if machines >= 3 else 1
         addresses = {node.address for node in running}
         deadline = time.monotonic() + JOIN_TIMEOUT_S
         while True:
             known = [n for n in self.status()["nodes"] if n["status"] != "down"]
             known = [n for n in known if n["address"] in addresses]
-            voters = sum(node["voter"] for node in known)
-            if len(known) >= len(running) and voters >= wanted:
-                return self._transport.discover(self.timeout_s)
+            if len(known) >= len(running) and has_its_voters(known):
+                return
             if time.monotonic() > deadline:
                 raise LaunchError(
-                    f"The cluster has {len(known)} of {len(running)} nodes and {voters} of "
-                    f"{wanted} voters after {JOIN_TIMEOUT_S:g} s. See {self.dir / 'logs'}."
+                    f"After {JOIN_TIMEOUT_S:g} s the cluster has {len(known)} of {len(running)} "
+                    f"nodes, or lacks voters. See {self.dir / 'logs'}."
                 )
             time.sleep(0.02)
 
