@@ -45,6 +45,10 @@ def test_the_reference_runs(tmp_path):
     run(as_script(DOCS / "reference.md"), tmp_path)
 
 
+def test_the_guide_to_models_runs(tmp_path):
+    run(as_script(DOCS / "models.md"), tmp_path)
+
+
 @pytest.mark.parametrize("name", ["Cluster", "LocalCluster", "Simulation", "Grid"])
 def test_the_reference_names_every_method(name):
     import stratus

@@ -74,6 +74,16 @@ fn a_module_is_refused_if_it_wants_the_host_or_a_state_of_its_own() {
 }
 
 #[test]
+fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
+    let mut model = storm();
+    model.reach.emit = [128; 3];
+    let grid = &Grid::new([1; 3], [true; 3]).unwrap();
+    let state = &[Cells::new(grid.whole(), vec![0; 16])];
+    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations: &[] };
+    assert!(load(&model).unwrap().step(&input, &[]).unwrap_err().certain);
+}
+
+#[test]
 fn a_nan_never_reaches_the_state() {
     let model = module("", "", &format!("(f32.store offset=20 {OUTPUT} (f32.const nan))"));
     assert_fails(&model, true, "cell (z=0, y=0, x=1) left `v` as NaN");

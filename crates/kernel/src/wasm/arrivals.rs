@@ -5,10 +5,15 @@ use std::ops::Range;
 use stratus_grid::{Origin, RowFormat};
 
 use super::window::{around, length};
-use crate::{Input, Model};
+use crate::{Failure, Input, Model};
 
 /// Observations this close along x share their totals' cache lines, so need no order.
 const CELLS_PER_BIN: usize = 8;
+/// Images may make a step this many more arrivals than it has rows.
+const MOST_EXTRA_ARRIVALS: usize = 1 << 25;
+
+const TOO_MANY_IMAGES: &str =
+    "the model ran out of memory: its reach is long for the periodic axes";
 
 /// One image of an observation: round a periodic axis a region may see several.
 #[derive(Clone, Copy, Default)]
@@ -32,7 +37,7 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    pub fn sort(&mut self, model: &Model, input: &Input<'_>) {
+    pub fn sort(&mut self, model: &Model, input: &Input<'_>) -> Result<(), Failure> {
         let format = RowFormat::new(*input.grid, &model.observation);
         let span = around(input.grid, &input.region, model.reach.emit);
         let bins_per_row = length(&span[2]).div_ceil(CELLS_PER_BIN);
@@ -51,12 +56,17 @@ impl Arrivals {
         };
         let shape = input.grid.shape().map(i64::from);
         let wraps = (0..3).any(|axis| span[axis].start < 0 || span[axis].end > shape[axis]);
+        let mut extra = 0;
         for (run, rows) in input.observations.iter().enumerate() {
             for (row, bytes) in rows.chunks_exact(format.row_bytes()).enumerate() {
                 let Some(cell) = format.nearest(&bytes[Origin::BYTES..]) else { continue };
                 let cell = cell.map(i64::from);
                 if wraps {
-                    for_each_image(cell, &span, shape, |image| add(run, row, image));
+                    let images = for_each_image(cell, &span, shape, |image| add(run, row, image));
+                    extra += images.saturating_sub(1);
+                    if extra > MOST_EXTRA_ARRIVALS {
+                        return Err(Failure::uncertain(TOO_MANY_IMAGES));
+                    }
                 } else if (0..3).all(|axis| span[axis].contains(&cell[axis])) {
                     add(run, row, cell);
                 }
@@ -70,6 +80,7 @@ impl Arrivals {
             ends[bin] += 1;
         }
         (self.planes, self.bins_per_plane) = (planes, bins_per_plane);
+        Ok(())
     }
 
     /// Those whose nearest cell is in plane `z`.
@@ -87,13 +98,14 @@ impl Arrivals {
     }
 }
 
-/// Along an axis that does not wrap, the span is too short to hold any image but the cell itself.
+/// Returns their number. Along an axis that does not wrap, the span is too short to hold any
+/// image but the cell itself.
 fn for_each_image(
     cell: [i64; 3],
     span: &[Range<i64>; 3],
     shape: [i64; 3],
     mut visit: impl FnMut([i64; 3]),
-) {
+) -> usize {
     let along = |axis: usize| {
         let first = span[axis].start + (cell[axis] - span[axis].start).rem_euclid(shape[axis]);
         (first..span[axis].end).step_by(shape[axis] as usize)
@@ -103,4 +115,5 @@ fn for_each_image(
             along(2).for_each(|x| visit([z, y, x]));
         }
     }
+    (0..3).map(|axis| along(axis).count()).product()
 }

@@ -10,7 +10,7 @@ use wasmtime::{
 use super::abi::{PAGE_BYTES, fault, slot};
 use super::fold::{self, Collector};
 use super::math;
-use super::watchdog::{MOST_CALL_TIME, Stopwatch};
+use super::watchdog::{MOST_ITEM_TIME, Stopwatch};
 use crate::{Failure, Model};
 
 const STACK_BYTES: usize = 256 << 10;
@@ -82,12 +82,15 @@ impl Sandbox {
         let allowed_bytes = free.next_multiple_of(PAGE_BYTES);
         let mut store = Store::new(engine(), Host { collector, stopwatch, allowed_bytes });
         store.limiter(|host| host);
-        store.epoch_deadline_callback(|mut store| match store.data_mut().stopwatch.is_overdue() {
-            true => Err(Interruption::Overdue.into()),
-            false => Ok(UpdateDeadline::Continue(1)),
-        });
         let pages = MemoryType::new((allowed_bytes / PAGE_BYTES) as u32, None);
         let memory = Memory::new(&mut store, pages).map_err(no_memory)?;
+        store.epoch_deadline_callback(move |mut store| {
+            let item = memory.data(&store)[frame + 8 * slot::PROGRESS];
+            match store.data_mut().stopwatch.is_overdue(item) {
+                true => Err(Interruption::Overdue.into()),
+                false => Ok(UpdateDeadline::Continue(1)),
+            }
+        });
         let (trigger, aggregate) = instantiate(&mut store, module, memory, arena, log)
             .map_err(|error| Failure::certain(format!("the model is not valid: {error:#}")))?;
         let model = model.clone();
@@ -160,7 +163,7 @@ impl Sandbox {
             }
             (Some(Interruption::Overdue), _) => Failure::uncertain(format!(
                 "did not return in {} s of processor time. Look for a loop that never ends",
-                MOST_CALL_TIME.as_secs()
+                MOST_ITEM_TIME.as_secs()
             )),
             (_, Some(Trap::StackOverflow)) => Failure::certain("recursed too deeply"),
             _ => Failure::certain(format!("crashed ({})", error.root_cause())),

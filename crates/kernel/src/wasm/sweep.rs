@@ -12,7 +12,7 @@ use super::abi::slot;
 use super::arrivals::{Arrival, Arrivals};
 use super::fold::{Item, MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
 use super::sandbox::{Sandbox, Stop};
-use super::window::{Window, around};
+use super::window::{Window, around, check_laps};
 use crate::{Failure, Input, Model, Outcome, Totals};
 
 const MOST_ITEMS: usize = 64;
@@ -72,7 +72,7 @@ impl Workspace {
     ) -> Result<(), Failure> {
         let Workspace { model, sandbox, arrivals, exponents } = self;
         let mut sweep = Sweep::start(model, sandbox, exponents, input)?;
-        arrivals.sort(model, input);
+        arrivals.sort(model, input)?;
         let lag = i64::from(model.reach.emit[0]);
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
@@ -104,6 +104,7 @@ impl<'a> Sweep<'a> {
         exponents: &'a [u32],
         input: &'a Input<'a>,
     ) -> Result<Sweep<'a>, Failure> {
+        check_laps(model, input.grid)?;
         let rows_bytes = MOST_ITEMS * (Origin::BYTES + model.observation.bytes());
         let totals_bytes = (MOST_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = sandbox.free;

@@ -10,8 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::sandbox;
 
-/// For one call, which covers a bounded number of observations or cells.
-pub(super) const MOST_CALL_TIME: Duration = Duration::from_secs(5);
+/// For one observation or cell, so that the limit does not depend on the layout.
+pub(super) const MOST_ITEM_TIME: Duration = Duration::from_secs(5);
 const TICK: Duration = Duration::from_millis(250);
 
 static STEPS_RUNNING: AtomicUsize = AtomicUsize::new(0);
@@ -45,13 +45,20 @@ impl Drop for Watched {
     }
 }
 
-/// Times one call from its first interruption, so that a quick call never reads the clock.
+/// Times an item of a call from its first interruption, so that a quick one never reads the clock.
 #[derive(Default)]
-pub(super) struct Stopwatch(Option<Duration>);
+pub(super) struct Stopwatch {
+    item: u8,
+    since: Option<Duration>,
+}
 
 impl Stopwatch {
-    pub fn is_overdue(&mut self) -> bool {
+    /// A module can lie about its item, but only the 255 steps forward buy it time.
+    pub fn is_overdue(&mut self, item: u8) -> bool {
+        if item > self.item {
+            *self = Stopwatch { item, since: None };
+        }
         let now = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        now.saturating_sub(*self.0.get_or_insert(now)) > MOST_CALL_TIME
+        now.saturating_sub(*self.since.get_or_insert(now)) > MOST_ITEM_TIME
     }
 }

@@ -6,7 +6,19 @@ use std::ops::Range;
 
 use stratus_grid::{Cells, Grid, Margin, Region};
 
-use crate::{Input, Model};
+use crate::{Failure, Input, Model};
+
+/// Each image of a cell is copied, and each image of an observation is triggered.
+const MOST_IMAGES: u64 = 1 << 12;
+
+/// Refuses a halo that winds round a periodic grid absurdly often, whatever the layout.
+pub(super) fn check_laps(model: &Model, grid: &Grid) -> Result<(), Failure> {
+    let laps = |axis: usize| u64::from(2 * model.reach.halo()[axis] / grid.shape()[axis] + 1);
+    match (0..3).filter(|&axis| grid.periodic()[axis]).map(laps).product::<u64>() {
+        ..=MOST_IMAGES => Ok(()),
+        _ => Err(Failure::certain("the model's reach is far longer than the periodic axes")),
+    }
+}
 
 /// The indices within `margin` of a region along each axis. They run past a periodic edge, and
 /// stop at any other.

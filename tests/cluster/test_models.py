@@ -1,0 +1,62 @@
+"""Stencils and ordered folds keep their bits on real nodes, across blocks and through kills."""
+
+import numpy as np
+import pytest
+
+import stratus
+from cluster.cases import assert_same_bits, eventually
+from model import specimens
+
+heat = stratus.Model({"t": "f8"}, neighbours=1)
+
+
+@heat.aggregate
+def diffuse(cell, total, state):
+    j, i = cell.y, cell.x
+    around = state[j - 1, i].t + state[j + 1, i].t + state[j, i - 1].t + state[j, i + 1].t
+    cell.t += 0.2 * (around - 4 * cell.t)
+
+
+@pytest.mark.parametrize(("shape", "is_divided"), [((3, 4), False), ((700, 900), True)])
+def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, shape, is_divided):
+    t = np.random.default_rng(0).random(shape)
+    simulation = cluster.simulation(name, heat, {"t": t}, periodic=True)
+    simulation.run(8)
+    for _ in range(8):
+        around = np.roll(t, 1, 0) + np.roll(t, -1, 0) + np.roll(t, 1, 1) + np.roll(t, -1, 1)
+        t = t + 0.2 * (around - 4 * t)
+    assert_same_bits(simulation.read(8), {"t": t})
+    assert (len(simulation.blocks()) > 1) == is_divided
+
+
+@pytest.mark.parametrize("specimen", ["ordered", "mixed"])
+def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
+    model, shape = specimens.SPECIMENS[specimen].with_parameters(), np.array([6, 60, 70])
+    model.lifetime, periodic = None, (False, True, True)
+    random = np.random.default_rng(3)
+    initial = {field: random.integers(0, 9, shape) for field in model.state}
+
+    def crowd(rows):
+        """Across the periodic corner, and somewhere else each time."""
+        place = (random.uniform(-4, 4, 3) + random.normal(0, 3, (rows, 3))) % shape
+        columns = dict(zip("zyx", place.clip(0, shape - [1, 0, 0]).T, strict=True))
+        return columns | {"value": random.normal(0, 1, rows), "kind": np.arange(rows)}
+
+    sent, layouts = [], set()
+    with stratus.LocalCluster(nodes=5) as cluster:
+        simulation = cluster.simulation("folds", model, initial, periodic=periodic)
+        for number, victim in enumerate([None, *cluster.nodes[:3]]):
+            batch = crowd(100 if victim is None else 20_000)
+            sent.append((simulation.observe(batch, id=f"batch-{number}").first_iteration, batch))
+            simulation.run(5 * number + 5, wait=False)
+            if victim is not None:
+                eventually(lambda number=number: simulation.committed > 5 * number)
+                victim.kill()
+            simulation.run(5 * number + 5)
+            layouts.add(frozenset(tuple(block["low"]) for block in simulation.blocks()))
+            if victim is not None:
+                victim.start()
+                victim.wait()
+        expected = stratus.reference(model, initial, sent, until=20, periodic=periodic)
+        assert_same_bits(simulation.read(20), expected)
+    assert len(layouts) > 1, "the crowd must make the plan split some blocks"
