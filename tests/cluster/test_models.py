@@ -17,8 +17,8 @@ def diffuse(cell, total, state):
     cell.t += 0.2 * (around - 4 * cell.t)
 
 
-@pytest.mark.parametrize(("shape", "is_divided"), [((3, 4), False), ((700, 900), True)])
-def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, shape, is_divided):
+@pytest.mark.parametrize("shape", [(3, 4), (700, 900)], ids=str)
+def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, shape):
     t = np.random.default_rng(0).random(shape)
     simulation = cluster.simulation(name, heat, {"t": t}, periodic=True)
     simulation.run(8)
@@ -26,7 +26,7 @@ def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, 
         around = np.roll(t, 1, 0) + np.roll(t, -1, 0) + np.roll(t, 1, 1) + np.roll(t, -1, 1)
         t = t + 0.2 * (around - 4 * t)
     assert_same_bits(simulation.read(8), {"t": t})
-    assert (len(simulation.blocks()) > 1) == is_divided
+    assert len(simulation.blocks()) > 1
 
 
 @pytest.mark.parametrize("specimen", ["ordered", "mixed"])
