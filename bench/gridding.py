@@ -3,12 +3,12 @@
     python -m bench.gridding                    # a real scan that Py-ART ships
     python -m bench.gridding KTLX_V06 --levels 20 --spacing 1000 --radius 2000
 
-The two cannot agree bit for bit. Py-ART places gates and adds weights in float32. It finds a
-height as the difference of two numbers near 8,500 km, where float32 steps by 1 m, so its gates lie
-up to `PLACE_M` from Stratus's. That changes a Cressman weight by at most 1.3 x 2 m / radius, and a
-cell's mean by that, times the gates in reach and the spread of their values, over their total
-weight: thousandths of a dBZ in most cells, but without bound in a cell whose only gates lie on the
-rim of its radius, where weights vanish. So the tolerance holds for cells with some weight.
+The two cannot agree bit for bit, because Py-ART places gates and adds weights in float32. At 230 km
+that moves a gate by up to 7 cm, and its Cressman weight by up to 1.3 x 7 cm / radius: 2e-5 for a
+radius of 4 km. A cell's mean moves by that, times the number of its gates and the spread of their
+values (tens of dBZ), over their total weight: about 1e-3 dBZ. That is unbounded in a cell whose
+only gates lie on the rim of its radius, where weights vanish, so the tolerance is for cells with at
+least `LEAST_WEIGHT`, and the rest are reported apart.
 """
 
 import argparse
@@ -23,9 +23,8 @@ import pyart
 import stratus
 from stratus import radar
 
-PLACE_M = 2
-# A tenth of the 0.5 dBZ in which NEXRAD records reflectivity.
-TOLERANCE_DBZ = 0.05
+# Ten times that estimate, and a fiftieth of the step in which NEXRAD records reflectivity.
+TOLERANCE_DBZ = 0.01
 LEAST_WEIGHT = 0.5
 
 
@@ -40,6 +39,9 @@ def compare(
 
     volume = pyart.io.read(str(path))
     result: dict = {"pyart_read_s": lap_s()}
+    # With ranges in float32, Py-ART's heights are differences of 8,500 km, and a metre out.
+    for axis in volume.range, volume.azimuth, volume.elevation:
+        axis["data"] = axis["data"].astype("f8")
     grid = _grid(volume, levels, spacing_m, radius_m)
     lap_s()
     theirs = _with_pyart(volume, grid, radius_m)
@@ -69,7 +71,7 @@ def _grid(volume, levels: int, spacing_m: float, radius_m: float) -> stratus.Gri
     """Py-ART uses gates just off the grid and Stratus refuses them, so this grid holds them all."""
     echoes = ~np.ma.getmaskarray(volume.fields["reflectivity"]["data"])
     reach_m = np.hypot(volume.gate_x["data"], volume.gate_y["data"])[echoes].max() + radius_m
-    top_m = float(volume.gate_altitude["data"][echoes].max()) + PLACE_M
+    top_m = float(volume.gate_altitude["data"][echoes].max()) + 1
     side = 2 * int(reach_m / spacing_m + 1) + 1
     site = volume.latitude["data"][0], volume.longitude["data"][0]
     spacing = (top_m / (levels - 1), spacing_m, spacing_m)

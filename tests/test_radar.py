@@ -8,6 +8,7 @@ import pytest
 import xradar
 
 import stratus
+from bench import gridding
 from stratus import Grid, radar
 
 pytestmark = pytest.mark.filterwarnings("ignore")
@@ -91,6 +92,14 @@ def test_beams_point_away_from_the_radar_on_a_grid_that_is_turned_from_north():
     dy, dx = ours["y"] - 60, ours["x"] - 60
     far = np.hypot(dy, dx) > 1
     assert ((dy * ours["ey"] + dx * ours["ex"]) / np.hypot(dy, dx))[far].min() > 0.99
+
+
+def test_cressman_gridding_of_a_real_scan_agrees_with_pyart(tmp_path):
+    with stratus.LocalCluster(3) as cluster:
+        result = gridding.compare(cluster, gridding.sample_scan(tmp_path), 5, 2000, 4000)
+    assert result["largest_difference_dbz"] <= gridding.TOLERANCE_DBZ
+    assert result["cells_compared"] > 0.8 * result["cells_filled"] > 10_000
+    assert result["cells_filled_by_one_only"] < 1e-4 * result["cells_filled"]
 
 
 def test_what_cannot_be_read_or_placed_is_explained(tmp_path):

@@ -79,6 +79,7 @@ def _draw(
         ax.set(xlim=(x - half, x + half), ylim=(y - half, y + half), aspect="equal")
         ax.set(xlabel="x (cells)", ylabel="y (cells)", facecolor="#14101f")
     plot.convergence(sim, ax=axes["misses"])
+    axes["misses"].set_title("The radial wind's miss falls to the noise, 1 m/s", loc="left")
     plot.blocks(sim, ax=axes["blocks"])
     figure.savefig(path, dpi=100)
     plt.close(figure)
@@ -88,7 +89,7 @@ def _draw_observations(ax: Axes, batches: Sequence[Columns]) -> None:
     z, y, x, dbz = (np.concatenate([b[name] for b in batches]) for name in ("z", "y", "x", "dbz"))
     near = np.abs(z - _LEVEL) < 0.25
     ax.scatter(x[near], y[near], c=dbz[near], s=5, linewidths=0, **_ECHO)
-    ax.set_title("In: noisy radar gates, each seeing only the wind along its beam", loc="left")
+    ax.set_title("In: noisy, scattered gates from four radars", loc="left")
 
 
 def _draw_analysis(ax: Axes, state: xr.Dataset) -> None:
@@ -97,5 +98,5 @@ def _draw_analysis(ax: Axes, state: xr.Dataset) -> None:
     ax.figure.colorbar(image, ax=ax, label="reflectivity (dBZ)", shrink=0.85)
     y, x = (np.arange(cells) for cells in dbz.shape)
     width = 0.2 + np.hypot(u, v) / 30
-    ax.streamplot(x, y, u, v, density=7, color="white", linewidth=width, arrowsize=0.7)
+    ax.streamplot(x, y, u, v, density=9, color="white", linewidth=width, arrowsize=0.7)
     ax.set_title(f"Out: wind and reflectivity after {ITERATIONS} iterations", loc="left")

@@ -156,6 +156,8 @@ def _draw_arrows(ax: Axes, plane: "xr.Dataset", pair: Any, across: str, up: str)
 
 def _in_kilometres(state: "xr.Dataset") -> "xr.Dataset":
     metric = [axis for axis in state.dims if state[axis].attrs.get("units") == "m"]
+    # An axis without coordinates would count from 0 again when it is thinned for the arrows.
+    state = state.assign_coords({axis: state[axis] for axis in state.dims})
     return state.assign_coords(
         {axis: (axis, state[axis].to_numpy() / 1000, {"units": "km"}) for axis in metric}
     )

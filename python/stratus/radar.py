@@ -134,6 +134,7 @@ def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[xr.DataTre
         try:
             path = _unpacked(Path(source), Path(scratch))
             kind = _format(path)
+            # A sweep that was cut short is kept, though xradar then rounds its azimuths.
             options = {"incomplete_sweep": "pad"} if kind == _NEXRAD else {}
             volume = getattr(xradar.io, f"open_{kind}_datatree")(str(path), **options)
         except Exception as error:  # Each format's reader fails in its own ways.
