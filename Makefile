@@ -7,7 +7,7 @@ export PATH := $(BIN):$(PATH)
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: browser test lint demo bench soak launchers setup
+.PHONY: browser test lint demo bench soak planted launchers setup
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -32,7 +32,12 @@ bench: setup
 
 ## The fault tests that run for minutes.
 soak: setup
+	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
 	$(BIN)/pytest -m soak $(ARGS)
+
+## Plant known bugs, one at a time, and require the simulations to catch each.
+planted:
+	tests/planted/run $(ARGS)
 
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
 launchers: EXTRA_GROUPS = --extra ray

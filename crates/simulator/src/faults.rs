@@ -47,6 +47,16 @@ impl World {
         self[host].retired = true;
     }
 
+    /// Takes the disk out of `host`, and starts a node on it at a new address on `machine`.
+    pub fn move_disk(&mut self, host: HostId, machine: usize) {
+        self.cut_power(host);
+        let disk = self.back_up(host);
+        self.destroy(host);
+        let new = self.install(machine);
+        (self[new].disk, self[new].leaving) = (disk, self[host].leaving);
+        self.start(new);
+    }
+
     /// Flips `count` bits on the disk of `host`, most of them where records begin.
     pub fn flip_bits(&mut self, host: HostId, count: usize) {
         self.leave_ghost(host);

@@ -12,7 +12,7 @@ use stratus_store::{Failure, SimulatedDisk, Store};
 use crate::World;
 use crate::host::{CLUSTER, HostId, ProcessId, Slowness};
 
-const MOST_HOSTS: usize = 12;
+const MOST_HOSTS: usize = 24;
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -29,6 +29,7 @@ enum Fault {
     EmptyDisk,
     OldDisk,
     ForeignDisk,
+    MovedDisk,
     Destroy,
     Rot,
     FailingReads,
@@ -39,36 +40,17 @@ enum Fault {
     Starve,
     Join,
     Drain,
+    Remove,
     Flood,
 }
 
-const FAULTS: [Fault; 24] = {
+#[rustfmt::skip]
+const FAULTS: [Fault; 26] = {
     use Fault::*;
     [
-        Kill,
-        PowerCut,
-        Blackout,
-        Pause,
-        Election,
-        Partition,
-        OneWay,
-        Flapping,
-        Neighbours,
-        Reset,
-        EmptyDisk,
-        OldDisk,
-        ForeignDisk,
-        Destroy,
-        Rot,
-        FailingReads,
-        FailingWrites,
-        FullDisk,
-        Slow,
-        Clock,
-        Starve,
-        Join,
-        Drain,
-        Flood,
+        Kill, PowerCut, Blackout, Pause, Election, Partition, OneWay, Flapping, Neighbours, Reset,
+        EmptyDisk, OldDisk, ForeignDisk, MovedDisk, Destroy, Rot, FailingReads, FailingWrites,
+        FullDisk, Slow, Clock, Starve, Join, Drain, Remove, Flood,
     ]
 };
 
@@ -139,7 +121,7 @@ impl Nemesis {
             Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
             Reset => world.reset_connections(host),
-            EmptyDisk | OldDisk | ForeignDisk | Destroy | Rot | FailingReads => {
+            EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads => {
                 self.damage(world, fault, host);
                 // Two machines at the same instant are the worst that is promised.
                 if let Some(second) = world.pick(world.hosts()).filter(|_| world.rng.bool()) {
@@ -152,6 +134,7 @@ impl Nemesis {
                 world.add_host(machine);
             }
             Drain if staying_machines(world, &[host]) >= 2 => drain(world, host),
+            Remove => remove(world),
             Flood => world.flood(),
             Join | Drain => {}
         }
@@ -201,6 +184,10 @@ impl Nemesis {
         world.marks.extend((self.damaged.len() == 2).then_some("two machines were damaged"));
         let disk = match fault {
             Fault::Destroy => return victims.into_iter().for_each(|victim| world.destroy(victim)),
+            Fault::MovedDisk if world.hosts.len() < MOST_HOSTS => {
+                let machine = world.rng.usize(..=world.hosts.len());
+                return world.move_disk(host, machine);
+            }
             Fault::Rot => {
                 let count = 1 << world.rng.u32(..7);
                 return world.flip_bits(host, count);
@@ -328,6 +315,15 @@ fn drain(world: &mut World, host: HostId) {
     match node.filter(|_| world.rng.bool()) {
         Some(node) => world.persist(Request::Drain { node }, 3, Box::new(|_, _| {})),
         None => world.drain(host),
+    }
+}
+
+/// Has the cluster forget a node that does not report, and that may well come back.
+fn remove(world: &mut World) {
+    let silent = world.ledger().members.iter().filter(|it| !it.responds());
+    let staying = silent.filter(|it| !world[HostId::at(it.address)].leaving).map(|it| it.id);
+    if let Some(node) = world.pick(staying.collect::<Vec<_>>()) {
+        world.persist(Request::Remove { node }, 1, Box::new(|_, _| {}));
     }
 }
 

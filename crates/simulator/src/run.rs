@@ -54,7 +54,8 @@ pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
 
 impl World {
     fn live_through_faults(&mut self) {
-        let machines = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
+        let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
+        let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
         self.found((0..machines).chain(extra));
         self.clients.active = true;

@@ -11,6 +11,7 @@ use stratus_protocol::ledger::{Fork, Presence};
 use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::model::{ENDLESS, POISON, with_last_value};
 use stratus_simulator::{HostId, Slowness};
+use stratus_store::Failure;
 
 #[test]
 fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
@@ -270,5 +271,68 @@ fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
         {
             assert!(matches!(scene.world.call(request), Err(Error::Expired(_))));
         }
+    });
+}
+
+#[test]
+fn one_starved_machine_does_not_count_twice_through_its_shard() {
+    each_seed(|seed| {
+        for host in (0..3).map(HostId) {
+            let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+            let crowd = scene.rows(1).repeat(8000);
+            scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+            scene.world.set_starved(host, true);
+            scene.world.run(scene.sim, 3).unwrap();
+        }
+    });
+}
+
+#[test]
+fn leadership_stays_put_when_every_voter_is_late() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.start_running(100);
+        scene
+            .world
+            .hosts()
+            .into_iter()
+            .for_each(|it| scene.world.fail_disk(it, Some(Failure::Flushes)));
+        scene.world.until("two are late", |it| it.ledger().machines(|member| member.works()) < 2);
+        scene.world.pass(10 * SECOND);
+        let leader = scene.world.leader();
+        for _ in 0..100 {
+            scene.world.pass(SECOND / 10);
+            assert_eq!(scene.world.leader(), leader);
+        }
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn drained_nodes_hand_over_and_exit_the_leader_too() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        scene.observe("batch");
+        scene.start_running(60);
+        for _ in 0..4 {
+            let host = scene.world.leader().unwrap();
+            scene.world.drain(host);
+            scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        }
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_node_that_missed_more_entries_than_are_kept_catches_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.start_running(20);
+        scene.world.set_paused(host, true);
+        for _ in 0..1100 {
+            scene.world.call_once(leader, Request::Sync, 60 * SECOND).unwrap().unwrap();
+        }
+        scene.world.recover();
     });
 }

@@ -2,10 +2,12 @@
 
 use stratus_simulator::{simulate, sweep};
 
-/// A seed draws the same cluster, clients and kinds of fault for ever, but the moments at which
-/// they meet shift whenever the protocol's timing does. So what each found is also a scenario.
-const ONCE_FAILED: &[u64] =
-    &[3, 8, 16, 19, 30, 32, 40, 44, 48, 49, 51, 53, 189, 245, 419, 488, 622, 1353];
+/// A seed replays exactly only on the code that it ran on, so each bug that one of these found
+/// also has a scenario in `rules.rs`.
+const ONCE_FAILED: &[u64] = &[
+    3, 8, 16, 19, 30, 32, 40, 44, 48, 49, 51, 53, 189, 245, 419, 488, 622, 1353, 2032, 2037, 2076,
+    2116, 2145, 2151, 2178, 2186, 2188, 2194, 2195, 2202, 2204, 2224, 2229, 2249, 2260, 2272, 2285,
+];
 
 fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -14,6 +14,8 @@ use crate::{Error, Index, Iteration, Response, SimId, StateId};
 /// The initial state is loaded in pieces no larger than this, unless that makes too many.
 const PIECE_BYTES: usize = 4 << 20;
 const MOST_PIECES: usize = 4096;
+/// So that a small state is loaded the way a large one is, and tests of one cover the other.
+const FEWEST_PIECES: usize = 4;
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -224,6 +226,7 @@ impl Ledger {
         self.check_room(&definition)?;
         let (grid, cell_bytes) = (definition.grid, definition.model.state.bytes());
         let most_cells = (PIECE_BYTES / cell_bytes).max(grid.whole().volume() / MOST_PIECES * 2);
+        let most_cells = most_cells.min(grid.whole().volume().div_ceil(FEWEST_PIECES));
         let unplaced = |block| Assignment { block, nodes: Vec::new(), shards: Vec::new() };
         let plan = Plan { assignments: grid.tiles(most_cells).into_iter().map(unplaced).collect() };
         self.last_sim.0 += 1;

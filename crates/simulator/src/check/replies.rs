@@ -67,6 +67,7 @@ impl World {
         let now = sim.and_then(|sim| self.ledger().simulations.get(&sim));
         let response = match result {
             Ok(response) => response,
+            Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,
             Err(error) => {
                 let is_due = self.is_due(error, now, iteration, then)
                     || matches!(error, Error::NotFound(_)) && self.made_a_deleted_fork(request);

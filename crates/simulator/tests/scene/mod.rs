@@ -38,7 +38,7 @@ impl Scene {
         let (mut world, mut rng) = (World::new(seed), Rng::with_seed(seed));
         world.set_budgets(1 << 30, disk_bytes);
         world.found(0..machines);
-        let voters = if machines == 4 { 3 } else { machines };
+        let voters = if machines == 4 { 3 } else { machines.min(5) };
         world.until("the cluster has formed", |world| {
             world.ledger().voters.len() == voters
                 && world.hosts().iter().all(|&it| world.is_ready(it))
