@@ -69,6 +69,44 @@ def test_a_grid_may_have_one_or_two_dimensions(shape, wraps):
     assert_same_as_python(model, shape, [wraps] * len(shape))
 
 
+def cells_around(obs):
+    return nearby(obs)
+
+
+def test_nearby_works_among_other_control_flow():
+    model = Model({"t": "f8"}, {"t": "f8"}, {"t": Ordered(), "w": Ordered()}, reach=(2, 1))
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        def distance(j, i):
+            return abs(j - obs.y) + abs(i - obs.x)
+
+        scale = distance(0, 0) + sum([distance(j, i) for j, i in nearby(obs)])
+        for repeat in range(2):
+            for j, i in cells_around(obs):
+                if distance(j, i) > 2:
+                    continue
+                if obs.t > 0.5 and i > obs.x:
+                    break
+                emit(j, i, t=scale, w=distance(j, i))
+            else:
+                scale += repeat + 1
+        cells = nearby(obs)
+        while scale > 9:
+            scale /= 9
+            for cell in cells:
+                if cell[0] > obs.y + 1.2:
+                    return
+                emit(cell, t=scale)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        if len(total) > 1:
+            cell.t = np.median(total.w) + total.t[np.argmax(total.w)] - total[-1].t
+
+    assert_same_as_python(model, (6, 7), (False, True), rows=12)
+
+
 def test_a_stencil_equals_numpy_across_a_periodic_edge():
     model = Model({"t": "f8"}, neighbours=1, parameters={"rate": 0.1})
 

@@ -3,6 +3,7 @@
 import inspect
 import math
 import random
+import time
 
 import numpy as np
 import pytest
@@ -185,6 +186,19 @@ def opens_a_file(cell, total):
     open("secrets")  # noqa: PTH123, SIM115 # !
 
 
+def misspells_a_parameter(cell, total, state):
+    cell.t = state.parameters.rate  # !
+
+
+def reads_the_clock(cell, total):
+    cell.t = time.time()  # !
+
+
+def numbers_the_cells(obs, state, emit):
+    for number, i in enumerate(nearby(obs)):  # !
+        emit(i, t=number)
+
+
 def unpacks_too_many(obs, state, emit):
     for j, i in nearby(obs):  # !
         emit(j, i, t=1)
@@ -202,6 +216,9 @@ def unpacks_too_many(obs, state, emit):
         (writes_to_a_table, "readonly"),
         (writes_to_the_old_state, "can only be read"),
         (opens_a_file, "open"),
+        (misspells_a_parameter, "`parameters` has no `rate`"),
+        (reads_the_clock, "cannot call `time.time`"),
+        (numbers_the_cells, "what a `for` loops over"),
         (unpacks_too_many, "one index for each of the grid's"),
     ],
 )
@@ -227,6 +244,10 @@ def catches(cell, total):
         cell.t = 0
 
 
+def returns_its_answer(cell, total):
+    return cell.t + total.t
+
+
 def counts_calls(cell, total):
     global LIST
     LIST = 1
@@ -238,10 +259,11 @@ def counts_calls(cell, total):
         (gambles, "random numbers"),
         (uses_a_list, "Make it a tuple"),
         (catches, "`try`"),
+        (returns_its_answer, "assign it to the cell"),
         (counts_calls, "change a global"),
     ],
 )
-def test_what_could_differ_between_machines_is_refused(function, saying):
+def test_what_would_mislead_is_refused(function, saying):
     assert saying in failure_of(function)
 
 

@@ -7,6 +7,7 @@ bytecode, not source, so it does not matter whether a function came from a file 
 import builtins
 import dataclasses
 import dis
+import enum
 import importlib
 import io
 import marshal
@@ -81,6 +82,8 @@ class _Freezer:
     def freeze(self, value: Any, label: str, names: set[str]) -> Any:
         """`names` are those that the function which refers to `value` mentions."""
         value = getattr(value, "py_func", value)
+        if isinstance(value, enum.Enum):
+            value = value.value
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
             return value
         if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
@@ -140,6 +143,10 @@ def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
     for step in steps:
         if step.opname == "PUSH_EXC_INFO":
             complaint = "it cannot use `try` or `with`."
+        elif step.opname == "YIELD_VALUE":
+            complaint = "it cannot use generators. Use a loop, or a list in [brackets]."
+        elif step.opname == "IMPORT_NAME":
+            complaint = "it cannot import. Do that outside the function."
         elif step.opname == "STORE_GLOBAL":
             complaint = "it cannot change a global. Only the state lasts between calls."
         elif step.opname == "LOAD_GLOBAL" and step.argval not in defined:

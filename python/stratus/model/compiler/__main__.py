@@ -8,6 +8,7 @@ import sys
 from typing import Any
 
 from llvmlite import ir
+from numba import types
 from numba.core import compiler_lock, errors, typed_passes
 from numba.extending import typeof_impl
 
@@ -16,7 +17,7 @@ from stratus.model.compiler.loops import MAY_CLIP
 from stratus.model.compiler.lowering import ModelLower
 from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import I64
-from stratus.model.compiler.views import Views
+from stratus.model.compiler.views import Mistake, Views
 from stratus.model.layout import Layout
 from stratus.model.plain import nearby
 from stratus.model.site import Site
@@ -59,7 +60,11 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
 def _compile(dispatcher: Any, *kinds: Any) -> Any:
     kinds = kinds[: dispatcher.py_func.__code__.co_argcount]
     dispatcher.compile(kinds)
-    return dispatcher.overloads[kinds]
+    compiled = dispatcher.overloads[kinds]
+    if compiled.signature.return_type != types.none:
+        advice = "returns a value, which nothing would use. Emit it, or assign it to the cell."
+        raise Mistake(f"`{dispatcher.__name__}` {advice}")
+    return compiled
 
 
 def explain(error: Exception, files: set[str]) -> dict[str, Any]:

@@ -13,6 +13,7 @@ import numba
 from numba.core import base, callconv, codegen, registry
 
 from stratus.model.capture import Function, Namespace
+from stratus.model.compiler.views import Mistake
 
 
 def detach_from_this_machine() -> None:
@@ -46,6 +47,20 @@ def detach_from_this_machine() -> None:
     base.BaseContext.make_constant_array = embed_however_large
 
 
+class _Missing(Mistake, AttributeError):
+    """Numba also probes for attributes that need not exist."""
+
+
+class _Constants(ModuleType):
+    """Numba reads a module's attributes as constants, and tells modules apart by name."""
+
+    def __getattr__(self, name: str) -> Any:
+        label = self.__name__.partition("#")[0]
+        if name == "__call__":
+            raise _Missing(f"it cannot call `{label}`, only plain functions, `math` and NumPy.")
+        raise _Missing(f"`{label}` has no `{name}`.")
+
+
 class Thawer:
     """Turns captured values into those that Numba takes."""
 
@@ -60,8 +75,7 @@ class Thawer:
         if isinstance(value, Function):
             return self._function(value)
         if isinstance(value, Namespace):
-            # Numba reads a module's attributes as constants, and tells modules apart by name.
-            module = self.thawed[id(value)] = ModuleType(f"{value.name}#{len(self.thawed)}")
+            module = self.thawed[id(value)] = _Constants(f"{value.name}#{len(self.thawed)}")
             vars(module).update({k: self.thaw(v) for k, v in value.attributes.items()})
             return module
         if isinstance(value, tuple):

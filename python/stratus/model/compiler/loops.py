@@ -14,7 +14,7 @@ from numba.core import analysis, cgutils, ir
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.values import I64, Value
-from stratus.model.compiler.views import Views
+from stratus.model.compiler.views import Mistake, Views
 
 #: Set once the whole trigger is compiled.
 MAY_CLIP = "may_clip"
@@ -27,9 +27,15 @@ class NearbyLoop:
 
     def __init__(self, iterator: ir.Var, body: set[int], clipped: bool) -> None:
         self.iterator, self.body, self.clipped = iterator, body, clipped
-        self.counters: dict[int, Any] = {}
-        self.heads: dict[int, llvm.Block] = {}
-        self.latch: llvm.Block | None = None
+
+    def prepare(self, builder: llvm.IRBuilder, axes: range, header: llvm.Block) -> None:
+        """`header` is the block that asks for the next cell. A turn ends by going to `latch`."""
+        self.counters = {axis: cgutils.alloca_once(builder, I64) for axis in axes}
+        self.heads = {axis: builder.append_basic_block("nearby") for axis in axes}
+        self.header, self.latch = header, builder.append_basic_block("nearby.next")
+        with builder.goto_block(self.latch):
+            builder.store(builder.add(builder.load(self.counters[2]), I64(1)), self.counters[2])
+            builder.branch(header)
 
     def _bounds(self, scope: Scope, axis: int) -> tuple[Value, Value]:
         first, last = scope.edges(axis)
@@ -40,24 +46,16 @@ class NearbyLoop:
         centre, reach = scope[f"centre.{axis}"], scope.layout.emit[axis]
         return (first - centre).at_least(-reach), (last - centre).at_most(reach)
 
-    def enter(self, scope: Scope, header: llvm.Block) -> llvm.Block:
-        """Opens the loops and goes to `header`, which asks for the next cell. Returns the block
-        that ends a turn. No range is empty, since the observation is within reach."""
+    def enter(self, scope: Scope) -> None:
+        """Opens the loops. No range is empty, since the observation is within reach."""
         builder = scope.builder
         for axis in scope.layout.axes:
-            counter = self.counters[axis] = cgutils.alloca_once(builder, I64)
             # Along x the count is constant, so LLVM can unroll it and hoist its weights.
             first = self._bounds(scope, axis)[0].raw if axis < 2 else I64(-scope.layout.emit[2])
-            builder.store(first, counter)
-            self.heads[axis] = builder.append_basic_block("nearby")
+            builder.store(first, self.counters[axis])
             builder.branch(self.heads[axis])
             builder.position_at_end(self.heads[axis])
-        builder.branch(header)
-        self.latch = builder.append_basic_block("nearby.next")
-        with builder.goto_block(self.latch):
-            builder.store(builder.add(builder.load(self.counters[2]), I64(1)), self.counters[2])
-            builder.branch(header)
-        return self.latch
+        builder.branch(self.header)
 
     def advance(self, scope: Scope) -> tuple[list[Value], Value]:
         """The next cell, and whether there is one."""
@@ -89,8 +87,9 @@ def find_loops(blocks: dict[int, ir.Block], typemap: Any, views: Views) -> dict[
     for header, block in blocks.items():
         for step in block.find_exprs("iternext"):
             if typemap[step.value.name] == views.cells:
-                # A loop that always breaks is no loop to the graph.
-                body = graph.loops()[header].body if header in graph.loops() else {header}
+                if header not in graph.loops():
+                    raise Mistake("this loop always ends in its first turn.", step.loc)
+                body = graph.loops()[header].body
                 clipped = _Turns(blocks, graph, header, body).are_independent(step, typemap, views)
                 found[header] = NearbyLoop(step.value, body, clipped)
     return found

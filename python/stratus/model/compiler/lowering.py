@@ -15,6 +15,8 @@ from stratus.model.compiler.views import Method, Mistake, View, Views
 from stratus.model.layout import AXES, Margin
 from stratus.model.site import Site
 
+ONLY_FOR = "`nearby(obs)` can only be what a `for` loops over, with nothing wrapped round it."
+
 
 class ModelLower(lowering.Lower):
     """Lowers every function, though only the user's own can hold a view."""
@@ -28,16 +30,17 @@ class ModelLower(lowering.Lower):
         self.loops = (
             find_loops(self.blocks, self.fndesc.typemap, self.views) if self.is_users else {}
         )
-        self.latches: dict[int, llvm.Block] = {}
         if self.is_users:
             self.function.attributes.add("alwaysinline")
 
     def lower_block(self, block: ir.Block) -> None:
         self.label = next(label for label, other in self.blocks.items() if other is block)
+        for label, loop in self.loops.items():
+            if self.label == self.firstblk:
+                loop.prepare(self.builder, self.unit.layout.axes, self.blkmap[label])
+            self.blkmap[label] = loop.latch
         super().lower_block(block)
-        if self.label in self.latches:
-            # All further jumps to a loop's header are from the ends of its turns.
-            self.blkmap[self.label] = self.latches[self.label]
+        self.blkmap.update({label: loop.header for label, loop in self.loops.items()})
 
     def lower_inst(self, inst: ir.Inst) -> None:
         if not self.is_users or isinstance(inst, ir.Return):
@@ -53,15 +56,13 @@ class ModelLower(lowering.Lower):
             return self._assign(inst)
         loop = self.loops.get(inst.target) if isinstance(inst, ir.Jump) else None
         if loop and self.label not in loop.body:
-            self.latches[inst.target] = loop.enter(
-                self._scope(loop.iterator), self.blkmap[inst.target]
-            )
-            return None
+            return loop.enter(self._scope(loop.iterator))
         started, count = self.builder.block, len(self.function.blocks)
         try:
             super().lower_inst(inst)
         except NotImplementedError as error:
-            raise Mistake(f"this line is not supported ({error}).", self.loc) from None
+            advice = ONLY_FOR if self.views.cells.name in str(error) else f"unsupported: {error}"
+            raise Mistake(advice, self.loc) from None
         # Whatever returns from here, other than a `return`, is an exception on its way up.
         blocks = [started, *self.function.blocks[count:]]
         if exits := [block for block in blocks if isinstance(block.terminator, llvm.Ret)]:
@@ -156,6 +157,8 @@ class ModelLower(lowering.Lower):
         self._scope(inst.target)[f"cell.{inst.attr}"] = self._numbers([inst.value], kind)[0]
 
     def _next_cell(self, scope: Scope, pair_type: Any) -> Any:
+        if self.label not in self.loops:
+            raise Mistake(ONLY_FOR)
         cell, more = self.loops[self.label].advance(scope)
         pair = self.context.make_helper(self.builder, pair_type)
         pair.first = cell[0].raw if len(cell) == 1 else self._tuple(pair_type.first_type, cell)

@@ -215,9 +215,11 @@ fn unrank(rank: i64) -> f64 {
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn deliver_sums(ring: &mut [i64], row_lanes: usize, quanta: &[f64], out: &mut [Word]) {
+    let converts = multiversion::target::target_cfg_f!(target_feature = "avx512dq");
     for (lanes, out) in ring.chunks_mut(row_lanes).zip(out.chunks_mut(quanta.len())) {
         for ((word, quantum), lane) in out.iter_mut().zip(quanta).zip(lanes) {
-            *word = (to_float(std::mem::take(lane)) * quantum).to_le_bytes();
+            let lane = std::mem::take(lane);
+            *word = (if converts { lane as f64 } else { to_float(lane) } * quantum).to_le_bytes();
         }
     }
 }
