@@ -1,5 +1,6 @@
 //! `stratus-node`: the program that every Stratus node runs.
 
+mod allocator;
 mod clients;
 mod cluster_folder;
 mod logs;
@@ -10,14 +11,6 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[cfg(feature = "jemalloc")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// One node of a Stratus cluster. Most people start it through `stratus up` or `stratus node`.
 #[derive(Parser)]
