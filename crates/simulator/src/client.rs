@@ -69,8 +69,14 @@ impl World {
 
     /// Sends a request to one node after another, up to `attempts` times.
     pub(crate) fn persist(&mut self, request: Request, attempts: u32, then: Then) {
-        let hosts = self.hosts().into_iter().filter(|&host| Some(host) != self.clients.shunned);
-        let host = self.pick(hosts.collect::<Vec<_>>()).expect("some host is left");
+        let first = self.rng.usize(..self.hosts.len());
+        self.persist_from(first, request, attempts, then);
+    }
+
+    fn persist_from(&mut self, turn: usize, request: Request, attempts: u32, then: Then) {
+        let mut hosts = self.hosts();
+        hosts.retain(|&host| Some(host) != self.clients.shunned);
+        let host = hosts[turn % hosts.len()];
         let patience = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
         let retry = request.clone();
         let next = move |world: &mut World, reply: Reply| match attempts {
@@ -79,7 +85,7 @@ impl World {
                 world.clients.retrying += 1;
                 world.after(pause, move |world| {
                     world.clients.retrying -= 1;
-                    world.persist(retry, attempts - 1, then);
+                    world.persist_from(turn + 1, retry, attempts - 1, then);
                 });
             }
             _ => then(world, reply),

@@ -53,6 +53,11 @@ impl Consensus {
         self.seated().filter(|voter| !hosts.contains(voter)).count() > self.voters.len() / 2
     }
 
+    /// Whether the voters are those that the leader wants, each with its disk.
+    pub fn is_whole(&self) -> bool {
+        self.voters.keys().eq(&self.wanted) && self.seated().count() == self.voters.len()
+    }
+
     pub fn want(&mut self, term: Term, voters: &[SocketAddr]) {
         if term == self.term {
             self.wanted = voters.iter().copied().map(HostId::at).collect();

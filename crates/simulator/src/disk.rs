@@ -103,7 +103,8 @@ impl World {
         if !process.disk_queue.records.is_empty() {
             self.marks.insert("a process ended during a write");
             let disk = self[process.id.host].disk.clone();
-            let failure = disk.fail(Some(Failure::HaltAfter(self.rng.u32(..4))));
+            let failure = disk.failure();
+            disk.fail(Some(Failure::HaltAfter(self.rng.u32(..4))));
             drop(process.store.write(&process.disk_queue.records));
             disk.fail(failure);
         }

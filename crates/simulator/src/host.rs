@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, inspect};
-use stratus_store::{SimulatedDisk, Store};
+use stratus_store::{Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
 use crate::clock::Clock;
@@ -138,6 +138,9 @@ impl World {
         }
         self[host].powered = true;
         self[host].disk.reopen();
+        if self[host].disk.failure() == Some(Failure::Reads) {
+            return self.trace(format_args!("{host} cannot start: its disk cannot be read"));
+        }
         let (store, entries) = match Store::open(self[host].disk.clone(), CLUSTER, u64::MAX) {
             Ok(opened) => opened,
             Err(error) => return self.trace(format_args!("{host} cannot start: {error}")),

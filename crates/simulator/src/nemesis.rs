@@ -172,7 +172,9 @@ impl Nemesis {
             if matches!(fault, Fault::Destroy) { on_machine_of(world, host) } else { vec![host] };
         let mut damaged = self.damaged.clone();
         damaged.insert(world[host].machine);
-        let survivable = world.oracle.disks.least_wanted.max(2) - 1;
+        // Two losses at once are promised only to five machines or more, with three copies made.
+        let is_large = staying_machines(world, &[]) >= 5 && world.oracle.disks.least_wanted >= 3;
+        let survivable = if is_large { 2 } else { 1 };
         if damaged.len() > survivable
             || !world.consensus.survives(&victims)
             || staying_machines(world, &victims) < 1

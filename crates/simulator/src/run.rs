@@ -81,6 +81,7 @@ impl World {
         self.until("the last requests have ended", |world| world.clients.are_idle());
         self.exercise_all();
         self.await_repair();
+        self.until("lost voters are replaced", |world| world.consensus.is_whole());
         if staying_machines(self, &[]) >= 3 && self.consensus.seated().count() >= 3 {
             let victims = [self.pick(self.hosts()), self.leader()];
             let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);

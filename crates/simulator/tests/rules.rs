@@ -336,3 +336,19 @@ fn a_node_that_missed_more_entries_than_are_kept_catches_up() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn a_restarted_voter_that_is_drained_at_once_does_not_leave_with_its_vote() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.world.add_host(3);
+        scene.world.kill(host);
+        scene.world.until("it is missed", |it| !it.ledger().voters.contains(&host.address()));
+        scene.world.kill(leader);
+        scene.world.start(host);
+        scene.world.drain(host);
+        scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        scene.world.run(scene.sim, 3).unwrap();
+    });
+}

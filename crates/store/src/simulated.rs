@@ -72,9 +72,14 @@ impl SimulatedDisk {
         self.state().version
     }
 
-    /// Starts a failure, or ends it. Returns the one before.
-    pub fn fail(&self, failure: Option<Failure>) -> Option<Failure> {
-        std::mem::replace(&mut self.state().failure, failure)
+    /// Starts a failure, or ends it.
+    pub fn fail(&self, failure: Option<Failure>) {
+        self.state().failure = failure;
+    }
+
+    /// How it is failing, if it is.
+    pub fn failure(&self) -> Option<Failure> {
+        self.state().failure
     }
 
     /// Stops it from growing beyond `bytes`.

@@ -80,8 +80,8 @@ impl Store {
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
         let superblock = Superblock::establish(&disk, cluster)?;
-        if let Some(page) = Superblock::damaged_copy(&disk) {
-            superblock.repair(&disk, page);
+        if Superblock::is_damaged(&disk) {
+            superblock.repair(&disk);
         }
         let end = disk.pages()?.max(superblock::PAGES);
         let recovered = recover(&disk, superblock.secret, end);
@@ -209,11 +209,11 @@ impl Store {
     }
 
     fn tidy(&self) {
-        let damaged = Superblock::damaged_copy(&*self.disk);
+        let is_damaged = Superblock::is_damaged(&*self.disk);
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::default();
-        if let Some(page) = damaged {
-            self.superblock.repair(&*self.disk, page);
+        if is_damaged {
+            self.superblock.repair(&*self.disk);
         }
         let mut index = lock(&self.index);
         let used_pages = index.space.used_pages();

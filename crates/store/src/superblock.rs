@@ -1,10 +1,10 @@
-//! Whose disk this is. Written once, in two copies, so that no one flipped bit loses it.
+//! Whose disk this is. Written once, in every sector of two pages: losing it would lose every record.
 
 use bytes::{Buf, BufMut};
 use twox_hash::XxHash3_64;
 
 use crate::disk::Buffer;
-use crate::{Disk, Error};
+use crate::{Disk, Error, PAGE_BYTES};
 
 /// The pages that the copies take, at the start of the disk.
 pub const PAGES: u64 = 2;
@@ -14,7 +14,8 @@ const FORMAT: u32 = 1;
 
 /// Every format keeps the magic, the format's number and a checksum of this many bytes where they
 /// are now, so that any release can tell a newer disk from a damaged one.
-const CHECKED_BYTES: usize = 504;
+const CHECKED_BYTES: usize = COPY_BYTES - 8;
+const COPY_BYTES: usize = 512;
 
 /// The identity of a disk.
 #[derive(Clone, Copy)]
@@ -28,19 +29,25 @@ pub struct Superblock {
 impl Superblock {
     /// Reads the identity of `disk`, or gives it a new one.
     ///
-    /// A disk that has lost both copies has lost the secret that its records are known by. It
+    /// A disk that has lost every copy has lost the secret that its records are known by. It
     /// becomes an empty disk with a new id, which the cluster knows how to refill.
     pub fn establish(disk: &dyn Disk, cluster: u64) -> Result<Superblock, Error> {
         let mut unreadable = None;
         for page in 0..PAGES.min(disk.pages()?) {
-            match Superblock::read(disk, page) {
-                Ok(Some(found)) if found.cluster != cluster => {
+            let copies = match Superblock::read(disk, page) {
+                Ok(copies) => copies,
+                Err(error @ Error::OtherFormat { .. }) => return Err(error),
+                Err(error) => {
+                    unreadable = Some(error);
+                    continue;
+                }
+            };
+            match copies.first() {
+                Some(found) if found.cluster != cluster => {
                     return Err(Error::OtherCluster { found: found.cluster, expected: cluster });
                 }
-                Ok(Some(found)) => return Ok(found),
-                Ok(None) => {}
-                Err(error @ Error::OtherFormat { .. }) => return Err(error),
-                Err(error) => unreadable = Some(error),
+                Some(&found) => return Ok(found),
+                None => {}
             }
         }
         if let Some(error) = unreadable {
@@ -53,21 +60,27 @@ impl Superblock {
         Ok(new)
     }
 
-    /// The page of a copy that is damaged or unreadable, if there is one.
-    pub fn damaged_copy(disk: &dyn Disk) -> Option<u64> {
-        (0..PAGES).find(|&page| !matches!(Superblock::read(disk, page), Ok(Some(_))))
+    /// Whether any copy is damaged or unreadable.
+    pub fn is_damaged(disk: &dyn Disk) -> bool {
+        let is_whole = |copies: Vec<_>| copies.len() == PAGE_BYTES / COPY_BYTES;
+        !(0..PAGES).all(|page| Superblock::read(disk, page).is_ok_and(is_whole))
     }
 
-    /// Rewrites the copy at `page`. If that fails the other copy still serves, and the next round
-    /// of scrubbing tries again.
-    pub fn repair(&self, disk: &dyn Disk, page: u64) {
-        let _ = self.write(disk, page..page + 1);
+    /// Rewrites the copies, one page at a time. If that fails the sound ones still serve, and the
+    /// next round of scrubbing tries again.
+    pub fn repair(&self, disk: &dyn Disk) {
+        let _ = (0..PAGES).try_for_each(|page| self.write(disk, page..page + 1));
     }
 
-    fn read(disk: &dyn Disk, page: u64) -> Result<Option<Superblock>, Error> {
+    /// The sound copies in `page`.
+    fn read(disk: &dyn Disk, page: u64) -> Result<Vec<Superblock>, Error> {
         let mut buffer = Buffer::default();
         let bytes = buffer.pages(1);
         disk.read_uncached(page, bytes)?;
+        bytes.chunks(COPY_BYTES).filter_map(|copy| Superblock::parse(copy).transpose()).collect()
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Option<Superblock>, Error> {
         let (checked, mut checksum) = bytes.split_at(CHECKED_BYTES);
         let Some(mut fields) = checked.strip_prefix(&MAGIC) else { return Ok(None) };
         if checksum.get_u64_le() != XxHash3_64::oneshot(checked) {
@@ -94,6 +107,7 @@ impl Superblock {
         fields.put_u64_le(self.disk_id);
         fields.put_u128_le(self.secret);
         checksum.put_u64_le(XxHash3_64::oneshot(checked));
+        (1..PAGE_BYTES / COPY_BYTES).for_each(|n| bytes.copy_within(..COPY_BYTES, n * COPY_BYTES));
         for page in pages {
             disk.write(page, bytes)?;
         }

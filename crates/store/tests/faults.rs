@@ -112,19 +112,18 @@ fn rot_is_reported_once_and_the_record_can_be_written_again() {
 fn scrubbing_mends_the_superblock() {
     let disk = SimulatedDisk::new(1);
     let store = open(&disk).0;
-    disk.flip_bit(100);
+    (0..16).for_each(|copy| disk.flip_bit(copy * 512 * 8 + 100));
     store.scrub(u64::MAX);
-    disk.flip_bit(PAGE * 8 + 100);
+    (0..15).for_each(|copy| disk.flip_bit(copy * 512 * 8 + 200));
     assert_eq!(open(&disk).0.disk_id(), store.disk_id());
 }
 
 #[test]
-fn a_disk_that_lost_both_superblocks_comes_back_empty_under_a_new_id() {
+fn a_disk_that_lost_every_superblock_comes_back_empty_under_a_new_id() {
     let disk = SimulatedDisk::new(1);
     let store = open(&disk).0;
     store.write(&[record(1, 100)]).unwrap();
-    disk.flip_bit(100);
-    disk.flip_bit(PAGE * 8 + 100);
+    (0..16).for_each(|copy| disk.flip_bit(copy * 512 * 8 + 100));
     let (reopened, found) = open(&disk);
     assert!(found.is_empty() && reopened.disk_id() != store.disk_id());
 }

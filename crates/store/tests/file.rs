@@ -44,7 +44,7 @@ fn a_newer_format_is_refused_and_left_alone() {
     let path = folder.path().join("records");
     drop(open(&path).unwrap());
     let mut bytes = std::fs::read(&path).unwrap();
-    for copy in bytes.chunks_mut(4096) {
+    for copy in bytes.chunks_mut(512) {
         copy[8] = 2;
         let checksum = twox_hash::XxHash3_64::oneshot(&copy[..504]);
         copy[504..512].copy_from_slice(&checksum.to_le_bytes());

@@ -29,7 +29,7 @@ use crate::context::{self, Cx};
 use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
 use crate::message::{Answer, Petition, Question, Report, encode};
 use crate::runtime::{Signal, Task, unless};
-use crate::{Effect, Index, Log, RunId, Term, Time};
+use crate::{Effect, Index, Log, NodeId, RunId, Term, Time};
 
 /// How often the coordinator looks at its clocks.
 const TICK: Duration = Duration::from_millis(25);
@@ -129,6 +129,9 @@ impl Coordinator {
                     cx.rt.within(FOLLOW_PATIENCE, self.grown.until(news)).await;
                     Answer::Feed(self.feed(after))
                 }
+                Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(cx, node) => {
+                    Answer::Later
+                }
                 Petition::Propose(after, command) => match self.submit(command).await {
                     Some(outcome) => Answer::Logged(outcome, self.feed(after)),
                     None => Answer::Later,
@@ -138,6 +141,11 @@ impl Coordinator {
             }
         };
         unless(self.deposed.next(), answer).await
+    }
+
+    fn can_spare(&self, cx: &Cx, node: NodeId) -> bool {
+        let address = self.log.borrow().ledger().members.get(node.0 as usize).map(|m| m.address);
+        address.is_some_and(|address| self.voters.borrow().can_spare(address, cx.rt.now()))
     }
 
     async fn submit(&self, command: Command) -> Option<Outcome> {

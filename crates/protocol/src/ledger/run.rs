@@ -34,7 +34,7 @@ pub struct Run {
 pub struct Placement {
     /// The blocks, and the nodes ranked for each.
     pub plan: Arc<Plan>,
-    /// The nodes to pass over. It only grows, so a node's duties under one plan only grow.
+    /// The nodes to pass over. It only grows, until the iteration is placed again.
     pub absent: BTreeSet<NodeId>,
     /// How large a block's chain of differences may grow on disk, in raw blocks.
     pub chain_blocks: u8,

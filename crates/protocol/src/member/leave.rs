@@ -3,9 +3,10 @@
 
 use std::time::Duration;
 
-use super::propose;
+use super::{petition, propose};
 use crate::context::Cx;
 use crate::ledger::{Command, Presence, Witness};
+use crate::message::Petition;
 use crate::{Effect, Ledger};
 
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
@@ -26,7 +27,8 @@ pub(super) async fn leave(cx: &Cx) {
             return cx.rt.emit(Effect::Stop(Ok(())));
         }
         if is_dispensable(&cx.ledger(), me) {
-            propose(cx, Command::Leave(me)).await.ok();
+            // The leader may refuse for a while, and by then this node may be needed again.
+            petition(cx, || Petition::Propose(cx.ledger().index, Command::Leave(me))).await;
         }
         cx.rt.sleep(CHECK_PERIOD).await;
     }

@@ -54,8 +54,9 @@ enum Duty {
 /// The duties that have been started for a stage.
 struct Shift {
     stage: Rc<Stage>,
-    /// How many nodes were absent when the duties were last read.
-    absent: Option<usize>,
+    /// Who was absent when the duties were last read. Placing an iteration again can change who
+    /// without changing how many.
+    absent: Option<BTreeSet<NodeId>>,
     duties: BTreeSet<Duty>,
     tasks: Vec<Task>,
 }
@@ -116,9 +117,10 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
 
 impl Shift {
     fn take_on(&mut self, placement: &Placement, me: NodeId) {
-        if self.absent.replace(placement.absent.len()) == Some(placement.absent.len()) {
+        if self.absent.as_ref() == Some(&placement.absent) {
             return;
         }
+        self.absent = Some(placement.absent.clone());
         let mut new = duties(placement, me);
         new.retain(|&duty| self.duties.insert(duty));
         if !new.is_empty() {
