@@ -120,6 +120,8 @@ pub(crate) struct Report {
     /// The next report is due within this time.
     pub next_in: Duration,
     pub results: Vec<(RunId, Iteration, Vec<BlockResult>)>,
+    /// How often its own ledger says that it has been late, which shows that it hears the leader.
+    pub times_late: u32,
     pub disk_works: bool,
     /// Nodes that it cannot reach, and for how long it has tried.
     pub unreachable: Vec<(NodeId, Duration)>,

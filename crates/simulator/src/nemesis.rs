@@ -173,7 +173,10 @@ impl Nemesis {
         let mut damaged = self.damaged.clone();
         damaged.insert(world[host].machine);
         // Two losses at once are promised only to five machines or more, with three copies made.
-        let is_large = staying_machines(world, &[]) >= 5 && world.oracle.disks.least_wanted >= 3;
+        let before =
+            world.hosts().into_iter().filter(|&it| !world[it].leaving).map(|it| world[it].machine);
+        let machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
+        let is_large = machines.len() >= 5 && world.oracle.disks.least_wanted >= 3;
         let survivable = if is_large { 2 } else { 1 };
         if damaged.len() > survivable
             || !world.consensus.survives(&victims)
@@ -299,7 +302,9 @@ fn flap(world: &mut World, cuts: Vec<(Vec<HostId>, Vec<HostId>)>, times: u32) {
     cuts.iter().for_each(|(from, to)| world.cut(from, to));
     let delay = world.between(if times > 1 { 40..2560 } else { 40..40_960 });
     world.after(delay, move |world| {
-        cuts.iter().for_each(|(from, to)| world.mend(from, to));
+        if world.clients.active {
+            cuts.iter().for_each(|(from, to)| world.mend(from, to));
+        }
         let pause = world.between(40..2560);
         world.after(pause, move |world| {
             if times > 1 && world.clients.active {

@@ -352,3 +352,14 @@ fn a_restarted_voter_that_is_drained_at_once_does_not_leave_with_its_vote() {
         scene.world.run(scene.sim, 3).unwrap();
     });
 }
+
+#[test]
+fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.world.cut(&[leader], &[host]);
+        scene.world.pass(60 * SECOND);
+        assert_eq!(scene.member(host).presence, Presence::Down);
+    });
+}

@@ -178,7 +178,11 @@ impl Coordinator {
                     self.stirred.notify();
                 }
             }
-            self.watch.borrow_mut().heard(report, now);
+            // A node that is heard but cannot hear would be given work that it never learns of.
+            let member = log.ledger().member(report.from.0);
+            if member.responds() || member.times_late == report.times_late {
+                self.watch.borrow_mut().heard(report, now);
+            }
         }
         Answer::Noted(self.term)
     }

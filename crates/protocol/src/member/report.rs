@@ -88,6 +88,7 @@ fn compose(cx: &Cx, me: Witness, lag: Option<Duration>) -> Report {
         from: me,
         next_in: period + PERIOD_PER_MEMBER * ledger.members.len() as u32,
         results: cx.outbox.unsent(&ledger),
+        times_late: ledger.member(me.0).times_late,
         disk_works: cx.shelf.failed_write.get().is_none(),
         unreachable: cx.doubts.complaints(cx.rt.now()),
         activity: cx.meter.activity(),
