@@ -63,6 +63,8 @@ pub struct Network {
     /// By the time of arrival, and then the order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
     sent: u64,
+    /// The links that have been used since a test last cleared this.
+    pub used: BTreeSet<(SocketAddr, SocketAddr)>,
     pub cut: BTreeSet<(SocketAddr, SocketAddr)>,
     /// What is sent on these links arrives once they are released.
     pub held: BTreeSet<(SocketAddr, SocketAddr)>,
@@ -79,6 +81,7 @@ impl Network {
             outbox: channel(),
             in_flight: BTreeMap::new(),
             sent: 0,
+            used: BTreeSet::new(),
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
             loss: 0.0,
@@ -105,6 +108,7 @@ impl Network {
             let slowest_ms = if self.rng.random_bool(self.strays) { 3000 } else { self.slowest_ms };
             let arrival_ms = now_ms + self.rng.random_range(0..=slowest_ms);
             self.sent += 1;
+            self.used.insert((packet.from, packet.to));
             if !self.rng.random_bool(self.loss) && !self.cut.contains(&(packet.from, packet.to)) {
                 self.in_flight.insert((arrival_ms, self.sent), packet);
             }

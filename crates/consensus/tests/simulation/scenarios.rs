@@ -187,16 +187,16 @@ fn a_vote_that_was_forgotten_before_the_ballot_closed_does_not_count() {
     world.proposing = false;
     world.run_for(500);
     let old = world.copy_disk(forgetful);
-    let flushes = |world: &World, node: usize| world.nodes[node].disk.drive().flushes;
-    let before = [candidate, forgetful].map(|node| flushes(&world, node));
+    let flushes = |world: &World| world.nodes[forgetful].disk.drive().flushes;
+    let before = flushes(&world);
 
     world.isolate(&[leader, loyal]);
     world.run_for(20);
-    world.nodes[candidate].disk.drive().slowest_flush_ms = 50;
+    world.network.used.clear();
     [candidate, forgetful, late].into_iter().for_each(|node| world.hint(node, leader));
-    world.until("a candidate", |world| flushes(world, candidate) > before[0]);
+    world.until("a canvass", |world| world.network.used.contains(&world.link(late, candidate)));
     world.network.held.insert(world.link(candidate, late));
-    world.until("a vote", |world| flushes(world, forgetful) > before[1]);
+    world.until("a vote", |world| flushes(world) > before);
     world.run_for(50);
 
     world.swap_disk(forgetful, old);
@@ -208,6 +208,7 @@ fn a_vote_that_was_forgotten_before_the_ballot_closed_does_not_count() {
     world.isolate(&[candidate, late]);
     world.proposing = true;
     world.commit();
+    assert_eq!(checker::elections(), 1, "the ballot is still open");
 
     world.kill(leader);
     world.hint(late, leader);
