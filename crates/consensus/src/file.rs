@@ -39,13 +39,18 @@ pub(crate) struct Contents {
     pub entries: Vec<Entry>,
 }
 
+/// A `cut` first drops that index and those after it.
 pub(crate) enum Change {
     Vote(Vote),
-    Append(Vec<Entry>),
-    /// Drops this index and those after it.
-    Truncate(u64),
+    Append {
+        cut: Option<u64>,
+        entries: Vec<Entry>,
+    },
     /// Also drops the entries that the snapshot covers.
-    Snapshot(Snapshot),
+    Snapshot {
+        cut: Option<u64>,
+        snapshot: Snapshot,
+    },
 }
 
 impl Contents {
@@ -68,8 +73,8 @@ impl Contents {
         let database = builder().create_with_backend(Pages::new(disk.draft()?));
         let database = database.map_err(io::Error::other)?;
         let mut changes = Vec::from_iter(self.vote.map(Change::Vote));
-        changes.extend(self.snapshot.map(Change::Snapshot));
-        changes.push(Change::Append(self.entries));
+        changes.extend(self.snapshot.map(|snapshot| Change::Snapshot { cut: None, snapshot }));
+        changes.push(Change::Append { cut: None, entries: self.entries });
         commit(&database, Some(self.seat), changes).map_err(io::Error::other)?;
         disk.publish()?;
         Ok(database)
@@ -98,15 +103,19 @@ fn commit(database: &Database, seat: Option<Seat>, changes: Vec<Change>) -> Resu
         head.insert(SEAT_KEY, &*seal(&seat)?)?;
     }
     for change in changes {
+        if let Change::Append { cut: Some(cut), .. } | Change::Snapshot { cut: Some(cut), .. } =
+            change
+        {
+            log.retain_in(cut.., |_, _| false)?;
+        }
         match change {
             Change::Vote(vote) => drop(head.insert(VOTE_KEY, &*seal(&vote)?)?),
-            Change::Append(entries) => {
+            Change::Append { entries, .. } => {
                 for entry in entries {
                     log.insert(entry.log_id.index, &*seal(&entry)?)?;
                 }
             }
-            Change::Truncate(from) => log.retain_in(from.., |_, _| false)?,
-            Change::Snapshot(Snapshot { meta, snapshot }) => {
+            Change::Snapshot { snapshot: Snapshot { meta, snapshot }, .. } => {
                 pieces.retain(|_, _| false)?;
                 for (number, piece) in (0..).zip(snapshot.chunks(PIECE_BYTES)) {
                     pieces.insert(number, &*seal(&snapshot.slice_ref(piece))?)?;

@@ -36,6 +36,10 @@ struct Memory {
     entries: BTreeMap<u64, Entry>,
     /// Those among `entries`.
     memberships: BTreeMap<u64, StoredMembership>,
+    /// Where `entries` was cut and the file not yet. Before it installs a snapshot, openraft cuts
+    /// back to the commit that it knows of, which can drop entries that this voter helped to
+    /// commit. So a cut reaches the disk only in one flush with what replaces it.
+    cut: Option<u64>,
     purged: Option<LogId>,
     snapshot: Option<Snapshot>,
 }
@@ -116,7 +120,10 @@ impl Log {
                 return Ok(());
             }
             memory.snapshot = Some(snapshot.clone());
-            self.writer.flush(Change::Snapshot(snapshot))
+            // One built here ends before any cut, and replaces nothing.
+            let last = snapshot.meta.last_log_id.map(|last| last.index);
+            let cut = memory.cut.take_if(|cut| Some(*cut) <= last);
+            self.writer.flush(Change::Snapshot { cut, snapshot })
         };
         flushed.await
     }
@@ -183,8 +190,9 @@ impl RaftLogStorage<Types> for Log {
     {
         let entries = Vec::from_iter(entries);
         let bytes = entries.iter().map(weigh).sum();
-        lock(&self.memory).extend(entries.clone());
-        self.writer.submit(Change::Append(entries), bytes, done)
+        let mut memory = lock(&self.memory);
+        memory.extend(entries.clone());
+        self.writer.submit(Change::Append { cut: memory.cut.take(), entries }, bytes, done)
     }
 
     async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
@@ -192,7 +200,8 @@ impl RaftLogStorage<Types> for Log {
         let mut memory = lock(&self.memory);
         memory.entries.split_off(&from);
         memory.memberships.split_off(&from);
-        self.writer.submit(Change::Truncate(from), 0, IOFlushed::noop())
+        memory.cut = Some(memory.cut.map_or(from, |cut| cut.min(from)));
+        Ok(())
     }
 
     /// The file lost these entries when it gained the snapshot that covers them.

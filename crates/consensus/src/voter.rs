@@ -301,6 +301,19 @@ impl Voter {
         })
     }
 
+    /// After a restart openraft knows of a committed membership, but of no commit beyond its
+    /// snapshot. Installing another could then cut that membership, which it asserts never to do.
+    async fn recall_commit(&self, leader: Vote) -> io::Result<()> {
+        let known = *self.raft.metrics().borrow_watched().committed_membership_config.log_id();
+        let heartbeat = AppendEntriesRequest {
+            vote: leader,
+            prev_log_id: known,
+            entries: Vec::new(),
+            leader_commit: known,
+        };
+        self.raft.append_entries(heartbeat).await.map(drop).map_err(io::Error::other)
+    }
+
     async fn receive(&self, piece: Piece) -> io::Result<Reply> {
         let Piece { leader, meta, offset, last, bytes } = piece;
         self.pass_gate(leader)?;
@@ -316,6 +329,7 @@ impl Voter {
             last.then(|| std::mem::take(received))
         };
         let Some(whole) = whole else { return Ok(Reply::Done) };
+        self.recall_commit(leader).await?;
         let snapshot = Snapshot { meta, snapshot: whole.into() };
         let response = self.raft.install_full_snapshot(leader, snapshot).await;
         Ok(Reply::Received(response.map_err(io::Error::other)?.vote))
