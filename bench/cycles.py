@@ -3,6 +3,7 @@
 Every rank runs all of this, and rank 0 holds the clock.
 """
 
+import json
 import time
 from argparse import Namespace
 from concurrent.futures import ThreadPoolExecutor
@@ -106,12 +107,13 @@ class Day:
         crew.broadcast()
         self._clocks.append((timing.start, time.monotonic()))
 
-        usages = usage, crew.gather_lists(site.usage())
         self._saboteur.resume()
+        usages = usage, crew.gather_lists(site.usage())
         if tally is not None:
             tally.finish()
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
-            job.say(f"cycle {cycle + 1}: {figures.one_line(self.record.cycles[-1])}")
+            # A long run that is cut short has then still told something.
+            job.say(f"cycle {cycle + 1}: {json.dumps(figures.rounded(self.record.cycles[-1]))}")
             self._keep_answer(cycle)
         crew.barrier()
 

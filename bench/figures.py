@@ -63,14 +63,6 @@ def reads(seen: Sequence[Sequence]) -> dict:
     return {"count": len(seen), "failed": len(errors), "errors": errors[:3], **latency}
 
 
-def one_line(figures: dict) -> str:
-    return (
-        f"{figures['cycle_s']:.2f} s, of which ingest {figures['time_s']['ingest']:.2f} s; "
-        f"median iteration {figures['median_iteration_s']:.3f} s, "
-        f"slowest {figures['slowest_iteration_s']:.3f} s"
-    )
-
-
 def rounded(value):
     if isinstance(value, dict):
         return {name: rounded(inner) for name, inner in value.items()}
@@ -117,9 +109,14 @@ def _balance(storm: SyntheticStorm, tally: Tally) -> dict:
 
 
 def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: float) -> dict:
-    started_s = {node["node"]: node["cpu_s"] for node in before}
-    cores = {n["node"]: (n["cpu_s"] - started_s.get(n["node"], 0)) / cycle_s for n in after}
+    started = {node["node"]: node for node in before}
+
+    def growth(name: str) -> dict[int, float]:
+        return {node["node"]: node[name] - started[node["node"]][name] for node in after}
+
+    cores = {node: cpu_s / cycle_s for node, cpu_s in growth("cpu_s").items()}
     return {
+        "wire_bytes": sum(growth("wire_bytes").values()),
         "leader_cores": cores.get(leader),
         "mean_node_cores": float(np.mean(list(cores.values()))),
         "peak_memory_bytes": max(node["peak_memory_bytes"] for node in after),

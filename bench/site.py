@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
+import urllib3
 
 import stratus
 from bench.crew import Crew
@@ -91,13 +92,20 @@ class Site:
     addresses: list[str]
 
     def usage(self) -> list[dict]:
-        """What the operating system says of each of this machine's running nodes."""
+        """What each of this machine's running nodes has used so far."""
         found = []
         for index, node in self.nodes.items():
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
                 if node.running:
                     found.append({"node": index, **_usage(node.pid, node.dir)})
-        return found
+        return [usage | {"wire_bytes": self._wire_bytes(usage["node"])} for usage in found]
+
+    def _wire_bytes(self, index: int) -> int:
+        """Only a node itself knows what its links have carried."""
+        options = self.cluster.storage_options
+        with urllib3.PoolManager(headers=options["headers"], ssl_context=options.get("ssl")) as web:
+            lines = web.request("GET", f"{self.nodes[index].url}/metrics").data.decode().split("\n")
+        return sum(int(line.split()[-1]) for line in lines if line.startswith("stratus_wire_bytes"))
 
 
 @contextlib.contextmanager
