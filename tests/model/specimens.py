@@ -60,6 +60,22 @@ def _(cell, total, state):
     cell.seen += cell.iteration * (k + 10 * j + 100 * i) + state[k + 3, j, i].count
 
 
+#: Its rows are too long for one strip of cache lines, or for the loop that AVX-512 has.
+wide = Model(
+    {"t": "f4"}, {"value": "f4"}, {"a": Sum(), "b": Sum(2**-30), "c": Sum(2), "d": Sum()}, (1, 0, 5)
+)
+
+
+@wide.trigger
+def _(obs, state, emit):
+    emit.spread(obs, slope, a=obs.value, b=obs.x, c=obs.y, d=state.interpolate(obs).t)
+
+
+@wide.aggregate
+def _(cell, total):
+    cell.t += (total.a + total.b + total.c + total.d) / 64
+
+
 #: A turn of its loop depends on those before, through a list, so no block may skip any.
 running = Model({"t": "f8"}, {"value": "f4"}, {"t": Sum()}, reach=(2, 1, 1))
 
@@ -137,6 +153,7 @@ SPECIMENS = {
     "storm": storm,
     "storm_in_a_loop": storm_in_a_loop,
     "mixed": mixed,
+    "wide": wide,
     "running": running,
     "carrying": carrying,
     "ordered": ordered,

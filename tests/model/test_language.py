@@ -44,7 +44,7 @@ def assert_same_as_python(model, shape, periodic, rows=5, seed=0):
         assert compiled[name].values.tobytes() == plain[name].values.tobytes()
 
 
-@pytest.mark.parametrize("name", ["storm", "mixed", "running", "carrying", "ordered"])
+@pytest.mark.parametrize("name", ["storm", "mixed", "wide", "running", "carrying", "ordered"])
 @settings(deadline=None, max_examples=8)
 @given(st.tuples(*[st.integers(1, 6)] * 3), st.tuples(*[st.booleans()] * 3), st.integers(0, 2**32))
 def test_a_compiled_model_gives_the_bits_of_plain_python(name, shape, periodic, seed):

@@ -23,6 +23,7 @@ impl Origin {
     }
 
     /// The origin at the start of `row`.
+    #[inline]
     pub fn of(row: &[u8]) -> Origin {
         Origin(u64::from_le_bytes(*row.first_chunk().expect("a row starts with its origin")))
     }

@@ -28,7 +28,7 @@ pub(super) struct Arrival {
 /// A counting sort by cell, whose space serves one step after another.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    unsorted: Vec<(usize, Arrival)>,
+    unsorted: Vec<(u32, Arrival)>,
     sorted: Vec<Arrival>,
     /// Where each bin ends in `sorted`.
     ends: Vec<u32>,
@@ -52,7 +52,7 @@ impl Arrivals {
             let bin = z * bins_per_plane + y * bins_per_row + x / CELLS_PER_BIN;
             let (run, row, y, x) = (run as u32, row as u32, cell[1] as i32, cell[2] as i32);
             ends[bin] += 1;
-            unsorted.push((bin, Arrival { run, row, y, x }));
+            unsorted.push((bin as u32, Arrival { run, row, y, x }));
         };
         let shape = input.grid.shape().map(i64::from);
         let wraps = (0..3).any(|axis| span[axis].start < 0 || span[axis].end > shape[axis]);
@@ -75,9 +75,11 @@ impl Arrivals {
 
         ends.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
         sorted.resize(unsorted.len(), Arrival::default());
+        let (sorted, ends) = (&mut sorted[..], &mut ends[..]);
         for &(bin, arrival) in unsorted.iter() {
-            sorted[ends[bin] as usize] = arrival;
-            ends[bin] += 1;
+            let end = &mut ends[bin as usize];
+            sorted[*end as usize] = arrival;
+            *end += 1;
         }
         (self.planes, self.bins_per_plane) = (planes, bins_per_plane);
         Ok(())

@@ -9,6 +9,7 @@ from llvmlite import binding as llvm
 from stratus.model.compiler.abi import OFFERED
 from stratus.model.compiler.views import Mistake
 
+HERE = Path(__file__).parent
 TRIPLE = "wasm32-unknown-unknown"
 FEATURES = "+simd128,+nontrapping-fptoint,+bulk-memory,+sign-ext,+mutable-globals"
 EXPORTS = ("trigger", "aggregate")
@@ -25,7 +26,7 @@ def to_webassembly(parts: list[str]) -> bytes:
     machine = target.create_target_machine(
         "mvp", FEATURES, opt=3, reloc="static", codemodel="default"
     )
-    runtime = (Path(__file__).parent / "runtime.ll").read_text()
+    runtime = (HERE / "runtime.ll").read_text()
     module, *others = [_parse(text, machine) for text in [runtime, *map(_adapt, parts)]]
     for other in others:
         module.link_in(other)
@@ -65,6 +66,10 @@ def _optimise(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> None:
     tuning.slp_vectorization, tuning.loop_vectorization = True, False
     passes = llvm.create_pass_builder(machine, tuning)
     passes.getModulePassManager().run(module, passes)
+    module.link_in(_parse((HERE / "late.ll").read_text(), machine))
+    inliner = llvm.create_new_module_pass_manager()
+    inliner.add_always_inliner_pass()
+    inliner.run(module, llvm.create_pass_builder(machine, tuning))
 
 
 def _require_offered(names: list[str]) -> None:

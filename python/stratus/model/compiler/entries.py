@@ -41,6 +41,7 @@ def add_aggregate(unit: Unit, module: ir.Module, compiled: Any) -> None:
     for axis in range(3):
         scope[f"shift.{axis}"] = scope.value(0)
     scope["centre.0"] = scope.frame(Slot.FIRST)
+    items, output = scope.frame(Slot.ITEMS), scope.frame(Slot.OUTPUT)
     left, right = scope.frame(Slot.FIRST + 2), scope.frame(Slot.END + 2)
     with _each(scope, scope.frame(Slot.FIRST + 1), scope.frame(Slot.END + 1)) as y:
         scope["centre.1"] = y
@@ -53,11 +54,13 @@ def add_aggregate(unit: Unit, module: ir.Module, compiled: Any) -> None:
             for name, value in scope.load_record(row + x * cell_bytes, layout.state).items():
                 scope[f"cell.{name}"] = value
             total = (
-                _transitions(scope, compiled, number) if layout.ordered else _total(scope, number)
+                _transitions(scope, compiled, items, number)
+                if layout.ordered
+                else _total(scope, items, number)
             )
             arguments = [scope.pointer, total, scope.pointer]
             _call(scope, compiled, arguments[: len(compiled.signature.args)])
-            _store_cell(unit, scope, scope.frame(Slot.OUTPUT) + number * cell_bytes)
+            _store_cell(unit, scope, output + number * cell_bytes)
     scope.builder.ret_void()
 
 
@@ -90,19 +93,19 @@ def _call(scope: Scope, compiled: Any, arguments: list[Any]) -> None:
     )
 
 
-def _total(scope: Scope, number: Value) -> Any:
+def _total(scope: Scope, items: Value, number: Value) -> Any:
     fields = scope.layout.transition
-    totals = scope.frame(Slot.ITEMS) + number * (8 * len(fields))
+    totals = items + number * (8 * len(fields))
     for index, name in enumerate(fields):
         scope[f"total.{name}"] = totals.load(F64, 8 * index)
     return scope.pointer
 
 
-def _transitions(scope: Scope, compiled: Any, number: Value) -> Any:
+def _transitions(scope: Scope, compiled: Any, items: Value, number: Value) -> Any:
     """A cell's ordered transitions, as an array of records."""
     context, builder = compiled.target_context, scope.builder
     record_bytes = 8 * len(scope.layout.transition)
-    starts = scope.frame(Slot.ITEMS) + number * 8
+    starts = items + number * 8
     start, end = starts.load(I64), starts.load(I64, 8)
     array = context.make_array(compiled.signature.args[1])(context, builder)
     data = builder.inttoptr(start.to(I32).raw, I8.as_pointer())

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from llvmlite import ir
+from numba.core import cgutils
 
 from stratus.model.compiler.values import F32, F64, I32, I64, Value
 
@@ -35,8 +36,20 @@ class Run:
 
     def store(self, record: Value, values: list[Value]) -> None:
         """Rounds widened values to the fields' type."""
+        if self.dtype == "f4" and len(values) == 4:
+            low, high = (_narrow(Value.vector(pair)) for pair in (values[:2], values[2:]))
+            record.store(low.shuffle(high, [0, 1, 4, 5]), self.offset)
+            return
         for number, value in enumerate(values):
             record.store(value.to(STORED[self.dtype]), self.offset + number * int(self.dtype[1]))
+
+
+def _narrow(pair: Value) -> Value:
+    """Two float32 and two zeros. `late.ll` says why this is a call."""
+    kind = ir.FunctionType(ir.VectorType(F32, 4), [pair.raw.type])
+    function = cgutils.get_or_insert_function(pair.builder.module, kind, "narrow_pair")
+    function.attributes.add("readnone")
+    return pair.wrap(pair.builder.call(function, [pair.raw]))
 
 
 def runs(fields: dict[str, str]) -> list[Run]:

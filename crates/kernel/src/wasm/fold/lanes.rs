@@ -115,16 +115,14 @@ impl Lanes {
         Ok(())
     }
 
-    /// The quick way to fold what an observation nearest to `cell` emits, if the model has one.
+    /// The quick way to fold transitions, if the model has one.
     #[inline(always)]
-    pub fn around(&mut self, cell: [i64; 3]) -> Option<(&Sums, Target<'_>)> {
-        let Region { low, high } = self.region;
+    pub fn quick(&mut self) -> Option<(&Sums, Target<'_>)> {
         let target = Target {
             ring: &mut self.ring,
             planes: &self.planes,
             row_lanes: self.row_lanes,
-            extent: from_fn(|axis| i64::from(high[axis] - low[axis])),
-            centre: from_fn(|axis| cell[axis] - i64::from(low[axis])),
+            extent: self.region.extent().map(i64::from),
             headroom: &mut self.headroom,
         };
         Some((self.sums.as_ref()?, target))

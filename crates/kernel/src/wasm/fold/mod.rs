@@ -2,6 +2,7 @@
 
 mod lanes;
 mod lists;
+mod log;
 mod shard;
 mod sums;
 mod vectors;
@@ -15,6 +16,8 @@ use super::abi::record;
 use crate::{Failure, Model};
 use lanes::{Lanes, quanta};
 use lists::Lists;
+pub(super) use log::most_record_bytes;
+use log::{Record, record_words, unpack_offset};
 pub(super) use shard::{Shard, ShardWriter};
 use vectors::{Portable, Vectors};
 
@@ -58,23 +61,6 @@ pub(super) struct Collector {
     emitted: Vec<u64>,
     keep: Keep,
     statistics: Vec<i128>,
-}
-
-/// The size of the largest record that a model writes.
-pub(super) fn most_record_bytes(model: &Model) -> usize {
-    8 * record_words(model).into_iter().max().unwrap_or(0)
-}
-
-/// For each kind of record.
-fn record_words(model: &Model) -> [usize; 3] {
-    let weights: usize = model.reach.emit.iter().map(|&reach| 2 * reach as usize + 1).sum();
-    let fields = model.transition.len();
-    [2 + fields, 1 + fields + weights, 1 + model.statistics.len()]
-}
-
-#[inline(always)]
-fn unpack_offset(word: Word) -> [i64; 3] {
-    from_fn(|axis| i16::from_le_bytes([word[2 * axis], word[2 * axis + 1]]).into())
 }
 
 impl Collector {
@@ -128,7 +114,7 @@ impl Collector {
         }
         let log = log.ok_or_else(malformed)?.as_chunks().0;
         #[cfg(target_arch = "x86_64")]
-        if let Some(proof) = vectors::Avx512::detect() {
+        if let Some(proof) = vectors::Avx512::detect(self.longest_table()) {
             #[target_feature(enable = "avx512f,avx512dq,avx512vl")]
             fn wide(
                 collector: &mut Collector,
@@ -143,37 +129,62 @@ impl Collector {
         portable(self, log)
     }
 
+    #[cfg(target_arch = "x86_64")]
+    fn longest_table(&self) -> usize {
+        let widths = self.model.reach.emit.map(|reach| 2 * reach as usize + 1);
+        widths.into_iter().fold(self.model.transition.len(), usize::max)
+    }
+
     #[inline(always)]
     fn read_with(&mut self, v: impl Vectors, mut log: &[Word]) -> Result<(), Failure> {
         let sizes = record_words(&self.model);
-        while let Some(&first) = log.first() {
-            let header = u64::from_le_bytes(first);
-            let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
-            let size = sizes.get(usize::from(kind)).filter(|_| item < self.items.len());
-            let (words, rest) =
-                size.and_then(|&n| log.split_at_checked(n)).ok_or_else(malformed)?;
-            if kind != record::STATISTICS
-                && let Keep::Combined(lanes) = &mut self.keep
-                && let Some((sums, mut target)) = lanes.around(self.items[item].cell)
-            {
-                let left = match kind {
-                    record::POINT => sums.points(&mut target, first, log),
-                    _ if sums.spread(v, &mut target, &words[1..]) => rest,
-                    _ => log,
-                };
-                if std::mem::replace(&mut log, left).len() > left.len() {
-                    continue;
-                }
+        loop {
+            log = self.read_quickly(v, log, &sizes);
+            if log.is_empty() {
+                return Ok(());
             }
+            let next = Record::first(log, &sizes).filter(|next| next.item < self.items.len());
+            let Record { kind, site, item, words, rest } = next.ok_or_else(malformed)?;
             let folded = match kind {
-                record::POINT => self.point(item, &words[1..]),
-                record::SPREAD => self.spread(item, &words[1..]),
-                _ => self.count(item, &words[1..]),
+                record::POINT => self.point(item, words),
+                record::SPREAD => self.spread(item, words),
+                record::STATISTICS if self.inside(self.items[item].cell).is_some() => {
+                    count(&mut self.statistics, &self.model, words)
+                }
+                _ => Ok(()),
             };
             folded.map_err(|refusal| self.explain(refusal, item, site))?;
             log = rest;
         }
-        Ok(())
+    }
+
+    /// Folds records until one needs care, and returns the log from that one on.
+    #[inline(always)]
+    fn read_quickly<'a>(
+        &mut self,
+        v: impl Vectors,
+        mut log: &'a [Word],
+        sizes: &[usize; 3],
+    ) -> &'a [Word] {
+        let Keep::Combined(lanes) = &mut self.keep else { return log };
+        let Some((sums, mut target)) = lanes.quick() else { return log };
+        while let Some(Record { kind, item, words, rest, .. }) = Record::first(log, sizes)
+            && let Some(Item { cell, .. }) = self.items.get(item)
+        {
+            let centre = from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
+            let left = match kind {
+                record::POINT => sums.points(&mut target, centre, log),
+                record::SPREAD if sums.spread(v, &mut target, centre, words) => rest,
+                record::SPREAD => log,
+                _ if (0..3).any(|axis| centre[axis] as u64 >= target.extent[axis] as u64) => rest,
+                // A refusal fails the step, so it does not matter that some were counted.
+                _ => count(&mut self.statistics, &self.model, words).map_or(log, |()| rest),
+            };
+            if std::mem::replace(&mut log, left).len() == left.len() {
+                break;
+            }
+        }
+        log
     }
 
     #[inline(never)]
@@ -227,19 +238,6 @@ impl Collector {
                 target.map_or(Ok(()), |cell| lists.add(cell, (origin, self.emitted[item]), values))
             }
         }
-    }
-
-    #[inline(always)]
-    fn count(&mut self, item: usize, values: &[Word]) -> Result<(), Refusal> {
-        if self.inside(self.items[item].cell).is_none() {
-            return Ok(());
-        }
-        for (index, (&word, statistic)) in values.iter().zip(&self.model.statistics).enumerate() {
-            let value = f64::from_le_bytes(word);
-            let quanta = quanta(value / statistic.quantum).ok_or(Refusal::Statistic(index, value));
-            self.statistics[index] += i128::from(quanta?);
-        }
-        Ok(())
     }
 
     #[inline(always)]
@@ -314,6 +312,19 @@ impl Collector {
         let of_shards = |index| shards.iter().map(|shard| shard.statistic(index)).sum::<i128>();
         self.statistics.iter().enumerate().map(|(index, own)| own + of_shards(index)).collect()
     }
+}
+
+/// Adds to the statistics, for an observation whose nearest cell is in the region.
+#[inline(always)]
+fn count(sums: &mut [i128], model: &Model, values: &[Word]) -> Result<(), Refusal> {
+    for (index, ((sum, statistic), &word)) in
+        sums.iter_mut().zip(&model.statistics).zip(values).enumerate()
+    {
+        let value = f64::from_le_bytes(word);
+        *sum +=
+            i128::from(quanta(value / statistic.quantum).ok_or(Refusal::Statistic(index, value))?);
+    }
+    Ok(())
 }
 
 pub(super) fn name_observation(origin: Origin) -> String {

@@ -1,6 +1,6 @@
 //! The few operations on a cache line of lanes that a spread needs, in two forms that give the
 //! same bits: one in plain Rust for the compiler to vectorise, and one for AVX-512, which can
-//! permute and round in one instruction each.
+//! permute and round in one instruction each, but takes only tables that fit a register.
 
 use std::array::from_fn;
 
@@ -25,11 +25,16 @@ pub(super) fn round_small(value: f64) -> i64 {
 pub(super) trait Vectors: Copy {
     type Floats: Copy;
 
-    /// The largest absolute value, or a NaN if there is one.
-    fn largest(self, words: &[Word]) -> f64;
+    /// Some words, ready to be picked from.
+    type Table<'a>: Copy;
 
-    /// The word at each index; zero for an index beyond the end.
-    fn pick(self, words: &[Word], indices: &Line<u64>) -> Self::Floats;
+    fn table(self, words: &[Word]) -> Self::Table<'_>;
+
+    /// The largest absolute value, or a NaN if there is one.
+    fn largest<const N: usize>(self, tables: [Self::Table<'_>; N]) -> f64;
+
+    /// The word at each index that is below `end`, and zero for the others.
+    fn pick(self, table: Self::Table<'_>, indices: &Line<u64>, end: usize) -> Self::Floats;
 
     fn multiply(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
 
@@ -47,15 +52,28 @@ pub(super) struct Portable;
 impl Vectors for Portable {
     type Floats = Line<f64>;
 
+    type Table<'a> = &'a [Word];
+
     #[inline(always)]
-    fn largest(self, words: &[Word]) -> f64 {
-        let sizes = words.iter().map(|&word| i64::from_le_bytes(word) & i64::MAX);
-        f64::from_bits(sizes.fold(0, i64::max) as u64)
+    fn table(self, words: &[Word]) -> &[Word] {
+        words
     }
 
     #[inline(always)]
-    fn pick(self, words: &[Word], indices: &Line<u64>) -> Line<f64> {
-        from_fn(|n| f64::from_le_bytes(*words.get(indices[n] as usize).unwrap_or(&[0; 8])))
+    fn largest<const N: usize>(self, tables: [&[Word]; N]) -> f64 {
+        let mut most = 0;
+        for table in tables {
+            most = table
+                .iter()
+                .fold(most, |most, &word| most.max(i64::from_le_bytes(word) & i64::MAX));
+        }
+        f64::from_bits(most as u64)
+    }
+
+    #[inline(always)]
+    fn pick(self, table: &[Word], indices: &Line<u64>, end: usize) -> Line<f64> {
+        let table = &table[..end];
+        from_fn(|n| f64::from_le_bytes(*table.get(indices[n] as usize).unwrap_or(&[0; 8])))
     }
 
     #[inline(always)]
@@ -86,53 +104,54 @@ pub(super) use avx512::Avx512;
 mod avx512 {
     use std::arch::x86_64::*;
 
-    use super::{LINE_LANES, Line, Portable, Vectors, Word};
+    use super::{LINE_LANES, Line, Vectors, Word};
 
     #[derive(Clone, Copy)]
     pub(in super::super) struct Avx512(());
 
     impl Avx512 {
-        pub fn detect() -> Option<Avx512> {
-            let found = is_x86_feature_detected!("avx512f")
+        /// For tables of up to `words`.
+        pub fn detect(words: usize) -> Option<Avx512> {
+            let found = words <= LINE_LANES
+                && is_x86_feature_detected!("avx512f")
                 && is_x86_feature_detected!("avx512dq")
                 && is_x86_feature_detected!("avx512vl");
             found.then_some(Avx512(()))
-        }
-
-        /// Up to a line of words, with zeros after them.
-        #[inline(always)]
-        fn first(self, words: &[Word]) -> __m512i {
-            let mask = ((1_u32 << words.len().min(LINE_LANES)) - 1) as u8;
-            // SAFETY: `self` proves the instruction, and the mask covers only the slice.
-            unsafe { _mm512_maskz_loadu_epi64(mask, words.as_ptr().cast()) }
         }
     }
 
     impl Vectors for Avx512 {
         type Floats = __m512d;
+        type Table<'a> = __m512i;
 
         #[inline(always)]
-        fn largest(self, words: &[Word]) -> f64 {
-            // SAFETY: `self` proves the instructions.
+        fn table(self, words: &[Word]) -> __m512i {
+            assert!(words.len() <= LINE_LANES);
+            // SAFETY: `self` proves the instruction, and the mask covers only the slice.
             unsafe {
-                let (mut most, size) = (_mm512_setzero_si512(), _mm512_set1_epi64(i64::MAX));
-                for line in words.chunks(LINE_LANES) {
-                    most = _mm512_max_epi64(most, _mm512_and_si512(self.first(line), size));
-                }
-                f64::from_bits(_mm512_reduce_max_epi64(most) as u64)
+                _mm512_maskz_loadu_epi64(((1_u32 << words.len()) - 1) as u8, words.as_ptr().cast())
             }
         }
 
         #[inline(always)]
-        fn pick(self, words: &[Word], indices: &Line<u64>) -> __m512d {
-            if words.len() > LINE_LANES {
-                return self.load(&Portable.pick(words, indices));
+        fn largest<const N: usize>(self, tables: [__m512i; N]) -> f64 {
+            // SAFETY: `self` proves the instructions.
+            unsafe {
+                let (mut most, size) = (_mm512_setzero_si512(), _mm512_set1_epi64(i64::MAX));
+                for table in tables {
+                    most = _mm512_max_epu64(most, _mm512_and_si512(table, size));
+                }
+                f64::from_bits(_mm512_reduce_max_epu64(most))
             }
+        }
+
+        #[inline(always)]
+        fn pick(self, table: __m512i, indices: &Line<u64>, end: usize) -> __m512d {
             // SAFETY: `self` proves the instructions, and `indices` is a whole vector.
             unsafe {
                 let indices = _mm512_loadu_epi64(indices.as_ptr().cast());
-                let within = _mm512_cmplt_epu64_mask(indices, _mm512_set1_epi64(LINE_LANES as i64));
-                _mm512_maskz_permutexvar_pd(within, indices, _mm512_castsi512_pd(self.first(words)))
+                let within = _mm512_cmplt_epu64_mask(indices, _mm512_set1_epi64(end as i64));
+                _mm512_maskz_permutexvar_pd(within, indices, _mm512_castsi512_pd(table))
             }
         }
 
@@ -172,18 +191,18 @@ mod avx512 {
         /// A processor without AVX-512 never uses it, so has nothing to compare.
         #[test]
         fn it_agrees_with_the_portable_form(
-            halves in proptest::collection::vec(-1_i64 << 52..1 << 52, 0..20),
+            halves in proptest::collection::vec(-1_i64 << 52..1 << 52, 0..=8),
             shift in 0..52,
-            indices in proptest::array::uniform8(0..24_u64),
+            indices in proptest::array::uniform8(0..12_u64),
         ) {
             fn outcome(v: impl Vectors, words: &[Word], indices: &Line<u64>) -> (f64, Line<i64>) {
                 let mut lanes = [i64::MAX; LINE_LANES];
-                v.accumulate(&mut lanes, v.multiply(v.pick(words, indices), v.splat(0.5)));
-                (v.largest(words), lanes)
+                v.accumulate(&mut lanes, v.multiply(v.pick(v.table(words), indices, words.len()), v.splat(0.5)));
+                (v.largest([v.table(words)]), lanes)
             }
             let words = Vec::from_iter(halves.iter().map(|n| ((n >> shift) as f64).to_le_bytes()));
-            if let Some(wide) = Avx512::detect() {
-                assert_eq!(outcome(wide, &words, &indices), outcome(Portable, &words, &indices));
+            if let Some(wide) = Avx512::detect(words.len()) {
+                assert_eq!(outcome(wide, &words, &indices), outcome(super::Portable, &words, &indices));
             }
         }
     }

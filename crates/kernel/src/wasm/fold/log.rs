@@ -1,0 +1,44 @@
+//! The records of a trigger's log, as [`record`](crate::wasm::abi::record) lays them out.
+
+use super::Word;
+use crate::Model;
+
+pub(super) struct Record<'a> {
+    pub kind: u8,
+    pub site: u32,
+    pub item: usize,
+    /// All but the header.
+    pub words: &'a [Word],
+    /// The log after this record.
+    pub rest: &'a [Word],
+}
+
+impl<'a> Record<'a> {
+    /// `None` unless the log starts with a whole record of a known kind.
+    #[inline(always)]
+    pub fn first(log: &'a [Word], sizes: &[usize; 3]) -> Option<Record<'a>> {
+        let (&header, body) = log.split_first()?;
+        let header = u64::from_le_bytes(header);
+        let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
+        let (words, rest) = body.split_at_checked(*sizes.get(usize::from(kind))?)?;
+        Some(Record { kind, site, item, words, rest })
+    }
+}
+
+/// How many words follow the header, for each kind of record.
+pub(super) fn record_words(model: &Model) -> [usize; 3] {
+    let weights: usize = model.reach.emit.iter().map(|&reach| 2 * reach as usize + 1).sum();
+    let fields = model.transition.len();
+    [1 + fields, fields + weights, model.statistics.len()]
+}
+
+/// The size of the largest record that a model writes.
+pub(in crate::wasm) fn most_record_bytes(model: &Model) -> usize {
+    8 * (1 + record_words(model).into_iter().fold(0, usize::max))
+}
+
+/// Where a single transition goes, from its observation's nearest cell.
+#[inline(always)]
+pub(super) fn unpack_offset(word: Word) -> [i64; 3] {
+    std::array::from_fn(|axis| i16::from_le_bytes([word[2 * axis], word[2 * axis + 1]]).into())
+}
