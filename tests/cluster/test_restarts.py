@@ -132,6 +132,18 @@ def test_the_leader_may_die_as_soon_as_a_restarted_voter_says_that_it_is_healthy
             cluster.wait()
 
 
+@pytest.mark.parametrize("attempt", range(3))
+def test_most_of_the_voters_can_drain_at_once_the_leader_among_them(attempt):
+    with stratus.LocalCluster(7) as cluster, ThreadPoolExecutor() as pool:
+        _, sent = script(cluster)
+        known = sorted(cluster.status()["nodes"], key=lambda node: (node["leader"], node["voter"]))
+        leaving = [node for node in cluster.nodes if node.url in [n["url"] for n in known[-3:]]]
+        list(pool.map(lambda node: node.stop(drain=True), leaving))
+        simulation = cluster.open("cycle")
+        simulation.run(55)
+        assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 55))
+
+
 def leading(cluster):
     addresses = [node["address"] for node in cluster.status()["nodes"] if node["leader"]]
     return next((node for node in cluster.nodes if node.address in addresses), None)

@@ -328,7 +328,7 @@ class Simulation:
             if failure["batch"] is not None:
                 remedy = f"without=[{failure['batch']!r}])` or `sim.fork(name, {remedy}"
             raise errors.ModelError(
-                f"{self.name} failed in iteration {failure['iteration']}: {failure['message']}\n"
+                f"{self.name} failed: {failure['message']}\n"
                 f"It stays at commit {status['committed']}. Go on with `sim.fork(name, {remedy})`."
             )
         if asked and status["until"] < until:

@@ -144,7 +144,8 @@ def _time_left_s(job: str) -> float | None:
 def _signal_step(job: str, name: str) -> None:
     for line in _output("squeue", "-h", "--steps", "-j", job, "-o", "%i %j").splitlines():
         if line.split()[1:] == [STEP_NAME]:
-            _output("scancel", f"--signal={name}", line.split()[0])
+            # It fails if Slurm is already ending the step, which is as good.
+            subprocess.run(["scancel", f"--signal={name}", line.split()[0]], capture_output=True)
 
 
 def _slurm_ips() -> dict[str, str]:
