@@ -69,13 +69,25 @@ pub(crate) async fn scrape(
     let mut registry = Registry::with_prefix("stratus");
     add_traffic(&mut registry, &server);
     add_counters(&mut registry, &counters);
-    let wire = ConstCounter::new(server.cluster.node.traffic().received_bytes);
-    registry.register("wire_bytes", "Bytes received from other nodes", wire);
+    add_links(&mut registry, server.cluster.node.traffic());
     add_members(&mut registry, &members);
     add_simulations(&mut registry, &simulations);
     let mut text = String::new();
     encode(&mut text, &registry).expect("a string takes any text");
     Ok(([(header::CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+fn add_links(registry: &mut Registry, traffic: stratus_node::Traffic) {
+    let stratus_node::Traffic { sent_bytes, received_bytes, calls, connections } = traffic;
+    for (name, help, count) in [
+        ("wire_bytes", "Bytes received from other nodes", received_bytes),
+        ("wire_sent_bytes", "Bytes sent to other nodes", sent_bytes),
+        ("link_calls", "Questions put to other nodes", calls),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
+    let connections = ConstGauge::new(connections as i64);
+    registry.register("link_connections", "Open connections with other nodes", connections);
 }
 
 fn add_traffic(registry: &mut Registry, server: &Shared) {
