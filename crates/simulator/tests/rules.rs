@@ -363,3 +363,26 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
         assert_eq!(scene.member(host).presence, Presence::Down);
     });
 }
+
+#[test]
+fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let mut old = scene.world.hosts();
+        let lost = old.remove(
+            old.iter().position(|it| !scene.world.ledger().voters.contains(&it.address())).unwrap(),
+        );
+        scene.world.set_paused(lost, true);
+        for (host, machine) in old.into_iter().zip(10..) {
+            scene.world.add_host(machine);
+            scene.world.drain(host);
+            scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        }
+        let node = scene.member(lost).id;
+        scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+        scene.world.elect();
+        scene.world.pass(10 * SECOND);
+        scene.world.set_paused(lost, false);
+        scene.world.until("it is back", |it| it.ledger().member(node).presence == Presence::Up);
+    });
+}

@@ -26,7 +26,7 @@ use futures_channel::oneshot;
 use futures_util::future::{join, join_all};
 
 use crate::context::{self, Cx};
-use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
+use crate::ledger::{Command, Decision, Entry, Feed, Outcome, Presence};
 use crate::message::{Answer, Petition, Question, Report, encode};
 use crate::runtime::{Signal, Task, unless};
 use crate::{Effect, Index, Log, NodeId, RunId, Term, Time};
@@ -37,6 +37,7 @@ const TICK: Duration = Duration::from_millis(25);
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(10);
 /// An entry that has not been applied by then is given up. Applied later, it still does no harm.
 const ENTRY_PATIENCE: Duration = Duration::from_secs(10);
+const CALL_THE_LOST: Duration = Duration::from_secs(10);
 const MOST_QUEUED: usize = 8192;
 const ENTRY_BYTES: usize = 1 << 20;
 
@@ -188,11 +189,23 @@ impl Coordinator {
     }
 
     /// Tells every node who leads, so that none goes on waiting for a leader that is paused.
+    ///
+    /// Nodes that are down are told again and again: every voter that they know may have been
+    /// replaced while they were cut off, and then they have nobody to ask.
     async fn announce(&self, cx: &Cx) {
-        let members = self.log.borrow().ledger().members.clone();
-        let lead = || Question::Lead(self.term, cx.config.address);
-        let alive = members.iter().filter(|member| member.is_alive());
-        join_all(alive.map(|member| context::ask(cx, member.address, lead(), Bytes::new()))).await;
+        let mut audience = Presence::Up..Presence::Down;
+        loop {
+            let addresses: Vec<_> = {
+                let log = self.log.borrow();
+                let told = log.ledger().members.iter().filter(|it| audience.contains(&it.presence));
+                told.map(|member| member.address).collect()
+            };
+            let lead = || Question::Lead(self.term, cx.config.address);
+            join_all(addresses.into_iter().map(|to| context::ask(cx, to, lead(), Bytes::new())))
+                .await;
+            audience = Presence::Down..Presence::Gone;
+            cx.rt.sleep(CALL_THE_LOST).await;
+        }
     }
 
     async fn lead(self: &Rc<Self>, cx: &Cx) {

@@ -8,7 +8,7 @@ use crate::host::ProcessId;
 /// than what a queue that only grows reaches in a run.
 const MOST_QUEUED: usize = 2000;
 
-/// An idle node follows the leader and reports to it.
+/// An idle node follows the leader and reports to it. The leader also calls those that are down.
 const MOST_IDLE_CALLS: usize = 4;
 
 impl World {
@@ -25,13 +25,14 @@ impl World {
         let ledger = self.ledger();
         let listed = ledger.checkpoints.len() + ledger.parcels.len() + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
+        let absent = ledger.members.iter().filter(|member| !member.is_alive()).count();
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
             let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
             let (calls, held) = (self.network.calls_from(id), process.node.values_held());
             let how =
                 format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
             let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
-            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS, how);
+            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS + absent, how);
         }
     }
 }
