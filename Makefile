@@ -3,6 +3,7 @@
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 export PATH := $(BIN):$(PATH)
+SYNC = $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
@@ -51,8 +52,10 @@ browser: setup
 	$(BIN)/pytest -m browser $(ARGS)
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
+# uv's cache would keep every build of the node, so only the dependencies go through it.
 setup: $(BIN)/uv
-	MATURIN_PEP517_ARGS="--compression-method stored" $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
+	$(SYNC) --no-install-project
+	MATURIN_PEP517_ARGS="--compression-method stored" $(SYNC) --no-cache --no-build-isolation
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv

@@ -105,7 +105,7 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
     if len({len(array) for array in arrays.values()}) > 1:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
-    return pa.table(arrays)
+    return pa.Table.from_arrays(list(arrays.values()), list(arrays))
 
 
 def _columns(observations: Any) -> dict[str, Any]:
@@ -132,6 +132,11 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
         values = np.asanyarray(column)
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
-        return pa.array(values.astype(values.dtype.newbyteorder("="), copy=False))
+        values = values.astype(values.dtype.newbyteorder("="), copy=False)
+        if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
+            return pa.array(values)
+        # `pa.array` would import pandas, and make a cycle's first batch a second late.
+        buffer = pa.py_buffer(np.ascontiguousarray(values))
+        return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
