@@ -17,6 +17,9 @@ use futures_util::task::LocalSpawnExt;
 
 use crate::{DiskError, Effect, Event, Job, Lane, LinkError, Op, Output, Priority, Record, Time};
 
+const DISK_PATIENCE: Duration = Duration::from_secs(20);
+const SLOWEST_DISK_BYTES_PER_S: usize = 1 << 20;
+
 /// A node's only way to the world.
 pub(crate) struct Runtime {
     spawner: LocalSpawner,
@@ -25,6 +28,10 @@ pub(crate) struct Runtime {
     effects: RefCell<Vec<Effect>>,
     pending: RefCell<BTreeMap<Op, oneshot::Sender<Event>>>,
     timers: RefCell<BTreeMap<(Time, Op), oneshot::Sender<()>>>,
+    /// The bytes to write of each operation that the disk has not ended, wanted or not.
+    disk_ops: RefCell<BTreeMap<Op, usize>>,
+    /// When the disk last ended one, or was given one while idle.
+    disk_moved_at: Cell<Time>,
 }
 
 /// A job's result, and how long it ran.
@@ -54,6 +61,8 @@ impl Runtime {
             effects: RefCell::default(),
             pending: RefCell::default(),
             timers: RefCell::default(),
+            disk_ops: RefCell::default(),
+            disk_moved_at: Cell::default(),
         }
     }
 
@@ -116,7 +125,8 @@ impl Runtime {
 
     /// The write is ordered among releases at once, not when it is first polled.
     pub fn write(&self, record: Record) -> impl Future<Output = Result<(), DiskError>> + use<> {
-        let (_, ended) = self.begin(|op| Effect::Write { op, record });
+        let bytes = record.payload.len();
+        let (_, ended) = self.begin(|op| Effect::Write { op: self.on_disk(op, bytes), record });
         async {
             match ended.await {
                 Ok(Event::Written { result, .. }) => result,
@@ -126,14 +136,33 @@ impl Runtime {
     }
 
     pub async fn read(&self, name: Vec<u8>) -> Result<Bytes, DiskError> {
-        match self.perform(|op| Effect::Read { op, name }).await {
+        match self.perform(|op| Effect::Read { op: self.on_disk(op, 0), name }).await {
             Event::Loaded { result, .. } => result,
             other => unreachable!("a read was ended by {other:?}"),
         }
     }
 
+    /// Whether the disk has ended nothing for far longer than the slowest one would take.
+    pub fn disk_is_stuck(&self) -> bool {
+        let (ops, idle) = (self.disk_ops.borrow(), self.now() - self.disk_moved_at.get());
+        let writing =
+            || Duration::from_secs((ops.values().sum::<usize>() / SLOWEST_DISK_BYTES_PER_S) as u64);
+        !ops.is_empty() && idle > DISK_PATIENCE && idle > DISK_PATIENCE + writing()
+    }
+
+    fn on_disk(&self, op: Op, bytes: usize) -> Op {
+        if self.disk_ops.borrow().is_empty() {
+            self.disk_moved_at.set(self.now());
+        }
+        self.disk_ops.borrow_mut().insert(op, bytes);
+        op
+    }
+
     /// Hands `event` to the task that waits for `op`, if it still does.
     pub fn complete(&self, op: Op, event: Event) {
+        if self.disk_ops.borrow_mut().remove(&op).is_some() {
+            self.disk_moved_at.set(self.now());
+        }
         if let Some(waiting) = self.pending.borrow_mut().remove(&op) {
             drop(waiting.send(event));
         }

@@ -1,12 +1,14 @@
 //! A process's use of its store: one group of writes at a time, reads beside it, and scrubbing.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use stratus_protocol::{DiskError, Event, Op};
 use stratus_store::{Error, Failure, Record};
 
 use crate::World;
 use crate::host::{Process, ProcessId};
+use crate::world::Happening;
 
 #[derive(Default)]
 pub(crate) struct DiskQueue {
@@ -81,7 +83,14 @@ impl World {
             }
         }
         let delay = self.about(self.pace.flush) * self[id.host].slowness.disk;
-        self.after(delay, move |world| world.finish_write(id));
+        self.after_disk(id, delay, Box::new(move |world| world.finish_write(id)));
+    }
+
+    fn after_disk(&mut self, id: ProcessId, delay: Duration, then: Happening) {
+        self.after(delay, move |world| match world[id.host].disk_hangs {
+            true => world.after_disk(id, Duration::from_secs(1), then),
+            false => then(world),
+        });
     }
 
     fn finish_write(&mut self, id: ProcessId) {
@@ -112,7 +121,7 @@ impl World {
 
     pub(crate) fn read_record(&mut self, id: ProcessId, op: Op, name: Vec<u8>) {
         let delay = self.about(self.pace.flush / 4) * self[id.host].slowness.disk;
-        self.after(delay, move |world| {
+        let read = move |world: &mut World| {
             let Some(result) = world.process(id).map(|process| process.store.read(&name)) else {
                 return;
             };
@@ -122,7 +131,8 @@ impl World {
             }
             let result = result.map_err(|error| DiskError(error.to_string()));
             world.tell(id, Event::Loaded { op, result });
-        });
+        };
+        self.after_disk(id, delay, Box::new(read));
     }
 
     pub(crate) fn scrub_later(&mut self, id: ProcessId) {

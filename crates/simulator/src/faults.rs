@@ -81,6 +81,11 @@ impl World {
         self[host].disk.set_capacity(if full { bytes } else { u64::MAX });
     }
 
+    /// Stops every read and write on `host` from ending, or lets them.
+    pub fn set_disk_hung(&mut self, host: HostId, hung: bool) {
+        self[host].disk_hangs = hung;
+    }
+
     /// Slows parts of `host`.
     pub fn set_slowness(&mut self, host: HostId, slowness: Slowness) {
         self[host].slowness = slowness;
@@ -117,6 +122,7 @@ impl World {
         for host in self.hosts() {
             self.fail_disk(host, None);
             self.set_disk_full(host, false);
+            self.set_disk_hung(host, false);
             self.set_slowness(host, Slowness::NONE);
             self.set_paused(host, false);
             self.set_starved(host, false);

@@ -41,6 +41,8 @@ pub struct Host {
     /// Whether anybody has asked it to drain.
     pub(crate) leaving: bool,
     pub(crate) slowness: Slowness,
+    /// While this is set, no read or write ends.
+    pub(crate) disk_hangs: bool,
 }
 
 /// How many times longer than usual each part takes.
@@ -117,6 +119,7 @@ impl World {
             retired: false,
             leaving: false,
             slowness: Slowness::NONE,
+            disk_hangs: false,
         });
         HostId(self.hosts.len() - 1)
     }

@@ -10,7 +10,7 @@
 //! stratus_simulator::simulate(/* seed */ 1, /* tracing */ false).expect("every promise is kept");
 //! ```
 //!
-//! A [`World`] can also be driven by hand, under the same checkers: see `tests/rules.rs`. Set
+//! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
 
 mod check;

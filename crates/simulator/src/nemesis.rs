@@ -259,7 +259,7 @@ impl Nemesis {
 
 /// Gives `host` a fault that does not end by itself.
 pub(crate) fn afflict(world: &mut World, host: HostId) {
-    let (kind, all) = (world.rng.u32(..10), world.hosts());
+    let (kind, all) = (world.rng.u32(..11), world.hosts());
     let other = Vec::from_iter(world.pick(all.clone()));
     world.trace(format_args!("fault: lasting fault {kind} at {host}, with {other:?}"));
     match kind {
@@ -272,6 +272,7 @@ pub(crate) fn afflict(world: &mut World, host: HostId) {
         6 => world.fail_disk(host, Some(Failure::Flushes)),
         7 => world.set_disk_full(host, true),
         8 => world.set_starved(host, true),
+        10 => world.set_disk_hung(host, true),
         _ => world.set_slowness(host, Slowness { processor: 100, disk: 100, link: 10 }),
     }
 }

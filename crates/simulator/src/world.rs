@@ -20,7 +20,7 @@ const MOST_HAPPENINGS: u64 = 4_000_000;
 /// How long a healthy cluster is given for anything that it is asked to do.
 const PATIENCE: Duration = Duration::from_secs(180);
 
-type Happening = Box<dyn FnOnce(&mut World)>;
+pub(crate) type Happening = Box<dyn FnOnce(&mut World)>;
 
 /// A cluster, its clients and its surroundings. Its methods panic when a promise is broken.
 pub struct World {

@@ -3,12 +3,12 @@
 use stratus_simulator::{simulate, sweep};
 
 /// A seed replays exactly only on the code that it ran on, so each bug that one of these found
-/// also has a scenario in `rules.rs`.
+/// also has a scenario in `scenarios/`.
 const ONCE_FAILED: &[u64] = &[
     3, 8, 16, 19, 20, 30, 32, 40, 44, 48, 49, 51, 53, 189, 245, 419, 488, 622, 1353, 2032, 2037,
     2076, 2116, 2145, 2151, 2178, 2186, 2188, 2194, 2195, 2202, 2204, 2224, 2229, 2249, 2260, 2272,
     2285, 3009, 3303, 3860, 4089, 4238, 4382, 4485, 4489, 4567, 4650, 4651, 4710, 4723, 4754, 4757,
-    5006, 5481, 5579, 5594, 5698, 5765,
+    4938, 5006, 5481, 5579, 5594, 5698, 5765,
 ];
 
 fn cores() -> usize {

@@ -5,6 +5,8 @@ mod leave;
 mod repair;
 mod report;
 
+use std::time::Duration;
+
 use futures_util::FutureExt;
 use futures_util::future::join4;
 
@@ -56,6 +58,7 @@ async fn incarnations(cx: &Cx) {
 async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
     let config = &cx.config;
     loop {
+        await_disk(cx).await;
         // The holdings are those that the newest ledger keeps, and they replace its word exactly.
         propose(cx, Command::Sync).await.ok();
         *attempts += 1;
@@ -85,6 +88,17 @@ async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
         {
             return Some((member.id, member.incarnation));
         }
+    }
+}
+
+/// A node whose disk hangs can give neither a copy nor an error. It falls silent instead, so that
+/// the others take over its work and rebuild what it holds.
+async fn await_disk(cx: &Cx) {
+    if cx.rt.disk_is_stuck() {
+        tracing::error!("the disk does not answer; leaving the cluster until it does");
+    }
+    while cx.rt.disk_is_stuck() {
+        cx.rt.sleep(Duration::from_millis(250)).await;
     }
 }
 

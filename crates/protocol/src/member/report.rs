@@ -59,6 +59,7 @@ impl Outbox {
 pub(super) async fn report(cx: &Cx, me: Witness) {
     let (outbox, mut term, mut lag) = (&cx.outbox, None::<Term>, None);
     loop {
+        super::await_disk(cx).await;
         outbox.urgent.set(false);
         let report = compose(cx, me, lag);
         let (sent_at, period) = (cx.rt.now(), report.next_in);

@@ -1,0 +1,186 @@
+//! Particular faults, most of which once broke a promise in some random run.
+
+use crate::scene::{SECOND, Scene, each_seed};
+use stratus_protocol::ledger::Presence;
+use stratus_protocol::{Error, Request};
+use stratus_simulator::HostId;
+use stratus_store::Failure;
+
+#[test]
+fn a_commit_whose_two_copies_are_destroyed_is_recomputed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 12).unwrap();
+        let state = scene.simulation().state(12);
+        for node in scene.world.ledger().checkpoints[&state].holders(0).into_iter().take(2) {
+            scene.world.destroy(scene.host_of(node));
+        }
+        scene.world.read(scene.sim, 12).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        let host = scene.follower();
+        scene.world.set_disk_full(host, true);
+        scene.world.call(Request::Run { sim: scene.sim, until: 5 }).unwrap();
+        let (node, sim) = (scene.member(host).id, scene.sim);
+        scene.world.until("it is late", |it| it.ledger().member(node).presence != Presence::Up);
+        scene.world.call_once(host, Request::Sync, 60 * SECOND).unwrap().unwrap();
+        let batch = Request::Observe { sim, id: "batch".into(), rows: scene.rows(5).into() };
+        let reply = scene.world.call_once(host, batch, 60 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("disk")));
+        scene.world.read(sim, 0).unwrap();
+        scene.world.heal();
+        scene.world.until("the run ends", |it| it.ledger().simulations[&sim].committed == Some(5));
+    });
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(10));
+        let sim = scene.sim;
+        scene.observe("batch");
+        scene.world.run(sim, 5).unwrap();
+        scene.world.call(Request::Pin { sim, iteration: Some(5) }).unwrap();
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.read(sim, 5).unwrap();
+        for request in
+            [Request::Tag { sim, tag: "five".into(), iteration: 5 }, Request::Fork(scene.fork(5))]
+        {
+            assert!(matches!(scene.world.call(request), Err(Error::Expired(_))));
+        }
+    });
+}
+
+#[test]
+fn one_starved_machine_does_not_count_twice_through_its_shard() {
+    each_seed(|seed| {
+        for host in (0..3).map(HostId) {
+            let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+            let crowd = scene.rows(1).repeat(8000);
+            scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+            scene.world.set_starved(host, true);
+            scene.world.run(scene.sim, 3).unwrap();
+        }
+    });
+}
+
+#[test]
+fn leadership_stays_put_when_every_voter_is_late() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.start_running(100);
+        scene
+            .world
+            .hosts()
+            .into_iter()
+            .for_each(|it| scene.world.fail_disk(it, Some(Failure::Flushes)));
+        scene.world.until("two are late", |it| it.ledger().machines(|member| member.works()) < 2);
+        scene.world.pass(10 * SECOND);
+        let leader = scene.world.leader();
+        for _ in 0..100 {
+            scene.world.pass(SECOND / 10);
+            assert_eq!(scene.world.leader(), leader);
+        }
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn drained_nodes_hand_over_and_exit_the_leader_too() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        scene.observe("batch");
+        scene.start_running(60);
+        for _ in 0..4 {
+            let host = scene.world.leader().unwrap();
+            scene.world.drain(host);
+            scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        }
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_node_that_missed_more_entries_than_are_kept_catches_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.start_running(20);
+        scene.world.set_paused(host, true);
+        for _ in 0..1100 {
+            scene.world.call_once(leader, Request::Sync, 60 * SECOND).unwrap().unwrap();
+        }
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_restarted_voter_that_is_drained_at_once_does_not_leave_with_its_vote() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.world.add_host(3);
+        scene.world.kill(host);
+        scene.world.until("it is missed", |it| !it.ledger().voters.contains(&host.address()));
+        scene.world.kill(leader);
+        scene.world.start(host);
+        scene.world.drain(host);
+        scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        scene.world.run(scene.sim, 3).unwrap();
+    });
+}
+
+#[test]
+fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.world.cut(&[leader], &[host]);
+        scene.world.pass(60 * SECOND);
+        assert_eq!(scene.member(host).presence, Presence::Down);
+    });
+}
+
+#[test]
+fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let mut old = scene.world.hosts();
+        let lost = old.remove(
+            old.iter().position(|it| !scene.world.ledger().voters.contains(&it.address())).unwrap(),
+        );
+        scene.world.set_paused(lost, true);
+        for (host, machine) in old.into_iter().zip(10..) {
+            scene.world.add_host(machine);
+            scene.world.drain(host);
+            scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        }
+        let node = scene.member(lost).id;
+        scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+        scene.world.elect();
+        scene.world.pass(10 * SECOND);
+        scene.world.set_paused(lost, false);
+        scene.world.until("it is back", |it| it.ledger().member(node).presence == Presence::Up);
+    });
+}
+
+#[test]
+fn a_disk_that_hangs_holds_up_neither_commits_nor_readers() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 5).unwrap();
+        scene.world.set_disk_hung(HostId(seed as usize % 4), true);
+        scene.world.run(scene.sim, 10).unwrap();
+        scene.world.read(scene.sim, 3).unwrap();
+        scene.world.recover();
+    });
+}

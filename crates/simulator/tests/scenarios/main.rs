@@ -1,0 +1,8 @@
+//! Clusters driven by hand. The checkers run throughout, so every commit and read is also compared
+//! with the reference and with the disks.
+
+#![allow(clippy::unwrap_used)]
+
+mod faults;
+mod rules;
+mod scene;
