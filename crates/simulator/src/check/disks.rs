@@ -141,7 +141,8 @@ impl World {
         self.survey_all();
         let (state, grid) = (sim.state(iteration), sim.definition.grid);
         let mut machines = vec![0u64; grid.whole().volume()];
-        for member in self.oracle.members.iter().filter(|member| member.is_alive()) {
+        let members = self.oracle.members.iter().chain(&self.oracle.joined);
+        for member in members.filter(|member| member.is_alive()) {
             let records = self.oracle.disks.of(member);
             let machine = self[ProcessId::from_url(&member.url).host].machine;
             for &(name, _) in records.iter().flat_map(|records| records.keys()) {

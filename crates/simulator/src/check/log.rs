@@ -13,6 +13,10 @@ impl World {
     pub(crate) fn check_entry(&mut self) {
         let log: Log = std::mem::take(&mut self.consensus.log);
         let ledger = log.ledger();
+        // One entry can both rest on a node's promises and end them, or begin them.
+        let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
+        let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));
+        self.oracle.joined = joined.cloned().collect();
         // Forks come first, while their parents are still known as they were before the entry.
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();

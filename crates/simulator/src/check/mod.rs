@@ -58,6 +58,8 @@ pub(crate) struct Oracle {
     doomed: Vec<SimId>,
     /// The forks that clients have asked for, by name.
     forks: BTreeMap<String, Fork>,
+    /// The members that the entry being checked has added.
+    joined: Vec<Member>,
     /// The members and simulations as of the entry before.
     members: Vec<Member>,
     simulations: BTreeMap<SimId, Seen>,
