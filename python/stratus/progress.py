@@ -7,6 +7,9 @@ from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
+#: Work that ends sooner than this shows no bar.
+DELAY_S = 0.5
+
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
@@ -24,7 +27,7 @@ def bar(show: bool | None, description: str, total: int | None, unit: str, **opt
         total=total,
         unit=unit,
         disable=not (watched if show is None else show),
-        delay=0 if show else 0.5,
+        delay=0 if show else DELAY_S,
         dynamic_ncols=True,
         **options,
     )

@@ -62,7 +62,13 @@ def connect(
             "An administrator makes one with `stratus token create`."
         )
     transport = Transport(urls, token, Path(ca) if ca else None, timeout_s, discover, folder)
-    transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
+    try:
+        transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
+    except errors.UnavailableError as error:
+        raise errors.UnavailableError(
+            f"Cannot connect to {where}: {error.__cause__}. Are its nodes running? "
+            "`stratus up` starts a local cluster's."
+        ) from None
     return Cluster(transport)
 
 

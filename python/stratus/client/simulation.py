@@ -129,7 +129,7 @@ class Simulation:
         Raises:
             ModelError: The model failed. The simulation stays at its last commit; `fork` it.
         """
-        status = self._transport.json("POST", f"{self._path}/run", {"until": until})
+        status = self._transport.json("POST", f"{self._path}/run", {"until": _whole(until)})
         if wait:
             self._follow(status, until, timeout_s, progress, asked=True)
 

@@ -178,10 +178,11 @@ class _Call:
         finally:
             for attempt in self._started:
                 attempt.abandon()
+        last = ConnectionError(self._refusal or self._trouble)
         raise errors.UnavailableError(
-            f"The cluster gave no answer in {timeout_s:g} s: {self._refusal or self._trouble}. "
+            f"The cluster gave no answer in {timeout_s:g} s: {last}. "
             "See `stratus status`. The call may have taken effect, and is safe to repeat."
-        )
+        ) from last
 
     def _launch(self) -> None:
         url = self._transport.roster.choose(self._tried, [a.url for a in self._started])

@@ -9,7 +9,9 @@ import signal
 import tempfile
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
+from numbers import Integral
 from pathlib import Path
 from typing import Any
 
@@ -87,6 +89,8 @@ class LocalCluster(Cluster):
         except BaseException:
             self.close()
             raise
+        if len({node.machine for node in self.nodes}) < 2:
+            warnings.warn("One machine cannot keep two copies, so it refuses work.", stacklevel=2)
 
     def add_node(self, machine: str | None = None, **fields: Any) -> LocalNode:
         """Starts one more node, by default on a new machine. `fields` are those of `LocalNode`."""
@@ -287,6 +291,8 @@ def _label(index: int) -> str:
 
 def _labels(count: int, machines: int | Sequence[str] | None, kept: Sequence[str]) -> list[str]:
     """The machines of the nodes that are new."""
+    if not isinstance(count, Integral):
+        raise InvalidError(f"`nodes` is a whole number, not {count!r}.")
     if count < max(len(kept), 1):
         reason = f"this folder has {len(kept)}" if kept else "a cluster needs at least one"
         raise InvalidError(f"Cannot start {count} nodes: {reason}.")
