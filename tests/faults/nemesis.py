@@ -81,7 +81,8 @@ def crash_again_and_again(rig: Rig, random: Random) -> None:
 def pause(rig: Rig, random: Random) -> None:
     (node := _victim(rig, random)).pause()
     rig.progress()
-    node.resume()
+    with rig.ambush(node):
+        node.resume()
 
 
 @fault
@@ -94,13 +95,14 @@ def pause_until_given_up(rig: Rig, random: Random) -> None:
         lambda: any(n["id"] == id and n["status"] != "down" for n in rig.cluster.status()["nodes"])
     )
     rig.progress()
-    node.resume()
+    with rig.ambush(node):
+        node.resume()
 
 
 @fault
 def stutter(rig: Rig, random: Random) -> None:
     """Pauses of about the length at which a node is taken to be late."""
-    for _ in range(8):
+    for _ in range(20):
         (node := random.choice(rig.nodes)).pause()
         time.sleep(random.uniform(0.05, 0.7))
         node.resume()
@@ -149,7 +151,8 @@ def roll_back(rig: Rig, random: Random) -> None:
     rig.copy_disk(node, rig.folder / "snapshot")
     rig.progress()
     rig.swap_disk(node, rig.folder / "snapshot")
-    node.start()
+    with rig.ambush(node):
+        node.start()
 
 
 @fault
@@ -246,7 +249,8 @@ def cut_off_a_minority(rig: Rig, random: Random) -> None:
     rig.isolate(minority)
     with rig.minority(minority):
         rig.progress()
-    rig.cut([])
+    with rig.ambush(minority[0]):
+        rig.cut([])
 
 
 @fault

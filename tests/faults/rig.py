@@ -8,6 +8,7 @@ import shutil
 import signal
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -40,6 +41,8 @@ class Rig:
             #: The nodes that are meant to be in the cluster.
             self.nodes = list(self.cluster.nodes)
             self.clients = Clients(self.recorder, [n.url for n in self.nodes], self.cluster.token)
+            for node in self.nodes:
+                self.clients.status(node.url)
             self.clients.start()
             stack.callback(self.clients.stop)
             self.close = stack.pop_all().close
@@ -152,6 +155,17 @@ class Rig:
         assert node.pid
         most_bytes = 0 if failing else resource.RLIM_INFINITY
         resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (most_bytes, resource.RLIM_INFINITY))
+
+    @contextlib.contextmanager
+    def ambush(self, node: LocalNode) -> Iterator[None]:
+        """Has questions waiting for a node that returns inside, before it can have caught up."""
+        with ThreadPoolExecutor() as pool:
+            asked = [pool.submit(self.clients.read, None, node.url)]
+            asked.append(pool.submit(self.clients.status, node.url))
+            time.sleep(0.1)
+            yield
+        for question in asked:
+            question.result()
 
     @contextlib.contextmanager
     def minority(self, nodes: Sequence[LocalNode]) -> Iterator[None]:
