@@ -13,10 +13,10 @@
 //!
 //! # Layout
 //!
-//! One file of 4 KiB pages: two that hold copies of the superblock, then *pieces*, each a header and a part
-//! of one record's payload. There is no index or log on the disk to keep in step with the data;
-//! `open` finds the pieces as it verifies them. Released pages are overwritten in place, so in the
-//! steady state a flush has no file system metadata to write.
+//! One file of 4 KiB pages: two that hold copies of the superblock, then *pieces*, each a header
+//! and a part of one record's payload. There is no index or log on the disk to keep in step with
+//! the data; `open` finds the pieces as it verifies them. Released pages are overwritten in place,
+//! so in the steady state a flush has no file system metadata to write.
 //!
 //! ```
 //! use stratus_store::{FileDisk, Record, Store};

@@ -1,4 +1,4 @@
-//! Whose disk this is. Written once, in every sector of two pages: losing it would lose every record.
+//! Whose disk this is. Written once, in every sector of two pages: without it, all is lost.
 
 use bytes::{Buf, BufMut};
 use twox_hash::XxHash3_64;

@@ -266,6 +266,7 @@ impl World {
         if !is_listed {
             return false;
         }
+        self.oracle.disks.surveys.values_mut().for_each(|survey| survey.is_fresh = false);
         self.survey_all();
         let ghosts = std::mem::take(&mut self.oracle.disks.ghosts);
         let is_there = |member: &Member| {

@@ -19,7 +19,10 @@ pub struct Scene {
 
 /// Each seed has other speeds of network, disk and processor, and so another order of events.
 pub fn each_seed(scenario: impl Fn(u64)) {
-    (0..6).inspect(|seed| println!("seed {seed}")).for_each(scenario);
+    for seed in 0..6 {
+        println!("seed {seed}");
+        scenario(seed);
+    }
 }
 
 impl Scene {
