@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures_executor::LocalPool;
+use futures_util::FutureExt;
 use stratus_planner::NodeId;
 
 use crate::context::{self, Context, Cx};
@@ -114,10 +115,10 @@ impl Node {
     /// Works on a ticket until it is answered or abandoned.
     fn attend(&self, ticket: Ticket, answer: impl Future<Output = Effect> + 'static) {
         let (cx, tickets) = (self.cx.clone(), self.tickets.clone());
-        let task = self.cx.rt.spawn(async move {
-            cx.rt.emit(answer.await);
+        let task = self.cx.rt.spawn(answer.map(move |effect| {
+            cx.rt.emit(effect);
             tickets.borrow_mut().remove(&ticket);
-        });
+        }));
         self.tickets.borrow_mut().insert(ticket, task);
     }
 }

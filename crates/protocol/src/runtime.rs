@@ -3,6 +3,9 @@
 //! Awaiting an operation emits an [`Effect`], and the [`Event`] that ends it resumes the task.
 //! All tasks run on the caller's thread, in an order that depends only on the order of events.
 //! Dropping a future cancels whatever it was waiting for.
+//!
+//! What wraps a future here is not itself `async`: that would hold its argument twice, and a few
+//! such layers would make each question cost tens of kilobytes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -12,6 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use futures_executor::LocalSpawner;
+use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::task::LocalSpawnExt;
 
@@ -76,7 +80,7 @@ impl Runtime {
 
     pub fn spawn(&self, future: impl Future<Output = ()> + 'static) -> Task {
         let (future, handle) = abortable(future);
-        self.detach(async { future.await.unwrap_or(()) });
+        self.detach(future.map(drop));
         Task(handle)
     }
 
@@ -93,8 +97,12 @@ impl Runtime {
     }
 
     /// The future's output, or `None` if `limit` passes first.
-    pub async fn within<T>(&self, limit: Duration, future: impl Future<Output = T>) -> Option<T> {
-        unless(self.sleep(limit), future).await
+    pub fn within<T>(
+        &self,
+        limit: Duration,
+        future: impl Future<Output = T>,
+    ) -> impl Future<Output = Option<T>> {
+        unless(self.sleep(limit), future)
     }
 
     pub async fn ask(
@@ -246,25 +254,17 @@ impl<F: FnMut()> Drop for OnDrop<F> {
 }
 
 /// The output of `future`, or `None` if `interruption` ends first.
-pub(crate) async fn unless<T>(
+pub(crate) fn unless<T>(
     interruption: impl Future<Output = ()>,
     future: impl Future<Output = T>,
-) -> Option<T> {
-    let interrupted = async {
-        interruption.await;
-        None
-    };
-    futures_lite::future::or(async { Some(future.await) }, interrupted).await
+) -> impl Future<Output = Option<T>> {
+    futures_lite::future::or(future.map(Some), interruption.map(|()| None))
 }
 
 /// Runs `background` for as long as `future` takes.
-pub(crate) async fn beside<T>(
+pub(crate) fn beside<T>(
     background: impl Future<Output = ()>,
     future: impl Future<Output = T>,
-) -> T {
-    let background = async {
-        background.await;
-        std::future::pending().await
-    };
-    futures_lite::future::or(background, future).await
+) -> impl Future<Output = T> {
+    futures_lite::future::or(background.then(|()| std::future::pending()), future)
 }
