@@ -34,6 +34,8 @@ bench: setup
 ## The fault tests that run for minutes.
 soak: setup
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
+	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) \
+		cargo test --locked -p stratus-consensus --test simulation random_faults
 	$(BIN)/pytest -m soak $(ARGS)
 
 ## Plant known bugs, one at a time, and require the simulations to catch each.

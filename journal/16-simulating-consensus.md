@@ -20,10 +20,12 @@ random order, and cannot be seeded on a stable build. That reordered the packets
 them the network's random draws. The world now sorts each step's packets before it draws. openraft's
 own random timeouts are off, and the random ids are only ever compared for equality.
 
-This is an observation and no guarantee: the wake order is still random, and merely has not been seen
-to matter. A test runs every twelfth seed twice and compares the histories. Every failure below
-replayed at the first attempt. A seed names a run of one version of the code, though, so the kept
-seeds drift as the code changes; the lasting check is a scripted scenario.
+That is nearly enough, but not quite: of 834 seeds run twice, 831 gave the same history and 3 did not
+(25508, 26300 and 27572; the test `a_seed_replays_its_history`, which takes every twelfth seed). The
+wake order is still random, and is the suspect. Every failure below replayed at the first attempt.
+
+A seed names a run of one version of the code, so the kept seeds drift as the code changes. The
+lasting check is a scripted scenario.
 
 ## What it found
 
@@ -32,8 +34,11 @@ seeds drift as the code changes; the lasting check is a scripted scenario.
 | 67, 738, 797 | commits lost | openraft changed voters in one step; see [15](15-disks-that-forget.md) |
 | 1923 | no leader, for good | a removed voter with an uncommitted tail vetoed elections that it could not win |
 | 10520, 13387, 13734, 17812, 18425 | an assertion in openraft | before installing a snapshot it cuts the log back to the commit it knows of, which after a restart is far back |
+| 29525 | no leader | the test was wrong: it paused the leader of four voters while a wiped one was still among them |
 | a scenario | commits lost | a sole voter's old disk waited 1.2 s for others, no longer than they may wait for a leader |
 | a scenario | a replaced voter never retired | it could not find a leader that joined after it left |
+
+The last run of 10,000 new seeds (from 20,000) had 29525 as its only failure.
 
 The assertion is only in debug builds, but it pointed at something worse. That cut was flushed before
 the snapshot, so a power cut between the two would have made a good disk forget commits. No seed hit
@@ -49,8 +54,8 @@ None made redb panic (`STRATUS_SEEDS=4000`, the test `a_voter_starts_whatever_ha
 
 | patch in `tests/planted/` | of 96 random seeds | tests that fail, of 30 | seen as |
 |---|---|---|---|
-| `stale-disk-votes` | 66 fail | 13 | lost and forked commands |
-| `stale-disk-acknowledges` | 26 fail | 3 | forked commands |
+| `stale-disk-votes` | 66 fail | 12 | lost and forked commands |
+| `stale-disk-acknowledges` | 25 fail | 4 | forked commands |
 | `voters-change-in-one-step` | none | 2 | `lost: term 2 began with 39 of 67 commands` |
 | `forgotten-vote-counts` | none | 1 | openraft is asked to cut committed entries |
 
