@@ -38,7 +38,8 @@ lasting check is a scripted scenario.
 | a scenario | commits lost | a sole voter's old disk waited 1.2 s for others, no longer than they may wait for a leader |
 | a scenario | a replaced voter never retired | it could not find a leader that joined after it left |
 
-The last run of 10,000 new seeds (from 20,000) had 29525 as its only failure.
+A run of 10,000 new seeds (from 20,000) had 29525 as its only failure. With that test mended, 3,000
+more (from 30,000) passed.
 
 The assertion is only in debug builds, but it pointed at something worse. That cut was flushed before
 the snapshot, so a power cut between the two would have made a good disk forget commits. No seed hit
@@ -55,7 +56,7 @@ None made redb panic (`STRATUS_SEEDS=4000`, the test `a_voter_starts_whatever_ha
 | patch in `tests/planted/` | of 96 random seeds | tests that fail, of 30 | seen as |
 |---|---|---|---|
 | `stale-disk-votes` | 66 fail | 12 | lost and forked commands |
-| `stale-disk-acknowledges` | 25 fail | 4 | forked commands |
+| `stale-disk-acknowledges` | 14 fail | 4 | forked commands |
 | `voters-change-in-one-step` | none | 2 | `lost: term 2 began with 39 of 67 commands` |
 | `forgotten-vote-counts` | none | 1 | openraft is asked to cut committed entries |
 
