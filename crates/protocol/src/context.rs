@@ -3,6 +3,7 @@
 use std::cell::{Cell, Ref, RefCell};
 use std::net::SocketAddr;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -17,6 +18,9 @@ use crate::runtime::{Runtime, Signal};
 use crate::shelf::Shelf;
 use crate::worker::{Kernels, Observations};
 use crate::{Config, Ledger, LinkError, Priority};
+
+/// How long a leader's announcement is left unanswered, to show that this process lives.
+const VIGIL: Duration = Duration::from_secs(30);
 
 pub(crate) type Cx = Rc<Context>;
 
@@ -115,6 +119,7 @@ pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, 
         Question::For(index, want) => fetch::serve(cx, index, want, body).await,
         Question::Lead(term, address) => {
             cx.leadership.announce(term, address);
+            cx.rt.sleep(VIGIL).await;
             (Answer::Noted(term), Bytes::new())
         }
         Question::ToLeader(petition) => {

@@ -24,7 +24,7 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     ToLeader(Petition),
-    /// A new leader makes itself known.
+    /// The leader makes itself known, and keeps the question open.
     Lead(Term, SocketAddr),
     /// Before it says that it lacks the value, the node catches up to this index.
     For(Index, Want),

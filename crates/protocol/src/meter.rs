@@ -39,6 +39,8 @@ pub(crate) struct Meter {
     pub duties: Gauge,
     pub steps: Gauge,
     pub writes: Gauge,
+    /// The time and the bytes of other work than steps, at the last sample.
+    chores: Cell<(f64, u64)>,
     asking: RefCell<BTreeMap<NodeId, usize>>,
     /// Seconds and bytes of recent answers, by peer.
     transfers: RefCell<BTreeMap<NodeId, (f32, f32)>>,
@@ -95,7 +97,11 @@ impl Meter {
     /// The usage so far, given how late the timer for this report was.
     pub fn sample(&self, lag: Option<Duration>) -> Usage {
         let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
-        if let Some(lag) = lag {
+        // Sorting and moving data keep this thread itself busy, and that too makes timers late.
+        let Counters { other_s, observation_bytes, migrated_bytes, .. } = *self.counters.borrow();
+        let chores = (other_s, observation_bytes + migrated_bytes);
+        let is_quiet = self.chores.replace(chores) == chores;
+        if let Some(lag) = lag.filter(|_| is_quiet) {
             // One long pause is not a stutter, so no sample counts for more than a short one.
             usage.lag_s += (lag.as_secs_f32().min(0.1) - usage.lag_s) / 8.0;
         }

@@ -191,8 +191,8 @@ async fn record(
         intake.uploading.borrow_mut().remove(&parcel.serial);
         intake.uploaded.notify();
     });
-    let witnesses =
-        upload(cx, Name::Parcel(parcel), Label::default(), payload, parcel.scatter()).await?;
+    let nodes = cx.ledger().ring(parcel.scatter()).map(|member| member.id).collect();
+    let witnesses = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes).await?;
     log(cx, Command::Record(Manifest { sim, parcel, batches, witnesses })).await.map(drop)
 }
 

@@ -1,14 +1,37 @@
-//! Takes in a piece of an initial state.
+//! Makes a simulation, and takes in its initial state piece by piece.
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Digest};
+use stratus_planner::{Capacity, Plan};
 
 use super::upload::upload;
-use super::{log, look};
+use super::{check_name, checked, log, look};
 use crate::context::Cx;
-use crate::ledger::{Command, Outcome, Summary};
+use crate::ledger::{Command, Definition, Outcome, Summary};
 use crate::shelf::History;
 use crate::{Error, Ledger, Name, Response, SimId};
+
+pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Outcome {
+    check_name("simulation's name", &name)?;
+    let definition = Box::new(checked(cx, definition).await?);
+    log(cx, Command::Sync).await?;
+    let nodes = {
+        let ledger = cx.ledger();
+        if let Some(existing) = ledger.named(&name) {
+            return existing.resume(&definition);
+        }
+        // Planning for a grid that is far too large could itself take all the memory.
+        ledger.check_durability().and(ledger.check_room(&definition))?;
+        let working = ledger.members.iter().filter(|member| member.works());
+        working
+            .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: 1.0 })
+            .collect::<Vec<_>>()
+    };
+    let planned = move || (stratus_planner::plan(&definition.problem(&nodes)), definition);
+    let (plan, definition): (Option<Plan>, _) = cx.urgently(planned).await;
+    let plan = plan.expect("with no plan before, there is none to keep");
+    log(cx, Command::Create { name, definition, plan }).await
+}
 
 pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Outcome {
     let _room = cx.intake.admit(cx, bytes.len())?;
@@ -20,10 +43,13 @@ pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Out
         ledger.check_durability()?;
         let pieces = &ledger.checkpoints[&sim.base].plan().assignments;
         let unknown = || Error::Invalid(format!("the initial state has {} pieces", pieces.len()));
-        let id = sim.base.block(pieces.get(piece).ok_or_else(unknown)?.block);
-        Ok(Some((sim.definition.clone(), id, piece as f64 / pieces.len() as f64)))
+        let assignment = pieces.get(piece).ok_or_else(unknown)?;
+        let ring = ledger.ring(piece as f64 / pieces.len() as f64).map(|member| member.id);
+        let others = ring.filter(|node| !assignment.nodes.contains(node));
+        let nodes = assignment.nodes.iter().copied().chain(others).collect();
+        Ok(Some((sim.definition.clone(), sim.base.block(assignment.block), nodes)))
     };
-    let Some((definition, id, place)) = look(cx, find).await? else { return Ok(Response::Done) };
+    let Some((definition, id, nodes)) = look(cx, find).await? else { return Ok(Response::Done) };
     let region = definition.grid.region(id.block);
     let size = region.volume() * definition.model.state.bytes();
     if bytes.len() != size {
@@ -45,6 +71,6 @@ pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Out
     if cx.ledger().simulation(sim)?.committed.is_some() {
         return Ok(Response::Done);
     }
-    let witnesses = upload(cx, Name::Block(id), label, payload, place).await?;
+    let witnesses = upload(cx, Name::Block(id), label, payload, nodes).await?;
     log(cx, Command::Load { sim, piece, witnesses }).await
 }

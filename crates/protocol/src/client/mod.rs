@@ -41,10 +41,7 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
                 _ => Err(no_leader()),
             };
         }
-        Request::Create { name, definition } => {
-            check_name("simulation's name", &name)?;
-            Command::Create { name, definition: Box::new(checked(cx, definition).await?) }
-        }
+        Request::Create { name, definition } => return load::create(cx, name, definition).await,
         Request::Sync => Command::Sync,
         Request::Run { sim, until } => Command::Run { sim, until },
         Request::Cancel { sim } => Command::Cancel(sim),

@@ -20,16 +20,16 @@ const HEDGE: Duration = Duration::from_millis(250);
 const HEDGE_BYTES_PER_S: f64 = 10e6;
 const MOST_HEDGES: u32 = 40;
 
-/// Flushes a record on as many machines as the ledger wants, taking them from `place` on the ring.
+/// Flushes a record on as many machines as the ledger wants, trying `nodes` in their order.
 pub(super) async fn upload(
     cx: &Cx,
     name: Name,
     label: Label,
     payload: Bytes,
-    place: f64,
+    nodes: Vec<NodeId>,
 ) -> Result<Vec<Witness>, Error> {
     let patience = HEDGE + Duration::from_secs_f64(payload.len() as f64 / HEDGE_BYTES_PER_S);
-    let mut untried = candidates(cx, place);
+    let mut untried = candidates(cx, nodes);
     let (mut kept, mut asked) = (Vec::<Witness>::new(), Vec::<NodeId>::new());
     let (mut keeps, mut hedges) = (FuturesUnordered::new(), 0);
     while hedges < MOST_HEDGES {
@@ -64,11 +64,12 @@ pub(super) async fn upload(
     Err(Error::Unavailable(message.into()))
 }
 
-/// The nodes that could hold it, the most promising first.
-fn candidates(cx: &Cx, place: f64) -> Vec<NodeId> {
+/// Those of `nodes` that could hold it, the most promising first.
+fn candidates(cx: &Cx, nodes: Vec<NodeId>) -> Vec<NodeId> {
     let ledger = cx.ledger();
-    let able = ledger
-        .ring(place)
+    let able = nodes
+        .into_iter()
+        .map(|node| ledger.member(node))
         .filter(|member| member.responds() && member.presence != Presence::Late(Cause::Disk));
     let mut able: Vec<_> = able.collect();
     able.sort_by_key(|member| (cx.doubts.has(member.id, cx.rt.now()), !member.works()));

@@ -12,7 +12,9 @@ pub(super) struct Budget {
     pub pins: usize,
 }
 
-const WIDEST_WINDOW: u64 = 4;
+/// A wide window hides the time that a commit takes, which only matters when iterations are short.
+const WIDEST_WINDOW: u64 = 6;
+const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
 const LONGEST_CHAIN: u64 = 12;
 const MOST_PINS: u64 = 256;
 
@@ -30,7 +32,8 @@ impl Budget {
         let anchors = sim.lasting().count().max(2) as u64 + 1;
         let spare_pairs = disk.saturating_sub(3 * anchors) / 2;
         // A chain needs room for two whole blocks and its differences, beside the open iterations.
-        let window = (memory / 3).min(spare_pairs / 2).clamp(1, WIDEST_WINDOW);
+        let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, WIDEST_WINDOW);
+        let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
         let pins = (spare_pairs.saturating_sub(window + 2 + chain) / 2).clamp(2, MOST_PINS);

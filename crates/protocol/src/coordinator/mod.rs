@@ -12,6 +12,7 @@ mod planning;
 mod status;
 mod tally;
 mod track;
+mod vigil;
 mod voters;
 mod watch;
 
@@ -23,11 +24,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use futures_util::future::{join, join_all};
 
-use crate::context::{self, Cx};
-use crate::ledger::{Command, Decision, Entry, Feed, Outcome, Presence};
-use crate::message::{Answer, Petition, Question, Report, encode};
+use crate::context::Cx;
+use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
+use crate::message::{Answer, Petition, Report, encode};
 use crate::runtime::{Signal, Task, unless};
 use crate::{Effect, Index, Log, NodeId, RunId, Term, Time};
 
@@ -37,7 +37,6 @@ const TICK: Duration = Duration::from_millis(25);
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(10);
 /// An entry that has not been applied by then is given up. Applied later, it still does no harm.
 const ENTRY_PATIENCE: Duration = Duration::from_secs(10);
-const CALL_THE_LOST: Duration = Duration::from_secs(10);
 const MOST_QUEUED: usize = 8192;
 const ENTRY_BYTES: usize = 1 << 20;
 
@@ -88,7 +87,7 @@ impl Coordinator {
         });
         let (this, task_cx) = (coordinator.clone(), cx.clone());
         let task = cx.rt.spawn(async move {
-            join(this.announce(&task_cx), this.lead(&task_cx)).await;
+            this.lead(&task_cx).await;
         });
         coordinator.task.replace(Some(task));
         cx.coordinator.replace(Some(coordinator));
@@ -188,31 +187,14 @@ impl Coordinator {
         Answer::Noted(self.term)
     }
 
-    /// Tells every node who leads, so that none goes on waiting for a leader that is paused.
-    ///
-    /// Nodes that are down are told again and again: every voter that they know may have been
-    /// replaced while they were cut off, and then they have nobody to ask.
-    async fn announce(&self, cx: &Cx) {
-        let mut audience = Presence::Up..Presence::Down;
-        loop {
-            let addresses: Vec<_> = {
-                let log = self.log.borrow();
-                let told = log.ledger().members.iter().filter(|it| audience.contains(&it.presence));
-                told.map(|member| member.address).collect()
-            };
-            let lead = || Question::Lead(self.term, cx.config.address);
-            join_all(addresses.into_iter().map(|to| context::ask(cx, to, lead(), Bytes::new())))
-                .await;
-            audience = Presence::Down..Presence::Gone;
-            cx.rt.sleep(CALL_THE_LOST).await;
-        }
-    }
-
     async fn lead(self: &Rc<Self>, cx: &Cx) {
-        let mut next_tick = cx.rt.now();
+        let (mut next_tick, mut vigils) = (cx.rt.now(), vigil::Vigils::default());
         for serial in 0.. {
             let is_tick = cx.rt.now() >= next_tick;
-            next_tick = if is_tick { cx.rt.now() + TICK } else { next_tick };
+            if is_tick {
+                next_tick = cx.rt.now() + TICK;
+                vigils.review(cx, self, self.log.borrow().ledger());
+            }
             let (decisions, (commands, waiting)) = (self.decide(cx, is_tick), self.take_commands());
             if decisions.is_empty() && commands.is_empty() {
                 cx.rt.within(next_tick - cx.rt.now(), self.stirred.next()).await;
@@ -254,7 +236,8 @@ impl Coordinator {
             let mut watch = self.watch.borrow_mut();
             let tallies = tracks.values().flat_map(|track| track.tallies.values());
             let outdone: Vec<_> = tallies.flat_map(tally::Tally::outdone).collect();
-            decisions.extend(watch.judge(ledger, &outdone, now));
+            let iteration = tracks.values().filter_map(track::Track::usual_iteration).max();
+            decisions.extend(watch.judge(ledger, &outdone, iteration, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
             decisions.extend(self.course.borrow_mut().steer(ledger, now));
         }

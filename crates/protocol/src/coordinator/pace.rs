@@ -3,23 +3,35 @@
 //! For its processor, its disk and its link, the question is the same: how long would this node
 //! take over a typical node's share, compared with what holds up a typical node? So a node that
 //! has shed work is still known to be slow, and a slow disk that nobody waits for is left alone.
+//!
+//! A new speed moves blocks, so it is believed only where noise cannot explain it. A collapse is
+//! believed at once, and has the node's open work taken over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use stratus_planner::NodeId;
 
+use crate::ledger::{Cause, Presence};
 use crate::message::Report;
-use crate::{Ledger, Time};
+use crate::{Activity, Ledger, Time};
 
-/// The least time over which costs are compared.
-const WINDOW: Duration = Duration::from_secs(1);
+/// Costs are compared over a few iterations, within these limits.
+const WINDOW: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(1)];
 /// An observation is taken to cost as much as this many cells. Every node gets much the same mix
 /// of the two, so the figure hardly matters.
 const CELLS_PER_OBSERVATION: u64 = 30;
-/// Speeds above this are noise. Below the second, a node's latency costs more than its work saves.
-const FULL_SPEED: f64 = 0.75;
-const USEFUL_SPEED: f64 = 0.3;
+/// A speed is the mean of this many windows at least and at most.
+const SAMPLES: [usize; 2] = [4, 12];
+/// It is believed if it differs from the old by this many standard errors, and by this share.
+const STANDARD_ERRORS: f64 = 4.0;
+const LEAST_CHANGE: f64 = 0.15;
+const SPEEDS: [f64; 2] = [0.05, 1.5];
+/// A node has collapsed if it runs below this share of its speed for two windows.
+const COLLAPSE: f64 = 0.3;
+/// A takeover slows the nodes that take over and those that feed them. To judge them meanwhile
+/// would lead to further takeovers, so the cluster gets this long to settle.
+const SETTLING: (u64, Duration) = (6, Duration::from_secs(30));
 /// A process whose timers are this late, and this many times later than is usual, is being stopped.
 const STUTTER_S: f64 = 0.02;
 const STUTTER_RATIO: f64 = 4.0;
@@ -27,112 +39,186 @@ const STUTTER_RATIO: f64 = 4.0;
 #[derive(Default)]
 pub(super) struct Pace {
     next_review: Time,
+    /// No costs are compared until the runs have reached this sum of commits, or this time.
+    disturbed_until: (u64, Time),
     nodes: BTreeMap<NodeId, Gait>,
 }
 
 struct Gait {
     /// The report that began the present window, and when it came.
     mark: (Report, Time),
-    /// Its speed in the last two windows in which it worked. One bad window proves nothing.
-    speeds: [f64; 2],
+    /// What the planner is told.
+    speed: f64,
+    /// The logarithms of its speeds in recent steady windows.
+    samples: VecDeque<f64>,
+    /// Its speed in the last window, if that was a collapse.
+    suspicion: Option<f64>,
+    collapsed: bool,
     stutters: bool,
     load: f64,
 }
 
-/// For the processor, the disk and the link: the work done a second, and the time that a unit took.
-type Effort = [(f64, f64); 3];
+/// What a node did in one window.
+struct Effort {
+    /// For the processor, the disk and the link: the work done a second.
+    work: [f64; 3],
+    /// And the time that a unit of it took.
+    cost: [f64; 3],
+    /// False if it was also moving blocks or observations, which slows everything else.
+    is_steady: bool,
+}
 
 impl Pace {
     pub fn speed(&self, node: NodeId) -> f64 {
-        let speed = self.nodes.get(&node).map_or(1.0, |gait| gait.speeds[0].max(gait.speeds[1]));
-        if speed >= FULL_SPEED { 1.0 } else { ((speed * 10.0).round() / 10.0).max(0.1) }
+        self.nodes.get(&node).map_or(1.0, |gait| gait.speed)
     }
 
+    /// Whether the others would do better to take over its work than to wait for it.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.speed(node) < USEFUL_SPEED || self.nodes.get(&node).is_some_and(|gait| gait.stutters)
+        self.nodes.get(&node).is_some_and(|gait| gait.collapsed || gait.stutters)
     }
 
     pub fn load(&self, node: NodeId) -> f64 {
         self.nodes.get(&node).map_or(0.0, |gait| gait.load)
     }
 
+    /// A node has come or gone.
+    pub fn disturb(&mut self, ledger: &Ledger, now: Time) {
+        if ledger.runs.values().any(|run| !run.open.is_empty()) {
+            self.disturbed_until = (commits(ledger) + SETTLING.0, now + SETTLING.1);
+            self.nodes.values_mut().for_each(|gait| gait.suspicion = None);
+        }
+    }
+
     pub fn review<'a>(
         &mut self,
         ledger: &Ledger,
         reports: impl Iterator<Item = &'a (Report, Time)> + Clone,
+        iteration: Duration,
         now: Time,
     ) {
-        if now < self.next_review {
-            return;
-        }
-        self.next_review = now + WINDOW;
         let usual_lag_s = median(reports.clone().map(|(report, _)| report.usage.lag_s.into()));
+        let is_due = now >= self.next_review;
         let mut efforts = Vec::new();
         for latest @ (report, _) in reports {
             let node = report.from.0;
-            let fresh =
-                || Gait { mark: latest.clone(), speeds: [1.0; 2], stutters: false, load: 0.0 };
-            let known = self.nodes.remove(&node).filter(|gait| gait.mark.0.from == report.from);
-            let mut gait = known.unwrap_or_else(fresh);
-            let lag_s = f64::from(report.usage.lag_s) * if gait.stutters { 2.0 } else { 1.0 };
-            gait.stutters = lag_s > STUTTER_S.max(usual_lag_s * STUTTER_RATIO);
-            // A node that does no work cannot show its speed, and starts afresh when it is back.
-            gait.speeds = if ledger.member(node).works() { gait.speeds } else { [1.0; 2] };
-            efforts.extend(gait.close_window(latest).map(|effort| (node, effort)));
-            self.nodes.insert(node, gait);
+            let gait = self.nodes.entry(node).or_insert_with(|| Gait::new(latest));
+            if gait.mark.0.from != report.from {
+                *gait = Gait::new(latest);
+            }
+            // A node that was found slow has to get well clear of the line, or it would flap.
+            let was_slow =
+                gait.stutters || ledger.member(node).presence == Presence::Late(Cause::Slow);
+            let line_s = STUTTER_S.max(usual_lag_s * STUTTER_RATIO);
+            gait.stutters =
+                f64::from(report.usage.lag_s) > if was_slow { line_s / 2.0 } else { line_s };
+            // Once its open work has been taken over, it can come back to a smaller share.
+            gait.collapsed &= ledger.member(node).works();
+            let effort = is_due.then(|| gait.close_window(latest)).flatten();
+            efforts.extend(effort.filter(|_| !gait.stutters).map(|effort| (node, effort)));
+        }
+        if is_due {
+            self.next_review = now + (iteration * 3).clamp(WINDOW[0], WINDOW[1]);
         }
         // The steps of different models cannot be compared.
-        if efforts.len() >= 3
-            && ledger.runs.values().filter(|run| !run.open.is_empty()).count() == 1
-        {
+        let active = ledger.runs.values().filter(|run| !run.open.is_empty());
+        let is_settled = commits(ledger) >= self.disturbed_until.0 || now >= self.disturbed_until.1;
+        if efforts.len() >= 3 && active.count() == 1 && is_settled {
             self.compare(&efforts);
         }
     }
 
     fn compare(&mut self, efforts: &[(NodeId, Effort)]) {
-        let typical = |resource: usize, of: fn(&(f64, f64)) -> f64| {
-            median(efforts.iter().map(|(_, effort)| of(&effort[resource])))
+        let typical = |of: fn(&Effort) -> [f64; 3]| {
+            [0, 1, 2].map(|resource| median(efforts.iter().map(|(_, effort)| of(effort)[resource])))
         };
-        let (work, cost) =
-            ([0, 1, 2].map(|r| typical(r, |e| e.0)), [0, 1, 2].map(|r| typical(r, |e| e.1)));
+        let (work, cost) = (typical(|effort| effort.work), typical(|effort| effort.cost));
         let busy = |cost: [f64; 3]| (0..3).map(|r| work[r] * cost[r]).fold(0.0, f64::max);
+        let noise = median(self.nodes.values().filter_map(|gait| Some(gait.estimate()?.1)));
         for (node, effort) in efforts {
-            let own = busy(effort.map(|(_, cost)| cost));
+            let (own, usual) = (busy(effort.cost), busy(cost));
             // Whatever leaves a node idle half of the time is not what the others are waiting for.
-            let speed = if own > 0.5 { (busy(cost) / own).min(1.0) } else { 1.0 };
-            self.nodes.entry(*node).and_modify(|gait| gait.speeds = [speed, gait.speeds[0]]);
+            let speed = if own.max(usual) > 0.5 { usual / own } else { 1.0 };
+            let speed = speed.clamp(SPEEDS[0], SPEEDS[1]);
+            self.nodes.entry(*node).and_modify(|gait| gait.learn(speed, effort.is_steady, noise));
         }
     }
 }
 
 impl Gait {
+    fn new(mark: &(Report, Time)) -> Gait {
+        Gait {
+            mark: mark.clone(),
+            speed: 1.0,
+            samples: VecDeque::new(),
+            suspicion: None,
+            collapsed: false,
+            stutters: false,
+            load: 0.0,
+        }
+    }
+
+    fn learn(&mut self, speed: f64, is_steady: bool, noise: f64) {
+        let is_collapse = speed < self.speed * if is_steady { COLLAPSE } else { COLLAPSE / 2.0 };
+        let earlier = std::mem::replace(&mut self.suspicion, is_collapse.then_some(speed));
+        if let Some(earlier) = earlier.filter(|_| is_collapse) {
+            *self = Gait { speed: speed.max(earlier), collapsed: true, ..Gait::new(&self.mark) };
+        } else if is_steady && !is_collapse {
+            self.samples.push_back(speed.ln());
+            self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
+        }
+        let Some((mean, _)) = self.estimate() else { return };
+        let error = noise / (self.samples.len() as f64).sqrt();
+        if (mean - self.speed.ln()).abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error) {
+            self.speed = if mean.abs() < LEAST_CHANGE { 1.0 } else { mean.exp() };
+        }
+    }
+
+    /// The mean and the standard deviation of its samples, if there are enough.
+    fn estimate(&self) -> Option<(f64, f64)> {
+        let count = Some(self.samples.len()).filter(|&count| count >= SAMPLES[0])? as f64;
+        let mean = self.samples.iter().sum::<f64>() / count;
+        let squares: f64 = self.samples.iter().map(|sample| (sample - mean).powi(2)).sum();
+        Some((mean, (squares / (count - 1.0)).sqrt()))
+    }
+
     /// Its effort since the mark, if it has finished enough to tell.
     fn close_window(&mut self, latest: &(Report, Time)) -> Option<Effort> {
         let ((old, then), (new, now)) = (&self.mark, latest);
-        let (before, after) = (old.counters, new.counters);
         let seconds = Some((*now - *then).as_secs_f64()).filter(|&seconds| seconds > 0.0)?;
+        let since = |count: fn(&Report) -> u64| (count(new) - count(old)) as f64;
+        let cells = since(|r| r.counters.cells + CELLS_PER_OBSERVATION * r.counters.observations);
+        let flushed = since(|r| r.counters.flushed_bytes);
+        let received = since(|r| r.counters.halo_bytes + r.counters.copy_bytes);
+        let moved = since(|r| r.counters.observation_bytes + r.counters.migrated_bytes);
+        let flush_s = new.counters.flush_s - old.counters.flush_s;
         self.load = ((new.usage.computing_s - old.usage.computing_s) / seconds).clamp(0.0, 1.0);
-        let cells = after.cells - before.cells
-            + CELLS_PER_OBSERVATION * (after.observations - before.observations);
-        let flushed = after.flushed_bytes - before.flushed_bytes;
-        let received = after.halo_bytes + after.copy_bytes - before.halo_bytes - before.copy_bytes;
-        let is_working = new.activity != crate::Activity::Idle;
-        if is_working && (cells == 0 || flushed == 0) && seconds < 10.0 {
+        let is_working = new.activity != Activity::Idle;
+        // A disk that has finished nothing in a whole window has told enough.
+        let is_telling = cells > 0.0 && flushed > 0.0 || flush_s > seconds * 0.9;
+        if is_working && !is_telling && seconds < 10.0 {
             return None;
         }
-        let rate = |work: u64, took_s: f64| (work as f64 / seconds, took_s / work.max(1) as f64);
-        let effort = [
-            rate(cells, new.usage.stepping_s - old.usage.stepping_s),
-            rate(flushed, after.flush_s - before.flush_s),
-            (received as f64 / seconds, new.usage.link_s_per_byte.into()),
-        ];
+        let effort = Effort {
+            work: [cells, flushed, received].map(|work| work / seconds),
+            cost: [
+                (new.usage.stepping_s - old.usage.stepping_s) / cells.max(1.0),
+                flush_s / flushed.max(1.0),
+                new.usage.link_s_per_byte.into(),
+            ],
+            is_steady: cells > 0.0 && flushed > 0.0 && moved < received / 5.0,
+        };
         self.mark = latest.clone();
-        (is_working || cells > 0).then_some(effort)
+        (is_working || cells > 0.0).then_some(effort)
     }
+}
+
+fn commits(ledger: &Ledger) -> u64 {
+    ledger.runs.values().map(|run| run.done).sum()
 }
 
 fn median(values: impl Iterator<Item = f64>) -> f64 {
     let mut values: Vec<f64> = values.collect();
-    values.sort_unstable_by(f64::total_cmp);
-    values.get(values.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
+    let middle = values.len().saturating_sub(1) / 2;
+    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
 }

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratus_grid::Block;
-use stratus_planner::{Capacity, Measurement, Plan, Problem, Sample};
+use stratus_planner::{Capacity, Measurement, Plan, Problem};
 
 use super::outlines::samples;
 use super::tally::Tally;
 use super::track::View;
-use crate::ledger::{Definition, Placement};
+use crate::ledger::Placement;
 use crate::runtime::Task;
 use crate::{Index, Iteration, Time};
 
@@ -68,7 +68,13 @@ impl Planning {
     }
 
     /// Takes in what a committed iteration cost.
-    pub fn measured(&mut self, iteration: Iteration, placement: &Placement, tally: &Tally) {
+    pub fn measured(
+        &mut self,
+        view: &View,
+        iteration: Iteration,
+        placement: &Placement,
+        tally: &Tally,
+    ) {
         self.latest = tally.measurements().collect();
         self.costs.take_if(|(plan, ..)| !Arc::ptr_eq(plan, &placement.plan));
         // The first iteration under a plan also pays for cold caches.
@@ -76,7 +82,12 @@ impl Planning {
         if is_typical && self.latest.len() == placement.plan.assignments.len() {
             let (_, sums, count) =
                 self.costs.get_or_insert((placement.plan.clone(), <_>::default(), 0));
-            self.latest.iter().for_each(|cost| *sums.entry(cost.block).or_default() += cost.cpu_s);
+            // The planner is told of slow nodes apart, and must not blame their blocks as well.
+            let watch = view.coordinator.watch.borrow();
+            for (position, cost) in self.latest.iter().enumerate() {
+                let speed = placement.acting(position).next().map_or(1.0, |node| watch.speed(node));
+                *sums.entry(cost.block).or_default() += cost.cpu_s * speed;
+            }
             *count += 1;
         }
     }
@@ -160,9 +171,11 @@ impl Planning {
         let task = view.cx.rt.spawn(async move {
             let outlines = coordinator.outlines.collect(&cx, &parcels).await;
             let job = move || {
-                let inputs = (&*nodes, &*samples(&outlines), &*measurements);
-                let plan = solve(&definition, inputs, previous.as_deref());
-                plan.or_else(|| (!may_keep).then(|| solve(&definition, inputs, None)).flatten())
+                let samples = samples(&outlines);
+                let afresh = Problem { samples: &samples, ..definition.problem(&nodes) };
+                let (measurements, previous) = (&*measurements, previous.as_deref());
+                let plan = stratus_planner::plan(&Problem { measurements, previous, ..afresh });
+                plan.or_else(|| (!may_keep).then(|| stratus_planner::plan(&afresh)).flatten())
             };
             task_result.set(Some(cx.urgently(job).await));
             task_ended.set(true);
@@ -181,25 +194,6 @@ impl Planning {
         let mean = |(block, sum)| Measurement { block, cpu_s: sum / f64::from(count) };
         Some(sums.into_iter().map(mean).collect())
     }
-}
-
-fn solve(
-    definition: &Definition,
-    (nodes, samples, measurements): (&[Capacity], &[Sample], &[Measurement]),
-    previous: Option<&Plan>,
-) -> Option<Plan> {
-    let model = &definition.model;
-    stratus_planner::plan(&Problem {
-        grid: definition.grid,
-        cell_bytes: model.state.bytes(),
-        reach: model.reach.emit,
-        halo: model.reach.halo(),
-        divisible: !model.ordered,
-        nodes,
-        samples,
-        measurements: if previous.is_some() { measurements } else { &[] },
-        previous,
-    })
 }
 
 /// The nodes to plan for. While a plan works, a node that is only just late keeps its place in it.

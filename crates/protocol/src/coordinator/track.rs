@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::Coordinator;
 use super::budget::Budget;
@@ -44,6 +45,14 @@ impl Track {
         self.tallies.entry(iteration).or_default()
     }
 
+    /// The median time of the last few iterations, while the run is under way.
+    pub fn usual_iteration(&self) -> Option<Duration> {
+        let mut recent: Vec<f64> =
+            self.iterations_s.iter().rev().take(9).map(|&(_, s)| s).collect();
+        recent.sort_unstable_by(f64::total_cmp);
+        self.due_since.and(recent.get(recent.len() / 2)).map(|&s| Duration::from_secs_f64(s))
+    }
+
     pub fn advance(&mut self, view: &View, is_tick: bool, decisions: &mut Vec<Decision>) {
         let View { ledger, id, run, .. } = *view;
         self.tallies = self.tallies.split_off(&(run.done + 1));
@@ -83,7 +92,7 @@ impl Track {
             let Some(commit) = tally.commit(view.ledger, placement) else { break };
             decisions.push(Decision::Commit(view.id, commit));
             done += 1;
-            self.planning.measured(done, placement, tally);
+            self.planning.measured(view, done, placement, tally);
         }
         if let Some(since) = self.due_since.filter(|_| done > view.run.done) {
             let now = view.cx.rt.now();

@@ -10,8 +10,9 @@ use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::message::Report;
 use crate::{Ledger, Time};
 
-/// A report may be overdue by this much, or by a multiple of what is now usual, whichever is more.
-const LEAST_GRACE: Duration = Duration::from_millis(150);
+/// A takeover costs about an iteration, so a report may be overdue by that long, within these
+/// limits, and by a multiple of what is now usual on top.
+const LEAST_GRACE: Duration = Duration::from_millis(300);
 const MOST_GRACE: Duration = Duration::from_secs(5);
 const GRACE_IN_USUAL_DELAYS: u32 = 3;
 /// Time for every node to find a new leader.
@@ -20,11 +21,13 @@ const FIRST_GRACE_PER_MEMBER: Duration = Duration::from_millis(3);
 /// A node that has been silent for this long has its copies made again.
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 const DOWN_AFTER_PER_MEMBER: Duration = Duration::from_millis(10);
-/// A silent node keeps its place in the plan for this long.
-const ABSENCE_TO_REPLAN: Duration = Duration::from_secs(1);
+/// A silent node keeps its place in the plan for this many graces.
+const GRACES_TO_REPLAN: u32 = 3;
 /// Whether a link or a disk is well again only shows under work. So a node is tried again after
-/// this long, and twice as long each time that it fails soon afterwards.
-const FIRST_PROBATION: Duration = Duration::from_secs(2);
+/// this many graces, and twice as long each time that it fails soon afterwards.
+const GRACES_OF_PROBATION: u32 = 8;
+/// A node that has been up for this long can be blamed for a link that has failed for longer.
+const SETTLED: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(120);
 
 pub(super) struct Watch {
@@ -34,6 +37,8 @@ pub(super) struct Watch {
     /// How late reports have been in the present second, and the usual delay from earlier ones.
     delays: Vec<Duration>,
     usual_delay: (Duration, Time),
+    /// The usual time of an iteration, when one was last under way.
+    iteration: Duration,
     pace: Pace,
 }
 
@@ -42,8 +47,12 @@ pub(super) struct Watched {
     pub report: Option<(Report, Time)>,
     /// When the next report is due.
     due: Time,
+    /// Whether its connections have closed since its last report.
+    vanished: bool,
     /// Its presence at the last look, and since when it has had it.
     presence: (Presence, Time),
+    /// Why and until when it is kept from work, and for how long it was last.
+    benched: Option<(Cause, Time)>,
     probation: Duration,
 }
 
@@ -56,6 +65,7 @@ impl Watch {
             nodes,
             delays,
             usual_delay: (Duration::ZERO, now),
+            iteration: Duration::from_secs(1),
             pace,
         }
     }
@@ -66,7 +76,12 @@ impl Watch {
             self.delays.push(now.saturating_sub(watched.due));
         }
         watched.due = now + report.next_in;
+        watched.vanished = false;
         watched.report = Some((report, now));
+    }
+
+    pub fn vanished(&mut self, node: NodeId, now: Time) {
+        self.nodes.entry(node).or_insert_with(|| Watched::new(now)).vanished = true;
     }
 
     pub fn reports(&self) -> impl Iterator<Item = &(Report, Time)> {
@@ -90,14 +105,22 @@ impl Watch {
     pub fn may_be_back_soon(&self, member: &Member, now: Time) -> bool {
         member.presence == Presence::Late(Cause::Silent)
             && !member.draining
-            && self.unchanged_for(member, now) < ABSENCE_TO_REPLAN
+            && self.nodes.get(&member.id).is_some_and(|watched| !watched.vanished)
+            && self.unchanged_for(member, now) < self.grace() * GRACES_TO_REPLAN
     }
 
     /// The nodes in `outdone` cannot take steps that others can.
-    pub fn judge(&mut self, ledger: &Ledger, outdone: &[NodeId], now: Time) -> Vec<Decision> {
+    pub fn judge(
+        &mut self,
+        ledger: &Ledger,
+        outdone: &[NodeId],
+        iteration: Option<Duration>,
+        now: Time,
+    ) -> Vec<Decision> {
+        self.iteration = iteration.unwrap_or(self.iteration);
         self.keep_time(ledger, now);
         let reports = self.nodes.values().filter_map(|watched| watched.report.as_ref());
-        self.pace.review(ledger, reports, now);
+        self.pace.review(ledger, reports, self.iteration, now);
         let alive = || ledger.members.iter().filter(|member| member.is_alive());
         let mut verdicts: Vec<(&Member, Presence)> =
             alive().map(|member| (member, self.verdict(ledger, member, now))).collect();
@@ -124,16 +147,20 @@ impl Watch {
         // Time in which this node was not looking is not held against the others.
         let blind = (now - self.last_look).saturating_sub(super::TICK * 2);
         self.last_look = now;
+        let probation = (self.grace() * GRACES_OF_PROBATION).min(LONGEST_PROBATION);
         let first_due = (self.since + FIRST_GRACE_PER_MEMBER * ledger.members.len() as u32)
             .max(now)
             + FIRST_GRACE;
         for member in ledger.members.iter().filter(|member| member.is_alive()) {
             let watched = self.nodes.entry(member.id).or_insert_with(|| Watched::new(first_due));
             let stale = |(report, _): &mut (Report, Time)| report.from.1 != member.incarnation;
-            watched.due =
-                if watched.report.take_if(stale).is_some() { first_due } else { watched.due };
+            if watched.report.take_if(stale).is_some() {
+                (watched.due, watched.vanished) = (first_due, false);
+            }
             watched.due = (watched.due + blind).min(watched.due.max(now));
-            watched.note(member.presence, now);
+            if watched.note(member.presence, probation, now) {
+                self.pace.disturb(ledger, now);
+            }
         }
         self.nodes.retain(|&node, _| ledger.member(node).is_alive());
         if now >= self.usual_delay.1 + Duration::from_secs(1) {
@@ -146,7 +173,8 @@ impl Watch {
     }
 
     fn grace(&self) -> Duration {
-        (LEAST_GRACE + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS).min(MOST_GRACE)
+        (self.iteration.max(LEAST_GRACE) + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS)
+            .min(MOST_GRACE)
     }
 
     fn verdict(&self, ledger: &Ledger, member: &Member, now: Time) -> Presence {
@@ -155,14 +183,13 @@ impl Watch {
         if overdue > DOWN_AFTER + DOWN_AFTER_PER_MEMBER * ledger.members.len() as u32 {
             return Presence::Down;
         }
-        if overdue > self.grace() {
+        if watched.vanished || overdue > self.grace() {
             return Presence::Late(Cause::Silent);
         }
         let Some((report, _)) = &watched.report else { return member.presence };
-        let on_probation = now < watched.presence.1 + watched.probation;
-        match member.presence {
+        match watched.benched {
             _ if !report.disk_works => Presence::Late(Cause::Disk),
-            Presence::Late(cause) if cause != Cause::Silent && on_probation => member.presence,
+            Some((cause, until)) if now < until => Presence::Late(cause),
             _ if self.pace.is_slow(member.id) => Presence::Late(Cause::Slow),
             _ => Presence::Up,
         }
@@ -181,7 +208,7 @@ impl Watch {
                             .as_ref()
                             .is_some_and(|(_, heard)| *heard + self.grace() >= *at);
                         ledger.member(node).presence == Presence::Up
-                            && now >= watched.presence.1 + lasted.min(FIRST_PROBATION * 2)
+                            && now >= watched.presence.1 + lasted.min(SETTLED)
                             && heard_since
                     })
                 };
@@ -200,22 +227,33 @@ impl Watched {
         Watched {
             report: None,
             due,
+            vanished: false,
             presence: (Presence::Down, Time::ZERO),
+            benched: None,
             probation: Duration::ZERO,
         }
     }
 
-    fn note(&mut self, presence: Presence, now: Time) {
+    /// Takes in its presence by the ledger, and says whether that has changed.
+    fn note(&mut self, presence: Presence, first_probation: Duration, now: Time) -> bool {
         let (was, since) = self.presence;
         if presence == was {
-            return;
+            return false;
         }
-        if was == Presence::Up && presence != Presence::Late(Cause::Silent) {
+        // A new leader, too, starts a probation for whoever it finds late.
+        let is_serving = self.benched.is_some_and(|(_, until)| now < until);
+        if let Presence::Late(cause) = presence
+            && cause != Cause::Silent
+            && !is_serving
+        {
             let relapsed = now < since + LONGEST_PROBATION / 4;
             let longer = if relapsed { self.probation * 2 } else { Duration::ZERO };
-            self.probation = longer.clamp(FIRST_PROBATION, LONGEST_PROBATION);
+            self.probation = longer.clamp(first_probation, LONGEST_PROBATION);
+            self.benched = Some((cause, now + self.probation));
         }
+        self.benched.take_if(|_| presence == Presence::Up);
         self.presence = (presence, now);
+        was != Presence::Down
     }
 }
 

@@ -37,6 +37,15 @@ impl Checkpoint {
         Checkpoint { placement, voided: BTreeSet::new(), exceptions, since }
     }
 
+    /// One that nobody holds yet.
+    pub(super) fn empty(placement: Placement, since: Index) -> Self {
+        let ranked = placement.plan.assignments.iter().flat_map(|assignment| &assignment.nodes);
+        Checkpoint {
+            voided: ranked.copied().collect(),
+            ..Checkpoint::new(placement.clone(), Vec::new(), since)
+        }
+    }
+
     /// Its blocks.
     pub fn plan(&self) -> &Arc<Plan> {
         &self.placement.plan

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
-use stratus_planner::NodeId;
+use stratus_planner::{NodeId, Plan};
 
 use super::{
     Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
@@ -24,6 +24,7 @@ pub(crate) enum Command {
     Create {
         name: String,
         definition: Box<Definition>,
+        plan: Plan,
     },
     Declare {
         sim: SimId,
@@ -80,7 +81,9 @@ impl Ledger {
             Command::Drain(node) => self.member_mut(node)?.draining = true,
             Command::Leave((node, _)) => self.set_presence(node, Presence::Gone),
             Command::Remove(node) => self.remove(node)?,
-            Command::Create { name, definition } => return self.create(name, *definition),
+            Command::Create { name, definition, plan } => {
+                return self.create(name, *definition, plan);
+            }
             Command::Declare { sim, piece, digest } => return self.declare(sim, piece, digest),
             Command::Load { sim, piece, witnesses } => return self.load(sim, piece, &witnesses),
             Command::Record(manifest) => return self.record(manifest),

@@ -81,7 +81,7 @@ impl Ledger {
     }
 
     /// Refuses a simulation that cannot fit beside the others.
-    pub(super) fn check_room(&self, definition: &Definition) -> Result<(), Error> {
+    pub(crate) fn check_room(&self, definition: &Definition) -> Result<(), Error> {
         let total = |of: fn(&Member) -> u64| -> u64 {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))

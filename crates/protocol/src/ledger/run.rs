@@ -113,8 +113,7 @@ impl Ledger {
     pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {
         // Starting from the checkpoint's own plan leaves the blocks where they are.
         let state = self.simulations[&sim].state(from);
-        let plan =
-            self.checkpoints.get(&state).filter(|_| from > 0).map(|kept| kept.plan().clone());
+        let plan = self.checkpoints.get(&state).map(|kept| kept.plan().clone());
         self.last_run.0 += 1;
         let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan };
         self.runs.insert(self.last_run, run);

@@ -6,16 +6,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Digest, Grid, Region, RowFormat};
 use stratus_kernel::Model;
-use stratus_planner::{Assignment, Plan};
+use stratus_planner::{Capacity, Plan, Problem};
 
 use super::{Ack, Checkpoint, Ledger, Outcome, Portion, Witness};
 use crate::{Error, Index, Iteration, Response, SimId, StateId};
-
-/// The initial state is loaded in pieces no larger than this, unless that makes too many.
-const PIECE_BYTES: usize = 4 << 20;
-const MOST_PIECES: usize = 4096;
-/// So that a small state is loaded the way a large one is, and tests of one cover the other.
-const FEWEST_PIECES: usize = 4;
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +104,21 @@ impl Definition {
         RowFormat::new(self.grid, &self.model.observation)
     }
 
+    /// The planner's problem for `nodes`, with no observations and no plan before.
+    pub(crate) fn problem<'a>(&self, nodes: &'a [Capacity]) -> Problem<'a> {
+        Problem {
+            grid: self.grid,
+            cell_bytes: self.model.state.bytes(),
+            reach: self.model.reach.emit,
+            halo: self.model.reach.halo(),
+            divisible: !self.model.ordered,
+            nodes,
+            samples: &[],
+            measurements: &[],
+            previous: None,
+        }
+    }
+
     /// The size of one copy of its state.
     pub fn state_bytes(&self) -> u64 {
         self.grid.whole().volume() as u64 * self.model.state.bytes() as u64
@@ -179,6 +188,18 @@ impl Simulation {
         cohorts.map(|(&first, portions)| (first, portions.as_slice()))
     }
 
+    /// This simulation, if `definition` is its own.
+    pub(crate) fn resume(&self, definition: &Definition) -> Outcome {
+        let (old, name) = (&*self.definition, &self.name);
+        match () {
+            () if old.owner != definition.owner => Err(taken(name, "owner")),
+            () if old.grid != definition.grid => Err(taken(name, "grid")),
+            () if old.model != definition.model => Err(taken(name, "model")),
+            () if old != definition => Err(taken(name, "retention, priority or description")),
+            () => Ok(Response::Simulation(self.id)),
+        }
+    }
+
     /// An error if the model has failed.
     pub fn check_running(&self) -> Result<(), Error> {
         let Some(Halt { iteration, message }) = &self.halt else { return Ok(()) };
@@ -218,20 +239,16 @@ impl Ledger {
         self.simulations.get_mut(&sim).ok_or_else(|| deleted(sim))
     }
 
-    pub(super) fn create(&mut self, name: String, definition: Definition) -> Outcome {
+    /// The initial state is loaded as the blocks of `plan`, so that it lies where it will be run.
+    pub(super) fn create(&mut self, name: String, definition: Definition, plan: Plan) -> Outcome {
         if let Some(existing) = self.named(&name) {
-            return resume(existing, &definition);
+            return existing.resume(&definition);
         }
         self.check_durability()?;
         self.check_room(&definition)?;
-        let (grid, cell_bytes) = (definition.grid, definition.model.state.bytes());
-        let most_cells = (PIECE_BYTES / cell_bytes).max(grid.whole().volume() / MOST_PIECES * 2);
-        let most_cells = most_cells.min(grid.whole().volume().div_ceil(FEWEST_PIECES));
-        let unplaced = |block| Assignment { block, nodes: Vec::new(), shards: Vec::new() };
-        let plan = Plan { assignments: grid.tiles(most_cells).into_iter().map(unplaced).collect() };
         self.last_sim.0 += 1;
         let (id, base) = (self.last_sim, StateId { sim: self.last_sim, iteration: 0 });
-        let initial = Checkpoint::new(self.place(Arc::new(plan), 0), Vec::new(), self.index);
+        let initial = Checkpoint::empty(self.place(Arc::new(plan), 0), self.index);
         self.checkpoints.insert(base, initial);
         self.simulations.insert(id, Simulation::new(id, name, definition, base));
         Ok(Response::Simulation(id))
@@ -279,7 +296,7 @@ impl Ledger {
         if let Some(existing) = self.named(&fork.name) {
             let kept = |id: &String| existing.batches.contains_key(id);
             return match existing.base == base && !fork.without.iter().any(kept) {
-                true => resume(existing, &fork.definition),
+                true => existing.resume(&fork.definition),
                 false => Err(taken(&fork.name, "starting point")),
             };
         }
@@ -311,17 +328,6 @@ impl Ledger {
             return Err(Error::Unavailable("the commit is being recomputed; try again".into()));
         }
         self.check_room(new)
-    }
-}
-
-fn resume(existing: &Simulation, definition: &Definition) -> Outcome {
-    let (old, name) = (&*existing.definition, &existing.name);
-    match () {
-        () if old.owner != definition.owner => Err(taken(name, "owner")),
-        () if old.grid != definition.grid => Err(taken(name, "grid")),
-        () if old.model != definition.model => Err(taken(name, "model")),
-        () if old != definition => Err(taken(name, "retention, priority or description")),
-        () => Ok(Response::Simulation(existing.id)),
     }
 }
 
