@@ -19,7 +19,6 @@ use crate::shelf::Shelf;
 use crate::worker::{Kernels, Observations};
 use crate::{Config, Ledger, LinkError, Priority};
 
-/// How long a leader's announcement is left unanswered, to show that this process lives.
 const VIGIL: Duration = Duration::from_secs(30);
 
 pub(crate) type Cx = Rc<Context>;
@@ -119,8 +118,11 @@ pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, 
         Question::For(index, want) => fetch::serve(cx, index, want, body).await,
         Question::Lead(term, address) => {
             cx.leadership.announce(term, address);
-            cx.rt.sleep(VIGIL).await;
             (Answer::Noted(term), Bytes::new())
+        }
+        Question::Vigil => {
+            cx.rt.sleep(VIGIL).await;
+            (Answer::Later, Bytes::new())
         }
         Question::ToLeader(petition) => {
             let coordinator = cx.coordinator.borrow().clone();

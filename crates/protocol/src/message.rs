@@ -24,8 +24,10 @@ use crate::{
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
     ToLeader(Petition),
-    /// The leader makes itself known, and keeps the question open.
+    /// A new leader makes itself known.
     Lead(Term, SocketAddr),
+    /// Is left unanswered for a long time, to show that the process lives.
+    Vigil,
     /// Before it says that it lacks the value, the node catches up to this index.
     For(Index, Want),
 }
@@ -146,7 +148,7 @@ impl Share {
 impl Question {
     pub fn lane(&self) -> Lane {
         match self {
-            Question::ToLeader(_) | Question::Lead(..) => Lane::Control,
+            Question::ToLeader(_) | Question::Lead(..) | Question::Vigil => Lane::Control,
             Question::For(_, Want::Copy(..) | Want::Keep(..)) => Lane::Bulk,
             Question::For(..) => Lane::Halo,
         }

@@ -1,7 +1,8 @@
-//! Keeps one question open at every node.
+//! The leader's line to every node.
 //!
-//! The question tells the node who leads, so that none goes on waiting for a leader that is
-//! paused. And it ends the moment that the node's process does, which silence takes long to show.
+//! It first says who leads, so that no node goes on waiting for a leader that is paused. Then, while
+//! there are simulations, it keeps a question open. That ends the moment that the node's process
+//! does, which silence would take long to show.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,7 +15,7 @@ use super::Coordinator;
 use crate::context::{self, Cx};
 use crate::ledger::Witness;
 use crate::message::Question;
-use crate::runtime::Task;
+use crate::runtime::{Task, unless};
 use crate::{Ledger, LinkError};
 
 const RETRY: Duration = Duration::from_secs(1);
@@ -34,18 +35,23 @@ impl Vigils {
 }
 
 async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: SocketAddr) {
-    let mut was_closed = false;
+    let has_work = |ledger: &Ledger| !ledger.simulations.is_empty();
+    let (mut question, mut was_closed) =
+        (Question::Lead(coordinator.term, cx.config.address), false);
     loop {
-        let lead = Question::Lead(coordinator.term, cx.config.address);
-        let error = context::ask(&cx, address, lead, Bytes::new()).await.err();
+        let is_vigil = matches!(question, Question::Vigil);
+        let asking = context::ask(&cx, address, question, Bytes::new());
+        let ended = unless(cx.when(|ledger| is_vigil && !has_work(ledger)), asking).await;
+        let error = ended.and_then(Result::err);
         // A node that refuses this link for good, but still reports, has not ended again and again.
         let is_closed = error == Some(LinkError::Closed);
         if is_closed && !was_closed {
             coordinator.watch.borrow_mut().vanished(witness.0, cx.rt.now());
         }
-        was_closed = is_closed;
         if error.is_some() {
             cx.rt.sleep(RETRY).await;
         }
+        cx.when(has_work).await;
+        (question, was_closed) = (Question::Vigil, is_closed);
     }
 }
