@@ -12,7 +12,8 @@ use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
 
 /// Every kept block is looked at this often.
 const PERIOD: Duration = Duration::from_millis(100);
-/// A commit that was readable is given up after this long out of reach.
+/// A commit that is out of reach is given up once the wait has cost as much as computing it again
+/// would, or its holders are down; but not before this.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A reader's lease lasts this long after its last renewal.
 const LEASE: Duration = Duration::from_secs(60);
@@ -20,6 +21,7 @@ const LEASE: Duration = Duration::from_secs(60);
 #[derive(Default)]
 pub(super) struct Course {
     next_look: Time,
+    iteration: Duration,
     /// Since when each checkpoint has had a block that cannot be read.
     unreadable: BTreeMap<StateId, Time>,
     /// When this leader first saw each lease's last renewal.
@@ -27,7 +29,8 @@ pub(super) struct Course {
 }
 
 impl Course {
-    pub fn steer(&mut self, ledger: &Ledger, now: Time) -> Vec<Decision> {
+    pub fn steer(&mut self, ledger: &Ledger, iteration: Duration, now: Time) -> Vec<Decision> {
+        self.iteration = iteration;
         if now < self.next_look {
             return Vec::new();
         }
@@ -115,8 +118,13 @@ impl Course {
 
     fn is_lost(&self, ledger: &Ledger, sim: &Simulation, iteration: Iteration, now: Time) -> bool {
         let state = sim.state(iteration);
-        !ledger.checkpoints.contains_key(&state)
-            || self.unreadable.get(&state).is_some_and(|&since| now >= since + PATIENCE)
+        let Some(checkpoint) = ledger.checkpoints.get(&state) else { return true };
+        let Some(waited) = self.unreadable.get(&state).map(|&since| now - since) else {
+            return false;
+        };
+        let from = self.newest_readable(ledger, sim, iteration).unwrap_or(iteration);
+        let replay = self.iteration.mul_f64((iteration - from) as f64);
+        waited >= PATIENCE && (waited >= replay || checkpoint.all_holders().any(|it| it.is_empty()))
     }
 
     /// The newest commit up to `last` that can be read and whose later batches are all kept.

@@ -78,7 +78,7 @@ impl Coordinator {
             in_flight: RefCell::default(),
             whole: RefCell::default(),
             tracks: RefCell::default(),
-            watch: watch::Watch::new(cx.rt.now()).into(),
+            watch: watch::Watch::new(cx.config.address, cx.rt.now()).into(),
             course: RefCell::default(),
             voters: RefCell::default(),
             outlines: outlines::Outlines::default(),
@@ -239,7 +239,7 @@ impl Coordinator {
             let iteration = tracks.values().filter_map(track::Track::usual_iteration).max();
             decisions.extend(watch.judge(ledger, &outdone, iteration, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
-            decisions.extend(self.course.borrow_mut().steer(ledger, now));
+            decisions.extend(self.course.borrow_mut().steer(ledger, watch.iteration(), now));
         }
         decisions
     }

@@ -135,12 +135,22 @@ impl Pace {
         let (work, cost) = (typical(|effort| effort.work), typical(|effort| effort.cost));
         let busy = |cost: [f64; 3]| (0..3).map(|r| work[r] * cost[r]).fold(0.0, f64::max);
         let noise = median(self.nodes.values().filter_map(|gait| Some(gait.estimate()?.1)));
-        for (node, effort) in efforts {
+        let speed = |effort: &Effort| {
             let (own, usual) = (busy(effort.cost), busy(cost));
             // Whatever leaves a node idle half of the time is not what the others are waiting for.
             let speed = if own.max(usual) > 0.5 { usual / own } else { 1.0 };
-            let speed = speed.clamp(SPEEDS[0], SPEEDS[1]);
-            self.nodes.entry(*node).and_modify(|gait| gait.learn(speed, effort.is_steady, noise));
+            speed.clamp(SPEEDS[0], SPEEDS[1])
+        };
+        // Machines break one at a time. Many that slow at once are all waiting for something else.
+        let collapsing =
+            |(node, effort): &&(NodeId, Effort)| speed(effort) < self.speed(*node) * COLLAPSE;
+        if efforts.iter().filter(collapsing).count() > 1 + efforts.len() / 16 {
+            return self.nodes.values_mut().for_each(|gait| gait.suspicion = None);
+        }
+        for (node, effort) in efforts {
+            self.nodes
+                .entry(*node)
+                .and_modify(|gait| gait.learn(speed(effort), effort.is_steady, noise));
         }
     }
 }

@@ -13,24 +13,50 @@ use bytes::Bytes;
 
 use super::Coordinator;
 use crate::context::{self, Cx};
-use crate::ledger::Witness;
+use crate::ledger::{Presence, Witness};
 use crate::message::Question;
 use crate::runtime::{Task, unless};
-use crate::{Ledger, LinkError};
+use crate::{Incarnation, Index, Ledger, LinkError, NodeId, Term};
 
 const RETRY: Duration = Duration::from_secs(1);
+const CALL_THE_LOST: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Vigils(BTreeMap<Witness, Task>);
+pub(super) struct Vigils {
+    /// For each node that is not gone: its incarnation, and whether that is alive.
+    lines: BTreeMap<NodeId, ((Incarnation, bool), Task)>,
+    seen: Option<Index>,
+}
 
 impl Vigils {
     pub fn review(&mut self, cx: &Cx, coordinator: &Rc<Coordinator>, ledger: &Ledger) {
-        self.0.retain(|&witness, _| ledger.stands(witness));
-        for member in ledger.members.iter().filter(|member| member.is_alive()) {
-            let witness = (member.id, member.incarnation);
-            let vigil = || keep(cx.clone(), coordinator.clone(), witness, member.address);
-            self.0.entry(witness).or_insert_with(|| cx.rt.spawn(vigil()));
+        if self.seen.replace(ledger.index) == Some(ledger.index) {
+            return;
         }
+        self.lines.retain(|&node, _| ledger.member(node).presence != Presence::Gone);
+        for member in ledger.members.iter().filter(|member| member.presence != Presence::Gone) {
+            let (state, address) = ((member.incarnation, member.is_alive()), member.address);
+            if self.lines.get(&member.id).is_some_and(|(known, _)| *known == state) {
+                continue;
+            }
+            let witness = (member.id, member.incarnation);
+            let task = match member.is_alive() {
+                true => cx.rt.spawn(keep(cx.clone(), coordinator.clone(), witness, address)),
+                false => cx.rt.spawn(call_the_lost(cx.clone(), coordinator.term, address)),
+            };
+            self.lines.insert(member.id, (state, task));
+        }
+    }
+}
+
+/// Every voter that a node knows may have been replaced while it was cut off, and then it has
+/// nobody to ask. So a node that is down is told again and again.
+async fn call_the_lost(cx: Cx, term: Term, address: SocketAddr) {
+    loop {
+        cx.rt.sleep(CALL_THE_LOST).await;
+        context::ask(&cx, address, Question::Lead(term, cx.config.address), Bytes::new())
+            .await
+            .ok();
     }
 }
 

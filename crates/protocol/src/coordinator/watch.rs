@@ -1,6 +1,7 @@
 //! Decides which nodes are late. A wrong verdict costs some repeated work, and never a result.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use stratus_planner::NodeId;
@@ -31,6 +32,8 @@ const SETTLED: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(120);
 
 pub(super) struct Watch {
+    /// The leader's own address, and since when it has led.
+    own: SocketAddr,
     since: Time,
     last_look: Time,
     nodes: BTreeMap<NodeId, Watched>,
@@ -57,9 +60,10 @@ pub(super) struct Watched {
 }
 
 impl Watch {
-    pub fn new(now: Time) -> Watch {
+    pub fn new(own: SocketAddr, now: Time) -> Watch {
         let (nodes, delays, pace) = Default::default();
         Watch {
+            own,
             since: now,
             last_look: now,
             nodes,
@@ -86,6 +90,11 @@ impl Watch {
 
     pub fn reports(&self) -> impl Iterator<Item = &(Report, Time)> {
         self.nodes.values().filter_map(|watched| watched.report.as_ref())
+    }
+
+    /// The usual time of an iteration.
+    pub fn iteration(&self) -> Duration {
+        self.iteration
     }
 
     pub fn speed(&self, node: NodeId) -> f64 {
@@ -158,9 +167,12 @@ impl Watch {
                 (watched.due, watched.vanished) = (first_due, false);
             }
             watched.due = (watched.due + blind).min(watched.due.max(now));
+            let is_new = watched.presence.0 == Presence::Down;
             if watched.note(member.presence, probation, now) {
                 self.pace.disturb(ledger, now);
             }
+            // Were a new leader to serve a probation of its own making, it would hand over at once.
+            watched.benched.take_if(|_| is_new && member.address == self.own);
         }
         self.nodes.retain(|&node, _| ledger.member(node).is_alive());
         if now >= self.usual_delay.1 + Duration::from_secs(1) {
@@ -189,7 +201,8 @@ impl Watch {
         let Some((report, _)) = &watched.report else { return member.presence };
         match watched.benched {
             _ if !report.disk_works => Presence::Late(Cause::Disk),
-            Some((cause, until)) if now < until => Presence::Late(cause),
+            // A disk that works again is on probation like a slow one: it is used if it is needed.
+            Some((cause, until)) if now < until => Presence::Late(cause.max(Cause::Slow)),
             _ if self.pace.is_slow(member.id) => Presence::Late(Cause::Slow),
             _ => Presence::Up,
         }

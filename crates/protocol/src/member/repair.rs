@@ -16,8 +16,9 @@ use crate::runtime::unless;
 use crate::{Ledger, Name, shelf};
 
 /// Copies made at once, and copies made before they are claimed.
-const AT_ONCE: usize = 4;
+const AT_ONCE: usize = 2;
 const IN_A_ROUND: usize = 256;
+const REST_PER_WORK: u32 = 4;
 const ROUND: Duration = Duration::from_secs(5);
 /// The pause between looks at the ledger. Each looks at every block that has to last.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -33,7 +34,7 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
             // A round starts nothing after its time, so that what it has made is soon claimed.
             let end = cx.rt.now() + ROUND;
             let names = stream::iter(&mine).take_while(|_| std::future::ready(cx.rt.now() < end));
-            let round = names.for_each_concurrent(AT_ONCE, |&name| copy(cx, name));
+            let round = names.for_each_concurrent(AT_ONCE, |&name| gently(cx, name));
             cx.rt.within(ROUND * 12, round).await;
             let holdings = cx.shelf.catalog.borrow().holdings(&cx.ledger(), mine.into_iter());
             if !holdings.blocks.is_empty() || !holdings.parcels.is_empty() {
@@ -56,6 +57,15 @@ fn my_part(cx: &Cx, (me, _): Witness) -> Vec<Name> {
                 || can_write && has_source && ledger.repairers(need).contains(&me))
     };
     ledger.needs().filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
+}
+
+/// While iterations are under way, rests for longer than it works, to leave them the link.
+async fn gently(cx: &Cx, name: Name) {
+    let began = cx.rt.now();
+    copy(cx, name).await;
+    if cx.meter.duties.is_busy() {
+        cx.rt.sleep(((cx.rt.now() - began) * REST_PER_WORK).min(ROUND)).await;
+    }
 }
 
 async fn copy(cx: &Cx, name: Name) {

@@ -24,6 +24,9 @@ use crate::message::Share;
 use crate::runtime::Signal;
 use crate::{BlockId, Name};
 
+/// Memory for values that may be asked for again, on a node of ordinary size.
+const SPARE_BYTES: usize = 192 << 20;
+
 #[derive(Default)]
 pub(crate) struct Shelf {
     pub catalog: RefCell<Catalog>,
@@ -59,7 +62,8 @@ pub(crate) async fn tidy(cx: &Cx) {
     loop {
         let changed = cx.changed.next();
         catalog::release_unwanted(cx);
-        let spare_bytes = cx.config.memory_bytes as usize / 4;
+        let memory = cx.config.memory_bytes as usize;
+        let spare_bytes = (memory / 16).max(SPARE_BYTES).min(memory / 4);
         cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), spare_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
         cx.shelf.attempts.borrow_mut().retain(|(id, _), _| is_open(id));
