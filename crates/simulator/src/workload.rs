@@ -50,6 +50,10 @@ impl World {
         {
             drop(self.call(load));
         }
+        let is_loaded = |it: &Simulation| it.committed.is_some();
+        self.until("it is loaded", |world| {
+            world.ledger().simulations.get(&sim).is_none_or(is_loaded)
+        });
     }
 
     fn missing_piece(&mut self, sim: &Simulation) -> Option<Request> {

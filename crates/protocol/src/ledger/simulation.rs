@@ -276,11 +276,13 @@ impl Ledger {
         Ok(Response::Done)
     }
 
-    /// Commits iteration 0 if its last piece has come in.
+    /// Commits iteration 0 once every piece has all its copies, for it could not be recomputed.
     pub(super) fn finish_loading(&mut self, id: SimId) {
         let sim = &self.simulations[&id];
         let pieces = || self.checkpoints[&sim.base].plan().assignments.len();
-        if sim.committed.is_none() && sim.declared.len() == pieces() && self.has_copies(sim.base, 2)
+        if sim.committed.is_none()
+            && sim.declared.len() == pieces()
+            && self.has_copies(sim.base, self.copies_wanted())
         {
             let sim = self.simulations.get_mut(&id).expect("it was just read");
             let digest = std::mem::take(&mut sim.declared).into_values().sum();

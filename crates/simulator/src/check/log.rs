@@ -3,11 +3,18 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Fork, Presence, Run, Simulation};
+use stratus_protocol::ledger::{Ack, Cause, Fork, Member, Presence, Run, Simulation};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Promise, Seen, reference};
 use crate::{World, model};
+
+/// For data that cannot be recomputed: three where more than three are staying, and otherwise two.
+fn machines_owed(members: &[Member]) -> usize {
+    let staying = members.iter().filter(|it| it.is_alive() && !it.draining);
+    let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
+    if machines.len() > 3 { 3 } else { 2 }
+}
 
 impl World {
     pub(crate) fn check_entry(&mut self) {
@@ -17,12 +24,13 @@ impl World {
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
         let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));
         self.oracle.joined = joined.cloned().collect();
+        let owed = machines_owed(&self.oracle.members).min(machines_owed(&ledger.members));
         // Forks come first, while their parents are still known as they were before the entry.
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();
             let seen = seen.unwrap_or_else(|| self.check_origin(sim));
-            self.check_batches(sim, &seen);
-            self.check_commits(sim, &seen);
+            self.check_batches(sim, &seen, owed);
+            self.check_commits(sim, &seen, owed);
             let (committed, opened, oldest) = (sim.committed, sim.opened, sim.oldest());
             let (halted, batches) = (sim.halt.is_some(), sim.batches.clone());
             self.oracle
@@ -69,7 +77,7 @@ impl World {
         }
     }
 
-    fn check_batches(&mut self, sim: &Simulation, seen: &Seen) {
+    fn check_batches(&mut self, sim: &Simulation, seen: &Seen, owed: usize) {
         let unchanged = seen.batches.iter().all(|(id, ack)| sim.batches.get(id) == Some(ack));
         Promise::Acknowledged.require(unchanged, format_args!("a batch of {} changed", sim.name));
         let sequences: BTreeSet<_> = sim.batches.values().map(|ack| ack.sequence).collect();
@@ -83,26 +91,19 @@ impl World {
             Promise::Acknowledged.require(is_whole, format_args!("{id} is not whole: {ack:?}"));
             let machines = self.machines_holding_rows(&rows);
             let how = format_args!("{id} was recorded while flushed on {machines} machines");
-            Promise::Acknowledged.require(machines >= self.machines_owed(), how);
+            Promise::Acknowledged.require(machines >= owed, how);
         }
     }
 
-    /// Three where more than three machines are staying, and otherwise two.
-    fn machines_owed(&self) -> usize {
-        let staying = self.oracle.members.iter().filter(|it| it.is_alive() && !it.draining);
-        let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
-        if machines.len() > 3 { 3 } else { 2 }
-    }
-
-    fn check_commits(&mut self, sim: &Simulation, seen: &Seen) {
+    fn check_commits(&mut self, sim: &Simulation, seen: &Seen, owed: usize) {
         let name = &sim.name;
         Promise::Durable.require(sim.committed >= seen.committed, format_args!("{name} went back"));
         let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(sim.base.iteration);
         let how = format_args!("{name} opened {} though asked for {asked}", sim.opened);
         Promise::Acknowledged.require(sim.opened <= asked.max(sim.base.iteration), how);
         let Some(newest) = sim.committed else { return };
-        let owed = newest.saturating_sub(sim.definition.retention).max(sim.base.iteration);
-        Promise::Durable.require(sim.oldest() <= owed, format_args!("{name} expired {owed} early"));
+        let kept = newest.saturating_sub(sim.definition.retention).max(sim.base.iteration);
+        Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
             if iteration > 0 {
                 self.check_result(sim, iteration);
@@ -110,7 +111,7 @@ impl World {
             let machines = self.machines_holding_state(sim, iteration);
             let how =
                 format_args!("{iteration} of {name} committed with a block on {machines} machines");
-            Promise::Durable.require(machines >= 2, how);
+            Promise::Durable.require(machines >= if iteration == 0 { owed } else { 2 }, how);
         }
         if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
             self.marks.insert("a model failed");
