@@ -8,7 +8,7 @@ SYNC = $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: browser test lint demo bench soak planted launchers setup
+.PHONY: browser fuzz test lint demo bench soak planted launchers setup
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -52,6 +52,15 @@ launchers: setup
 browser: EXTRA_GROUPS = --group browser
 browser: setup
 	$(BIN)/pytest -m browser $(ARGS)
+
+## Fuzz the HTTP interface and every decoder, each for FUZZ_S seconds. It needs a C++ compiler.
+FUZZ_S ?= 600
+COVERAGE = level=4 inline-8bit-counters pc-table trace-compares
+fuzz: setup
+	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" \
+	CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked -p stratus-fuzz \
+		--features libfuzzer --target-dir target/fuzz --target $$(rustc --print host-tuple)
+	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
 # uv's cache would keep every build of the node, so only the dependencies go through it.

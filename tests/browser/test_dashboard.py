@@ -1,6 +1,7 @@
 """Chromium watches a real cluster. Screenshots go to $STRATUS_SCREENSHOTS, if it is set."""
 
 import os
+import random
 import re
 import shutil
 from pathlib import Path
@@ -129,8 +130,9 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
         """The real status, with its nodes repeated and one of them holding up the forecast."""
         status = route.fetch().json()
         healthy = status["nodes"][0] | {"status": "up", "voter": False, "leader": False}
+        healthy["activity"], draw = "computing", random.Random(0).triangular
         status["nodes"] = [
-            healthy | {"id": n, "machine": f"rack{n // 40}-{n % 40}", "load": n * 37 % 101 / 100}
+            healthy | {"id": n, "machine": f"rack{n // 40}-{n % 40}", "load": draw()}
             for n in range(1000)
         ]
         status["nodes"][200] |= {"status": "down", "silent_s": 95}
@@ -138,7 +140,6 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
         holdup = {"node": 731, "blocks": 4, "reason": "it is waiting for its disk", "waited_s": 8}
         sim = status["simulations"][0]
         sim |= {"status": "running", "until": sim["committed"] + 50, "waiting_for": [holdup]}
-        status["simulations"][1]["name"] = "<img src=x>"
         route.fulfill(json=status)
 
     page.route("**/v1/status", enlarge)
@@ -148,8 +149,14 @@ def test_a_thousand_nodes_fit_on_the_screen_with_the_culprit_first(cluster, fore
     expect(page.locator("#node-table tr").nth(1)).to_contain_text("rack18-11")
     expect(page.locator("#node-table tr").nth(2)).to_contain_text("down")
     expect(page.locator("#slice-note")).to_contain_text("iteration")
-    expect(page.locator("nav")).to_contain_text("<img src=x>")
     assert page.locator(".tile").first.bounding_box()["width"] >= 8
     assert page.evaluate("document.body.scrollHeight <= innerHeight")
     photograph(page, "thousand")
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_markup_in_a_label_is_shown_as_text(page, expect):
+    with stratus.LocalCluster(nodes=2, machines=["<i>a</i>", "b"]) as small:
+        sign_in(page, small.url, small.token)
+        expect(page.locator("#node-table")).to_contain_text("<i>a</i>")
+        expect(page.locator("#empty")).to_be_visible()

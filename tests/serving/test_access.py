@@ -1,6 +1,7 @@
 """Who is refused, on every route."""
 
 import re
+import time
 from dataclasses import replace
 from pathlib import Path
 
@@ -104,6 +105,21 @@ def test_a_grant_and_a_revocation_hold_at_once_at_every_node(cluster, admin):
         assert brief.send("GET", "/v1/simulations").status == 200
         admin.ok("DELETE", f"/v1/tokens/brief:{attempt}")
         assert brief.send("GET", "/v1/simulations").error == UNAUTHENTICATED
+
+
+def test_a_node_with_no_leader_shows_the_status_but_stops_vouching_for_a_reader():
+    with stratus.LocalCluster(nodes=3) as cluster:
+        ada = Client(cluster.nodes[2].url, cluster.token).grant("ada", "write")
+        cells = ada.simulation("tiny") + "/iterations/0/cells"
+        assert ada.send("GET", cells).status == 200
+        for node in cluster.nodes[:2]:
+            node.kill()
+        while (answer := ada.send("GET", cells)).status == 200:
+            time.sleep(0.05)
+        assert answer.error == (503, "unavailable")
+        status = ada.ok("GET", "/v1/status")
+        assert (status["leader"], len(status["nodes"])) == (None, 3)
+        assert status["simulations"][0]["committed"] == 0
 
 
 def test_a_role_reaches_no_higher_than_its_own_routes(admin, ada, private):

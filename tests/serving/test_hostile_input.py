@@ -45,7 +45,14 @@ def test_a_small_body_of_too_many_rows_is_refused(admin, sim, encode):
     assert admin.send("POST", f"{sim}/batches/bomb", bomb).error == (413, "too_large")
 
 
-def test_a_buffer_that_claims_a_terabyte_stops_only_its_decoder(admin, sim):
+def test_columns_that_really_hold_gigabytes_stop_only_their_decoder(admin, sim):
+    zeros = np.zeros(1 << 27)
+    bomb = arrow(pa.table({"y": zeros, "x": zeros, "t": zeros}), "zstd")
+    assert len(bomb) < 1 << 20
+    assert admin.send("POST", f"{sim}/batches/bomb", bomb).error == (400, "invalid")
+
+
+def test_a_buffer_that_claims_a_terabyte_is_refused(admin, sim):
     zeros = np.zeros(12_345)
     honest = arrow(pa.table({"y": zeros, "x": zeros, "t": zeros}), "zstd")
     lying = honest.replace(struct.pack("<q", zeros.nbytes), struct.pack("<q", 1 << 40))
@@ -112,11 +119,13 @@ def test_a_definition_that_makes_no_sense_is_refused(admin, change):
 
 def test_a_piece_of_the_wrong_size_or_with_nan_is_refused(admin):
     admin.ok("PUT", "/v1/simulations/pieces", definition())
-    cells, path = initial(SHAPE), "/v1/simulations/pieces/pieces"
-    assert admin.send("PUT", f"{path}/0", cells.tobytes()[:-1]).error == (400, "invalid")
-    assert admin.send("PUT", f"{path}/1", cells.tobytes()).status in (400, 404)
-    cells["t"][3, 7] = np.nan
-    assert (
-        b"'t' is not finite at cell [3, 7]" in admin.send("PUT", f"{path}/0", cells.tobytes()).body
-    )
+    path = "/v1/simulations/pieces/pieces"
+    last = admin.ok("GET", path)["pieces"][-1]
+    whole, index = initial(SHAPE), last["index"]
+    cells = whole[tuple(map(slice, last["low"], last["high"]))]
+    assert admin.send("PUT", f"{path}/{index}", cells.tobytes()[:-1]).error == (400, "invalid")
+    assert admin.send("PUT", f"{path}/{index + 1}", cells.tobytes()).status in (400, 404)
+    whole["t"][39, 48] = np.nan
+    refusal = admin.send("PUT", f"{path}/{index}", cells.tobytes())
+    assert b"'t' is not finite at cell [39, 48]" in refusal.body
     admin.simulation("pieces")

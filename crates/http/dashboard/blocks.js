@@ -17,14 +17,21 @@ export function showBlocks(sim, blocks, { level, culprit, part, onPick }) {
   const [, rows, columns] = onThreeAxes(sim.shape, 1);
   const [canvas, context] = [$("map"), fit($("map"), rows, columns)];
   const [across, up] = [canvas.width / columns, canvas.height / rows];
-  const box = ({ low: [, y0, x0], high: [, y1, x1] }) =>
-    [x0 * across, (rows - y1) * up, (x1 - x0) * across, (y1 - y0) * up];
+  const box = ({ low: [, y0, x0], high: [, y1, x1] }) => [
+    x0 * across,
+    (rows - y1) * up,
+    (x1 - x0) * across,
+    (y1 - y0) * up,
+  ];
   const outline = (region, style, widthPx) => {
     Object.assign(context, { strokeStyle: style, lineWidth: widthPx * devicePixelRatio });
     context.strokeRect(...box(region));
   };
   const shown = blocks.filter(({ low, high }) => low[0] <= level && level < high[0]);
-  const densities = shown.map((block) => block.density).filter(Boolean).sort((a, b) => a - b);
+  const densities = shown
+    .map((block) => block.density)
+    .filter(Boolean)
+    .sort((a, b) => a - b);
   // Costs within a factor of four are mostly noise, and should not look like a storm.
   const [least, most] = [densities[0], Math.max(densities.at(-1), 4 * densities[0])];
   for (const block of shown) {
@@ -33,22 +40,27 @@ export function showBlocks(sim, blocks, { level, culprit, part, onPick }) {
     context.fillRect(...box(block));
     outline(block, "#0c1118", shown.length > 1000 ? 0.3 : 1);
   }
-  shown.filter((block) => block.node === culprit).forEach((block) => outline(block, "#ffb224", 2));
+  const held = shown.filter((block) => block.node === culprit);
+  held.forEach((block) => outline(block, "#ffb224", 2));
   if (part.high[1] - part.low[1] < rows || part.high[2] - part.low[2] < columns) {
     outline(part, "#e8eef6", 1);
   }
   const perCell = (seconds) => `${Number((seconds * 1e9).toPrecision(2)).toLocaleString("en")} ns`;
   if (least) legend($("map-legend"), RAMPS.load, perCell(least), `${perCell(most)} a cell`);
   else $("map-legend").replaceChildren("Nothing has been timed yet.");
-  const marked = culprit === undefined ? "" : ` · node ${culprit}'s are outlined`;
+  const marked = held.length ? ` · those of node ${culprit} are outlined` : "";
   $("map-note").textContent = count(blocks.length, "block") + marked;
-  const cellAt = ({ offsetX, offsetY }) =>
-    [rows - (offsetY * devicePixelRatio) / up, (offsetX * devicePixelRatio) / across];
+  const cellAt = ({ offsetX, offsetY }) => [
+    rows - (offsetY * devicePixelRatio) / up,
+    (offsetX * devicePixelRatio) / across,
+  ];
   canvas.onclick = (event) => onPick(cellAt(event));
   canvas.onmousemove = (event) => (canvas.title = describe(shown, cellAt(event)));
 }
 
 function describe(blocks, [y, x]) {
-  const block = blocks.find(({ low, high }) => low[1] <= y && y < high[1] && low[2] <= x && x < high[2]);
+  const block = blocks.find(
+    ({ low, high }) => low[1] <= y && y < high[1] && low[2] <= x && x < high[2],
+  );
   return block ? `node ${block.node}: ${duration(block.cost)} an iteration` : "";
 }

@@ -6,6 +6,7 @@ const RECENT_ITERATIONS = 10;
 // An iteration is held up once it has taken this many times the usual, and at least this long.
 const SLOW_FACTOR = 3;
 const SLOW_S = 1;
+const TALLEST_FACTOR = 8;
 
 /** A cycle is one lifetime of a batch, and is timed while it has an iteration due. */
 export function cycleOf(sim, deadlineS) {
@@ -110,10 +111,12 @@ function showTimes(sim, { from, to, committed, slowS, waitedS }) {
   const bars = sim.iterations.filter(({ iteration }) => first <= iteration && iteration <= last);
   if (waitedS) bars.push({ iteration: committed + 1, duration_s: waitedS, open: true });
   if (bars.length === 0) return $("times").replaceChildren();
-  const longestS = Math.max(...bars.map((bar) => bar.duration_s), 0.001);
+  // One long stall must not flatten the rest, so a bar can run off the top.
+  const times = bars.map((bar) => bar.duration_s);
+  const longestS = Math.min(Math.max(...times), TALLEST_FACTOR * median(times)) || 1;
   const step = Math.min((width - left) / (last - first + 1), 24);
   const x = (iteration) => left + (iteration - first) * step;
-  const y = (seconds) => bottom - (seconds / longestS) * (bottom - top);
+  const y = (seconds) => bottom - Math.min(seconds / longestS, 1.07) * (bottom - top);
   const rule = (seconds) => [
     svg("line", { x1: left, x2: width, y1: y(seconds), y2: y(seconds) }),
     svg("text", { x: left - 6, y: y(seconds) + 4, "text-anchor": "end" }, duration(seconds)),

@@ -7,7 +7,8 @@ import { $, html } from "./page.js";
 import { partOf, readSlice, showSlice } from "./slice.js";
 
 const BLOCKS_EVERY_MS = 2000;
-const SLICE_EVERY_MS = 5000;
+// Each commit that is read stays on the disks for a minute afterwards.
+const SLICE_EVERY_MS = 15_000;
 
 export class Maps {
   #blocks = [];
@@ -42,7 +43,9 @@ export class Maps {
     this.#drawBlocks();
     if (sim.committed === null) return;
     this.#refresh("blocks", BLOCKS_EVERY_MS, () => this.#fetchBlocks());
-    if (this.#shown !== this.#wanted()) this.#refresh("slice", SLICE_EVERY_MS, () => this.#fetchSlice());
+    if (this.#shown === this.#wanted()) return;
+    if (sim.status !== "running") this.#due.slice = 0;
+    this.#refresh("slice", SLICE_EVERY_MS, () => this.#fetchSlice());
   }
 
   #changed() {
@@ -53,7 +56,11 @@ export class Maps {
   /** Until the user picks a place, the slice follows the costliest block. */
   #part() {
     const costlier = (a, b) => (b.density > a.density ? b : a);
-    const { low, high } = this.#blocks.reduce(costlier, { low: [0, 0, 0], high: [0, 0, 0], density: -1 });
+    const { low, high } = this.#blocks.reduce(costlier, {
+      low: [0, 0, 0],
+      high: [0, 0, 0],
+      density: -1,
+    });
     const centre = this.#centre ?? [1, 2].map((axis) => (low[axis] + high[axis]) / 2);
     return partOf(this.#sim, $("level").valueAsNumber, centre);
   }
@@ -70,7 +77,8 @@ export class Maps {
     try {
       await fetch();
     } catch (error) {
-      if (!this.#closed) $(kind === "slice" ? "slice-note" : "map-note").textContent = error.message;
+      if (!this.#closed)
+        $(kind === "slice" ? "slice-note" : "map-note").textContent = error.message;
     } finally {
       this.#busy.delete(kind);
     }
@@ -96,6 +104,11 @@ export class Maps {
       this.#centre = centre;
       this.#changed();
     };
-    showBlocks(this.#sim, this.#blocks, { level, culprit: this.#culprit, part: this.#part(), onPick });
+    showBlocks(this.#sim, this.#blocks, {
+      level,
+      culprit: this.#culprit,
+      part: this.#part(),
+      onPick,
+    });
   }
 }

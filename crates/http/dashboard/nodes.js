@@ -13,11 +13,13 @@ export function showNodes({ nodes, leader, node: answering }, culprit) {
   const leads = leader === null ? "no leader" : `node ${leader} leads`;
   const size = `${count(nodes.length, "node")} on ${count(machines, "machine")}`;
   $("summary").textContent = `${size} · ${leads} · seen from node ${answering}`;
-  const key = Object.keys(SEVERITY).toReversed().flatMap((status) => {
-    const many = nodes.filter((node) => node.status === status).length;
-    const text = `${many} ${status}${status === "up" ? " (brighter is busier)" : ""}`;
-    return many ? [html("span", { class: status }, text)] : [];
-  });
+  const key = Object.keys(SEVERITY)
+    .toReversed()
+    .flatMap((status) => {
+      const many = nodes.filter((node) => node.status === status).length;
+      const text = `${many} ${status}${status === "up" ? " (brighter is busier)" : ""}`;
+      return many ? [html("span", { class: status }, text)] : [];
+    });
   $("node-key").replaceChildren(...key);
   showTiles(nodes, culprit);
   showTable(nodes, culprit);
@@ -39,7 +41,8 @@ function showTiles(nodes, culprit) {
 }
 
 function showTable(nodes, culprit) {
-  const concern = (node) => 8 * (node.id === culprit) + 2 * SEVERITY[node.status] + (node.load ?? 0);
+  const concern = (node) =>
+    8 * (node.id === culprit) + 2 * SEVERITY[node.status] + (node.load ?? 0);
   const shown = nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MOST_ROWS);
   const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
   const cells = (node) => [

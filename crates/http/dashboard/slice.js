@@ -12,7 +12,10 @@ const ARRAYS = { f4: Float32Array, f8: Float64Array, i4: Int32Array, i8: BigInt6
 export function partOf(sim, level, [y, x]) {
   const [, rows, columns] = onThreeAxes(sim.shape, 1);
   const scale = Math.min(Math.sqrt(MOST_CELLS / (rows * columns)), 1);
-  const [[y0, y1], [x0, x1]] = [[y, rows], [x, columns]].map(([centre, length]) => {
+  const [[y0, y1], [x0, x1]] = [
+    [y, rows],
+    [x, columns],
+  ].map(([centre, length]) => {
     const size = Math.ceil(length * scale);
     const low = Math.min(Math.max(Math.round(centre - size / 2), 0), length - size);
     return [low, low + size];
@@ -24,7 +27,9 @@ export async function readSlice(sim, field, part) {
   const commits = `simulations/~${sim.id}/iterations`;
   const { iteration } = await json(`${commits}/newest/pin`, { method: "POST" });
   const [low, high] = [part.low, part.high].map((corner) => corner.slice(-sim.shape.length));
-  const answer = await ask(`${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field })}`);
+  const answer = await ask(
+    `${commits}/${iteration}/cells?${new URLSearchParams({ low, high, field })}`,
+  );
   const { dtype } = sim.model.state.find(({ name }) => name === field);
   const values = Float64Array.from(new ARRAYS[dtype](await answer.arrayBuffer()), Number);
   return { iteration, part, values };

@@ -24,14 +24,15 @@ const LINGER: Duration = Duration::from_secs(10);
 pub(crate) async fn accept(listener: TcpListener, tls: Option<Tls>, routes: Router) -> Infallible {
     let mut connections = JoinSet::new();
     loop {
-        tokio::select! {
-            Some(_) = connections.join_next() => {}
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => match accepted {
-                Ok((socket, _)) => drop(connections.spawn(open(socket, tls.clone(), routes.clone()))),
-                Err(error) => {
-                    tracing::warn!(%error, "a client's connection could not be accepted");
-                    sleep(Duration::from_millis(100)).await;
-                }
+        let accepted = tokio::select! {
+            Some(_) = connections.join_next() => continue,
+            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => accepted,
+        };
+        match accepted {
+            Ok((socket, _)) => drop(connections.spawn(open(socket, tls.clone(), routes.clone()))),
+            Err(error) => {
+                tracing::warn!(%error, "a client's connection could not be accepted");
+                sleep(Duration::from_millis(100)).await;
             }
         }
     }

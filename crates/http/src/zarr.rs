@@ -113,7 +113,9 @@ impl Store<'_> {
             "zarr_format": 3,
             "node_type": "group",
             "attributes": attributes,
-            "consolidated_metadata": {"kind": "inline", "must_understand": false, "metadata": arrays},
+            "consolidated_metadata": {
+                "kind": "inline", "must_understand": false, "metadata": arrays,
+            },
         })
     }
 

@@ -48,7 +48,9 @@ pub fn describe_request(request: &Request) -> String {
 
 /// An entry of the log.
 pub fn describe_entry(entry: &[u8]) -> String {
-    let Entry { basis, decisions, commands, .. } = Entry::decode(entry);
+    let Some(Entry { basis, decisions, commands, .. }) = Entry::decode(entry) else {
+        return "a garbled entry".into();
+    };
     let decisions = decisions.iter().map(|decision| match decision {
         Decision::Plan(run, plan) => format!("Plan({run:?}, {} blocks)", plan.assignments.len()),
         other => brief(other),

@@ -1,7 +1,7 @@
 //! Decodes each table in a short-lived process of its own.
 //!
-//! The Arrow and Parquet readers believe the sizes that a file declares, recurse as deep as its
-//! schema, and panic on some damage. Only a process boundary stops all three.
+//! The Arrow and Parquet readers inflate whatever a file holds, recurse as deep as its schema, and
+//! panic on some damage. Only a process boundary stops all three.
 //!
 //! The node writes a frame with the [`Target`] and a frame with the table. The decoder answers
 //! with a frame that holds an optional [`Refusal`], and a frame of rows. A frame is a 32-bit
@@ -55,6 +55,8 @@ impl Decoder {
         let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         let mut command = Command::new(&self.program);
         command.arg(&self.argument).env_clear().kill_on_drop(true);
+        // Clusters with environment modules may need it to find the C library.
+        command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         let mut child = tokio::task::spawn_blocking(move || command.spawn()).await??;
         send(&mut child, target, table).await?;

@@ -25,8 +25,8 @@ pub(crate) struct Entry {
 }
 
 impl Entry {
-    pub fn decode(bytes: &[u8]) -> Entry {
-        postcard::from_bytes(bytes).expect("a leader wrote this entry, and it was checksummed")
+    pub fn decode(bytes: &[u8]) -> Option<Entry> {
+        postcard::from_bytes(bytes).ok()
     }
 }
 
@@ -69,7 +69,7 @@ impl Log {
 
     /// Applies an entry, and returns its mark and its commands' outcomes.
     pub(crate) fn append(&mut self, bytes: Bytes) -> ((Term, u64), Vec<Outcome>) {
-        let entry = Entry::decode(&bytes);
+        let entry = Entry::decode(&bytes).expect("a leader wrote it, and it was checksummed");
         self.tail_bytes += bytes.len();
         self.tail.push_back(bytes);
         while self.tail.len() > TAIL_ENTRIES || self.tail.len() > 1 && self.tail_bytes > TAIL_BYTES
@@ -94,13 +94,14 @@ impl Ledger {
         match feed {
             Feed::Entries { after, entries } => {
                 let known = before.0.checked_sub(after.0).map_or(entries.len(), |n| n as usize);
-                for entry in entries.iter().skip(known) {
-                    self.apply(Entry::decode(entry));
+                // To pass over a garbled entry would make the replica wrong, and not just behind.
+                for entry in entries.iter().skip(known).map_while(|entry| Entry::decode(entry)) {
+                    self.apply(entry);
                 }
             }
             Feed::Whole(bytes) => {
-                let whole: Ledger = postcard::from_bytes(&bytes).expect("a leader wrote this");
-                if whole.index > before {
+                let whole = postcard::from_bytes::<Ledger>(&bytes).ok();
+                if let Some(whole) = whole.filter(|whole| whole.index > before) {
                     *self = whole;
                 }
             }

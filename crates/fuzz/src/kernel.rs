@@ -1,0 +1,41 @@
+//! Models from clients: their descriptions, and their WebAssembly.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use stratus_grid::{Cells, Grid, Origin};
+use stratus_kernel::{Input, Model, load};
+
+static SPECIMEN: LazyLock<Model> = LazyLock::new(|| {
+    let json = include_str!("../../kernel/tests/specimens/mixed.json");
+    serde_json::from_str(json).expect("the specimen is a model")
+});
+
+/// Any description, over a sound module that was compiled for another.
+pub(crate) fn model(input: &[u8]) {
+    if let Ok(model) = serde_json::from_slice(input) {
+        try_out(&Model { module: SPECIMEN.module.clone(), ..model });
+    }
+}
+
+/// Any module, under a sound description.
+pub(crate) fn module(input: &[u8]) {
+    try_out(&Model { module: Bytes::copy_from_slice(input), ..SPECIMEN.clone() });
+}
+
+/// A model may fail, but a step that succeeds gives finite values for just its own cells.
+fn try_out(model: &Model) {
+    let Ok(kernel) = load(model) else { return };
+    let grid = &Grid::new([3, 4, 5], [false, false, true]).expect("the shape is small");
+    let (region, cell_bytes) = (grid.whole(), model.state.bytes());
+    let state = &[Cells::new(region, vec![0; region.volume() * cell_bytes])];
+    let row = [&Origin::new(0, 0).to_bytes()[..], &vec![0; model.observation.bytes()]].concat();
+    let input = Input { grid, region, iteration: 1, state, observations: &[row.into()] };
+    let shards = if model.ordered { None } else { kernel.totals(&input).ok() };
+    let Ok(outcome) = kernel.step(&input, shards.as_slice()) else { return };
+    assert_eq!((outcome.cells.region(), outcome.cells.cell_bytes()), (region, cell_bytes));
+    assert_eq!(outcome.statistics.len(), model.statistics.len());
+    for cell in outcome.cells.bytes().chunks(cell_bytes) {
+        assert!(model.state.offsets().all(|(field, at)| field.dtype.read(&cell[at..]).is_finite()));
+    }
+}

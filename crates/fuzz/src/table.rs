@@ -1,0 +1,35 @@
+//! Arrow and Parquet.
+
+use std::panic::{catch_unwind, set_hook, take_hook};
+
+use bytes::Bytes;
+use stratus_grid::{Dtype, Field, Grid, RowFormat, Schema};
+use stratus_http::batch::{Target, decode};
+
+/// Lets the Arrow and Parquet readers panic, and says where they do. In a node that ends only a
+/// decoder's own process. A panic in Stratus's code is still a finding.
+pub fn tolerate_library_panics() {
+    let report = take_hook();
+    set_hook(Box::new(move |panic| match panic.location() {
+        Some(place) if !place.file().starts_with("crates/") => eprintln!("tolerated: {place}"),
+        _ => report(panic),
+    }));
+}
+
+/// Whatever is accepted is whole rows of finite values on the grid.
+pub(crate) fn table(input: &[u8]) {
+    let fields = [("z", Dtype::F4), ("y", Dtype::F8), ("x", Dtype::F4), ("t", Dtype::F4)];
+    let schema = Schema(fields.map(|(name, dtype)| Field { name: name.into(), dtype }).into());
+    let grid = Grid::new([1, 40, 50], [false, false, true]).expect("the shape is small");
+    let target = Target { grid, dimensions: 2, schema };
+    let Ok(Ok(rows)) = catch_unwind(|| decode(&target, Bytes::copy_from_slice(input))) else {
+        return;
+    };
+    let format = RowFormat::new(grid, &target.schema);
+    for row in rows.chunks(format.field_bytes()) {
+        assert!(format.nearest(row).is_some());
+        assert!(
+            target.schema.offsets().all(|(field, at)| field.dtype.read(&row[at..]).is_finite())
+        );
+    }
+}

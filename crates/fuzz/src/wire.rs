@@ -1,0 +1,53 @@
+//! What another node sends, inside TLS.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratus_protocol::inspect::{describe_entry, describe_event};
+use stratus_protocol::{Config, DiskId, Event, Log, Node, Op, Ticket};
+
+/// The link keeps its frames private, so their source is compiled in here as well.
+#[path = "../../link/src/frame.rs"]
+#[allow(dead_code, reason = "only the reader is used")]
+mod frame;
+
+/// No message holds more bytes than were sent.
+pub(crate) fn frames(input: &[u8]) {
+    crate::block_on(async {
+        let (mut reader, mut received_bytes) = (frame::Reader::new(input), 0);
+        while let Ok(message) = reader.next().await {
+            if let frame::Message::Data(_, bytes) = message {
+                received_bytes += bytes.len();
+            }
+        }
+        assert!(received_bytes <= input.len());
+    });
+}
+
+/// Decodes the bytes as a question, an answer, a log entry and a snapshot, and asks a node.
+pub(crate) fn messages(input: &[u8]) {
+    let message = Bytes::copy_from_slice(input);
+    let question = Event::Asked { ticket: Ticket(0), message: message.clone() };
+    describe_event(&question);
+    describe_event(&Event::Answered { op: Op(0), result: Ok(message) });
+    describe_entry(input);
+    let _ = Log::restore(input);
+    let config = Config {
+        address: ([127, 0, 0, 1], 1).into(),
+        url: String::new(),
+        machine: String::new(),
+        disk: DiskId(1),
+        process: 1,
+        seeds: Vec::new(),
+        threads: 1,
+        memory_bytes: 1 << 30,
+        disk_bytes: 1 << 30,
+        checker: stratus_kernel::check,
+        loader: Arc::new(stratus_kernel::load),
+    };
+    let mut node = Node::new(config, Vec::new());
+    node.handle(question);
+    node.advance(Duration::ZERO);
+    node.advance(Duration::from_secs(60));
+}

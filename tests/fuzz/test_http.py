@@ -1,0 +1,160 @@
+"""Mutates sound requests to a live cluster, as a user who may make simulations of their own.
+
+No node may die, every answer must be a documented one, and another user's commits must not change.
+"""
+
+import base64
+import contextlib
+import copy
+import json
+import os
+import random
+import socket
+import time
+from collections import Counter
+from urllib.parse import quote, urlsplit
+
+import pytest
+
+import stratus
+from fuzz import SECONDS, seeds
+from serving.client import SHAPE, Client, definition, initial
+
+pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
+
+DOCUMENTED = {200, 400, 401, 403, 404, 405, 409, 410, 413, 414, 422, 429, 503, 507}
+NUMBERS = [0, 1, 2, 3, -1, 49, 50, 128, 1 << 16, 1 << 30, (1 << 32) - 1, 1 << 48, (1 << 64) - 1]
+ODDITIES = [None, True, "", "*", "..", "\0", "é" * 300, "newest", "~1", "t", 0.5, 1e308, [], {}]
+#: More than this and the cluster spends its time on the fuzzer's simulations.
+MOST_ITERATIONS = 200
+
+
+class Fuzzer:
+    def __init__(self, clients, seed):
+        self.clients, self.random = clients, random.Random(seed)
+        self.tables, self.answers, self.runs = seeds.tables(), Counter(), 0
+        coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
+        metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
+        self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
+
+    def value(self):
+        return self.random.choice(self.random.choice([NUMBERS, NUMBERS, ODDITIES]))
+
+    def sometimes(self, sound):
+        return sound if self.random.random() < 0.8 else quote(str(self.value()), safe="~")
+
+    def scramble(self, data):
+        data = bytearray(data)
+        for _ in range(self.random.choice([0, 1, 1, 2, 8])):
+            at, length = self.random.randrange(len(data) + 1), self.random.choice([1, 1, 4, 8])
+            patch = self.random.choice([self.random.randbytes(length), b"\xff" * length, b""])
+            data[at : at + length] = patch
+        return bytes(data)
+
+    def mutate(self, value):
+        """Replaces one value somewhere inside JSON."""
+        if not isinstance(value, dict | list) or not value or self.random.random() < 0.05:
+            return self.value()
+        value = copy.copy(value)
+        key = self.random.choice(list(value) if isinstance(value, dict) else range(len(value)))
+        if key == "module":
+            value[key] = base64.b64encode(self.scramble(base64.b64decode(value[key]))).decode()
+        else:
+            value[key] = self.mutate(value[key])
+        return value
+
+    def request(self, name):
+        pick, maybe = self.random.choice, self.sometimes
+        sim, small = f"/v1/simulations/{maybe(name)}", self.random.randrange(8)
+        commit = f"{sim}/iterations/{maybe(small)}"
+        window = f"low={maybe(0)},{maybe(1)}&high={maybe(5)},{maybe(9)}&field={maybe('t')}"
+        key = pick(["zarr.json", "t/zarr.json", "x/c/0", f"t/c/{maybe(0)}/{maybe(0)}"])
+        fork = {"name": f"fork-{small}", "iteration": small, "without": pick([[], ["0"]])}
+        method, path, body = pick(
+            [
+                ("PUT", sim, self.definition),
+                ("PUT", f"{sim}/pieces/{maybe(0)}", initial(SHAPE).tobytes()),
+                *3
+                * [
+                    ("POST", f"{sim}/batches/{maybe(self.random.randrange(99))}", pick(self.tables))
+                ],
+                ("POST", f"{sim}/run", {"until": self.random.randrange(MOST_ITERATIONS)}),
+                ("POST", f"{sim}/cancel", None),
+                ("POST", f"{sim}/fork", fork | pick([{}, {"model": self.definition["model"]}])),
+                (pick(["PUT", "DELETE"]), f"{sim}/tags/{maybe('a')}", {"iteration": small}),
+                ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
+                ("GET", sim + pick(["", "/history", "/blocks", "/pieces"]), None),
+                ("POST", f"{commit}/pin", None),
+                ("GET", f"{commit}/cells?{window}", None),
+                ("GET", f"{commit}/state.zarr/{maybe(key)}", None),
+                ("GET", pick(["/v1/status", "/metrics", "/v1/simulations", "/v1/tokens"]), None),
+            ]
+        )
+        if isinstance(body, dict):
+            body = json.dumps(pick([body, self.mutate(body)])).encode()
+        elif body:
+            body = self.scramble(body)
+        return method, path, body
+
+    def send(self, method, path, body=None):
+        answer = self.random.choice(self.clients).send(method, path, body)
+        assert answer.status in DOCUMENTED, (method, path, answer.body)
+        self.answers[answer.status] += 1
+        return answer
+
+    def garble(self):
+        """Bytes that are hardly HTTP, from a client with no token."""
+        place = urlsplit(self.random.choice(self.clients).url)
+        sound = (
+            b"POST /v1/tokens HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
+        )
+        raw = socket.create_connection((place.hostname, place.port))
+        with raw, contextlib.suppress(ConnectionError):
+            raw.sendall(self.scramble(sound))
+
+    def episode(self):
+        """Makes a simulation, usually an odd one, abuses it, and deletes all that it made."""
+        asked = self.random.choice([self.definition, *3 * [self.mutate(self.definition)]])
+        made = self.send("PUT", "/v1/simulations/odd", json.dumps(asked))
+        if made.status != 200:
+            return
+        name = f"~{made.json['id']}"
+        self.load(name, made.json)
+        for _ in range(60):
+            self.send(*self.request(self.random.choice([name] * 8 + ["odd", "bystander"])))
+        self.garble()
+        for sim in self.clients[0].ok("GET", "/v1/simulations")["simulations"]:
+            self.runs += sim["owner"] == "mallory" and bool(sim["committed"] or sim["failure"])
+            self.send("DELETE", f"/v1/simulations/~{sim['id']}")
+
+    def load(self, name, sim):
+        cell_bytes = sum(int(field["dtype"][1]) for field in sim["model"]["state"])
+        pieces = self.clients[0].ok("GET", f"/v1/simulations/{name}/pieces")["pieces"]
+        for piece in pieces[:16]:
+            size = cell_bytes
+            for low, high in zip(piece["low"], piece["high"], strict=True):
+                size *= high - low
+            self.send("PUT", f"/v1/simulations/{name}/pieces/{piece['index']}", bytes(size))
+
+
+def test_no_request_crashes_a_node_or_changes_anothers_commit():
+    seed = int(os.environ.get("STRATUS_FUZZ_SEED", random.randrange(1 << 32)))
+    print(f"STRATUS_FUZZ_SEED={seed}")
+    with stratus.LocalCluster(nodes=3, threads=1, memory="2GiB", disk="2GiB") as cluster:
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        bystander = admin.simulation("bystander", until=3, readers=["*"])
+        paths = "", "/history", "/iterations/3/cells", "/iterations/1/cells"
+        before = [admin.send("GET", bystander + path).body for path in paths]
+        token = cluster.create_token("mallory")
+        fuzzer = Fuzzer([Client(node.url, token) for node in cluster.nodes], seed)
+        end = time.monotonic() + SECONDS
+        try:
+            while time.monotonic() < end:
+                fuzzer.episode()
+        finally:
+            print("http", fuzzer.runs, "simulations ran", dict(sorted(fuzzer.answers.items())))
+            dead = [node.log.read_text()[-2000:] for node in cluster.nodes if not node.running]
+            assert not dead, dead[0]
+        assert fuzzer.runs > 0, "none of the fuzzer's simulations got beyond its initial state"
+        assert [admin.send("GET", bystander + path).body for path in paths] == before
+        admin.run(bystander, 6)
