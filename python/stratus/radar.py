@@ -17,6 +17,7 @@ import shutil
 import tempfile
 from collections import Counter
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -42,6 +43,7 @@ _VELOCITY = (
     "radial_velocity_of_scatterers_away_from_instrument",
 )
 _UNPACKERS: dict[bytes, Any] = {b"BZ": bz2.open, b"\x1f\x8b": gzip.open}
+_THREADS = 8
 _NEXRAD = "nexradlevel2"
 # Refraction bends a beam as if it ran straight over an earth a third larger.
 _EFFECTIVE_EARTH_RADIUS_M = 6_371_000 * 4 / 3
@@ -95,8 +97,9 @@ def read(
     if grid.crs is None or len(grid.shape) != 3:
         raise InvalidError("Radar gates need a projected grid of z, y and x: see `Grid.around`.")
     dropped: Counter[str] = Counter()
-    tables, without_velocity = [], 0
-    with _volume(source) as volume:
+    placing = []
+    # Geodesics take most of the time, and pyproj lets go of the interpreter's lock for them.
+    with _volume(source) as volume, ThreadPoolExecutor(_THREADS) as pool:
         is_nexrad = any(node.encoding.get("engine") == _NEXRAD for node in volume.subtree)
         # Only the NEXRAD files from before 2008 lack a site. Their velocity gates are a quarter as
         # long as the others, yet xradar gives them the same ranges.
@@ -114,11 +117,12 @@ def read(
             dropped.update(_unusable(dbz, vr, folded))
             if misplaces_velocity:
                 vr[:] = np.nan
-            columns = _place(sweep, dbz, vr, antenna, grid, dropped)
-            without_velocity += int(np.count_nonzero(~np.isfinite(columns["vr"])))
-            columns["vr"] = np.nan_to_num(columns["vr"], posinf=0, neginf=0)
-            tables.append(pa.table({n: columns[n].astype("f4") for n in _SCHEMA.names}, _SCHEMA))
-    return Gates(pa.concat_tables(tables), dict(+dropped), without_velocity, antenna)
+            rays = [sweep[n].to_numpy().astype("f8") for n in ("azimuth", "elevation", "range")]
+            placing.append(pool.submit(_place, rays, dbz, vr, antenna, grid))
+    tables, unplaced = zip(*(sweep.result() for sweep in placing), strict=True)
+    table = pa.concat_tables(tables)
+    beams = sum(np.abs(table[name].to_numpy()) for name in ("ez", "ey", "ex"))
+    return Gates(table, dict(+sum(unplaced, dropped)), int(np.sum(beams == 0)), antenna)
 
 
 @contextmanager
@@ -214,18 +218,19 @@ def _unusable(dbz: np.ndarray, vr: np.ndarray, folded: Any) -> dict[str, int]:
 
 
 def _place(
-    sweep: xr.Dataset,
+    rays: list[np.ndarray],
     dbz: np.ndarray,
     vr: np.ndarray,
     site: Site,
     grid: Grid,
-    dropped: Counter[str],
-) -> dict[str, np.ndarray]:
-    """The columns of a sweep's gates that have reflectivity and lie on the grid."""
-    rays = [sweep[name].to_numpy().astype("f8") for name in ("azimuth", "elevation", "range")]
+) -> tuple[pa.Table, Counter[str]]:
+    """A sweep's gates that have reflectivity and lie on the grid, and how many could not be placed.
+
+    `rays` holds each ray's azimuth, each ray's elevation and each gate's range.
+    """
     measured = np.isfinite(dbz)
     aimed = np.isfinite(rays[0] + rays[1])[:, None]
-    dropped["no_direction"] += int(np.count_nonzero(measured & ~aimed))
+    dropped = Counter(no_direction=int(np.count_nonzero(measured & ~aimed)))
     ray, gate = np.nonzero(measured & aimed)
     azimuth, elevation, range_m = rays[0][ray], np.radians(rays[1])[ray], rays[2][gate]
 
@@ -246,7 +251,10 @@ def _place(
     columns["ez"][doppler] = np.sin(slope)
     columns["ey"][doppler] = np.cos(slope) * along_y
     columns["ex"][doppler] = np.cos(slope) * along_x
-    return {name: values[inside] for name, values in columns.items()}
+    columns["vr"][~doppler] = 0
+    return pa.table(
+        [columns[n][inside].astype("f4") for n in _SCHEMA.names], schema=_SCHEMA
+    ), dropped
 
 
 def _heading(
