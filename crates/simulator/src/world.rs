@@ -88,6 +88,11 @@ impl World {
         self.pace = Pace { memory_bytes, disk_bytes, ..self.pace };
     }
 
+    /// Sets the typical time of a flush, and of a kernel's work on one cell.
+    pub fn set_times(&mut self, flush: Duration, cell: Duration) {
+        self.pace = Pace { flush, cell, ..self.pace };
+    }
+
     /// The bytes that the store on `host` has in use, or 0 if no node runs there.
     pub fn stored_bytes(&self, host: HostId) -> u64 {
         self[host].process.as_ref().map_or(0, |process| process.store.usage().used_bytes)

@@ -6,6 +6,7 @@
 
 mod budget;
 mod course;
+mod flushes;
 mod outlines;
 mod pace;
 mod planning;

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use stratus_planner::NodeId;
 
+use super::flushes::Flushes;
 use super::pace::Pace;
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::message::Report;
@@ -43,6 +44,7 @@ pub(super) struct Watch {
     /// The usual time of an iteration, when one was last under way.
     iteration: Duration,
     pace: Pace,
+    flushes: Flushes,
 }
 
 pub(super) struct Watched {
@@ -61,7 +63,7 @@ pub(super) struct Watched {
 
 impl Watch {
     pub fn new(own: SocketAddr, now: Time) -> Watch {
-        let (nodes, delays, pace) = Default::default();
+        let (nodes, delays, pace, flushes) = Default::default();
         Watch {
             own,
             since: now,
@@ -71,10 +73,12 @@ impl Watch {
             usual_delay: (Duration::ZERO, now),
             iteration: Duration::from_secs(1),
             pace,
+            flushes,
         }
     }
 
     pub fn heard(&mut self, report: Report, now: Time) {
+        self.flushes.heard(&report, now);
         let watched = self.nodes.entry(report.from.0).or_insert_with(|| Watched::new(now));
         if watched.report.as_ref().is_some_and(|(old, _)| old.from == report.from) {
             self.delays.push(now.saturating_sub(watched.due));
@@ -139,8 +143,9 @@ impl Watch {
                 .into_iter()
                 .for_each(|(_, presence)| *presence = Presence::Late(Cause::Cut).max(*presence));
         }
-        for (_, presence) in verdicts.iter_mut().filter(|(member, _)| outdone.contains(&member.id))
-        {
+        let laggard = self.flushes.laggard(ledger, self.iteration);
+        let holds_up = |node| laggard == Some(node) || outdone.contains(&node);
+        for (_, presence) in verdicts.iter_mut().filter(|(member, _)| holds_up(member.id)) {
             *presence = Presence::Late(Cause::Slow).max(*presence);
         }
         keep_two_machines(&mut verdicts);

@@ -3,7 +3,7 @@
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::Presence;
 use stratus_protocol::{Error, Request};
-use stratus_simulator::HostId;
+use stratus_simulator::{HostId, Slowness};
 use stratus_store::Failure;
 
 #[test]
@@ -182,5 +182,24 @@ fn a_disk_that_hangs_holds_up_neither_commits_nor_readers() {
         scene.world.run(scene.sim, 10).unwrap();
         scene.world.read(scene.sim, 3).unwrap();
         scene.world.recover();
+    });
+}
+
+#[test]
+fn a_node_that_takes_seconds_over_each_flush_or_step_is_passed_over() {
+    each_seed(|seed| {
+        let (disk, processor) = (
+            Slowness { disk: 200, ..Slowness::NONE },
+            Slowness { processor: 10_000, ..Slowness::NONE },
+        );
+        for slowness in [disk, processor] {
+            let mut scene = Scene::new(seed, 5, |_| {});
+            scene.world.set_times(SECOND / 50, SECOND / 100_000);
+            scene.world.run(scene.sim, 5).unwrap();
+            let host = scene.follower();
+            scene.world.set_slowness(host, slowness);
+            // At its pace, these would take far longer than a run is given.
+            scene.world.run(scene.sim, 400).unwrap();
+        }
     });
 }
