@@ -1,8 +1,8 @@
 # 48. Radar files: one adapter, judged by Py-ART
 
-**Choice.** xradar reads the formats, and `stratus.radar` only places gates. Every test compares with
+**Choice.** xradar reads the formats, and `stratus.radar` only places gates. The tests compare with
 Py-ART's independent reading of a file that it ships. That found three traps, each of which gives a
-plausible picture and no error (xradar 0.13):
+plausible picture and no error (xradar 0.12):
 
 - NEXRAD's codes for "below threshold" and "range folded" come out scaled, as if they were weak echoes
   and strong winds. They are masked and counted, as is ODIM's `undetect`.
