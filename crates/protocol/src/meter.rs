@@ -12,6 +12,8 @@ use crate::{Activity, Counters};
 
 /// The time of a smaller answer says more about latency than about a link's speed.
 const TELLING_BYTES: usize = 32 << 10;
+/// A long pause is not a stutter, so no late timer counts for more than this.
+const LONGEST_LAG_S: f32 = 0.03;
 const NAMED_IN_ACTIVITY: usize = 8;
 
 /// How much use a node has made of its processor and its link, since it started.
@@ -94,17 +96,22 @@ impl Meter {
         }
     }
 
-    /// The usage so far, given how late the timer for this report was.
-    pub fn sample(&self, lag: Option<Duration>) -> Usage {
-        let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
+    /// Notes how late a timer was, and says whether that is suspicious.
+    pub fn lagged(&self, lag: Duration) -> bool {
         // Sorting and moving data keep this thread itself busy, and that too makes timers late.
         let Counters { other_s, observation_bytes, migrated_bytes, .. } = *self.counters.borrow();
         let chores = (other_s, observation_bytes + migrated_bytes);
-        let is_quiet = self.chores.replace(chores) == chores;
-        if let Some(lag) = lag.filter(|_| is_quiet) {
-            // One long pause is not a stutter, so no sample counts for more than a short one.
-            usage.lag_s += (lag.as_secs_f32().min(0.1) - usage.lag_s) / 8.0;
+        let lag_s = lag.as_secs_f32().min(LONGEST_LAG_S);
+        if self.chores.replace(chores) == chores || lag_s < LONGEST_LAG_S / 3.0 {
+            let mut usage = self.usage.borrow_mut();
+            usage.lag_s += (lag_s - usage.lag_s) / 8.0;
         }
+        lag_s >= LONGEST_LAG_S / 3.0
+    }
+
+    /// The usage so far.
+    pub fn sample(&self) -> Usage {
+        let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
         if transfers.len() >= 2 {
             let costs = std::mem::take(&mut *transfers).into_values().map(|(s, bytes)| s / bytes);
             let best = costs.fold(f32::INFINITY, f32::min);

@@ -18,7 +18,7 @@ use crate::ledger::{Ack, Command, Manifest, Outcome, Witness};
 use crate::member::propose;
 use crate::runtime::{OnDrop, Signal};
 use crate::shelf::{Label, SortedRows};
-use crate::{Error, Ledger, Name, ParcelId, Response, SimId};
+use crate::{Error, Ledger, Name, NodeId, ParcelId, Response, SimId};
 
 /// A parcel takes no more batches once it has this much.
 const PARCEL_BYTES: usize = 1 << 20;
@@ -183,7 +183,7 @@ async fn record(
     batches: Vec<(String, u32, u64)>,
     payload: Bytes,
 ) -> Result<(), Error> {
-    let (intake, (_, origin)) = (&cx.intake, cx.joined().await);
+    let (intake, (me, origin)) = (&cx.intake, cx.joined().await);
     let parcel =
         ParcelId { origin, serial: intake.next_serial.replace(intake.next_serial.get() + 1) };
     intake.uploading.borrow_mut().insert(parcel.serial);
@@ -191,9 +191,22 @@ async fn record(
         intake.uploading.borrow_mut().remove(&parcel.serial);
         intake.uploaded.notify();
     });
-    let nodes = cx.ledger().ring(parcel.scatter()).map(|member| member.id).collect();
+    let nodes = homes(&cx.ledger(), me, parcel);
     let witnesses = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes).await?;
     log(cx, Command::Record(Manifest { sim, parcel, batches, witnesses })).await.map(drop)
+}
+
+/// The nodes to offer a parcel to. A copy here costs no traffic, so this node comes first unless
+/// clients have sent it more than its share.
+fn homes(ledger: &Ledger, me: NodeId, parcel: ParcelId) -> Vec<NodeId> {
+    let (all, mine) = ledger.parcels.values().fold((0, 0), |(all, mine), parcel| {
+        (all + parcel.holders.len(), mine + usize::from(parcel.holders.contains(&me)))
+    });
+    let mut nodes: Vec<_> = ledger.ring(parcel.scatter()).map(|member| member.id).collect();
+    if mine <= 1 + all * 3 / 2 / nodes.len() {
+        nodes.sort_by_key(|&node| node != me);
+    }
+    nodes
 }
 
 /// Tells the log which uploads are over, so that their holders may drop those that failed.

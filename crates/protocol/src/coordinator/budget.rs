@@ -1,24 +1,42 @@
 //! How far a simulation may run ahead, and how much history it may hold, so as to fit its nodes.
 
-use crate::Ledger;
-use crate::ledger::{Member, Simulation};
+use std::collections::BTreeSet;
+
+use crate::ledger::{Cause, Member, Presence, Simulation};
+use crate::shelf::CHAIN_ITERATIONS;
+use crate::{Iteration, Ledger};
 
 pub(super) struct Budget {
     /// Iterations that may be open at once.
     pub window: u64,
     /// How large a block's chain of differences may grow, in raw blocks.
     pub chain_blocks: u8,
-    /// Commits that readers may hold at once.
-    pub pins: usize,
+    /// The disk that readers' leases may take, in pairs of raw states.
+    pub lease_room: f64,
 }
 
 /// A wide window hides the time that a commit takes, which only matters when iterations are short.
 const WIDEST_WINDOW: u64 = 6;
 const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
 const LONGEST_CHAIN: u64 = 12;
-const MOST_PINS: u64 = 256;
+/// The fewest and the most commits that readers hold at once.
+const LEASES: [usize; 2] = [2, 256];
+/// A chain may be broken, by a move or by data that does not compress; so sharing is not free.
+const SHARED_LEASE_STATES: f64 = 0.1;
 
 impl Budget {
+    /// How many of `leased`, most recently used first, can be kept.
+    pub fn leases(&self, leased: impl Iterator<Item = Iteration>) -> usize {
+        // A commit keeps its whole chain on disk, and those in one chain share it.
+        let (mut chains, mut taken) = (BTreeSet::new(), 0.0);
+        let fits = |iteration: &Iteration| {
+            let is_new = self.chain_blocks == 0 || chains.insert(iteration / CHAIN_ITERATIONS);
+            taken += if is_new { 1.0 + f64::from(self.chain_blocks) } else { SHARED_LEASE_STATES };
+            taken <= self.lease_room
+        };
+        leased.take(LEASES[1]).take_while(fits).count().max(LEASES[0])
+    }
+
     pub fn of(ledger: &Ledger, sim: &Simulation) -> Budget {
         let total = |of: fn(&Member) -> u64| {
             let alive = ledger.members.iter().filter(|member| member.is_alive());
@@ -36,7 +54,9 @@ impl Budget {
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
-        let pins = (spare_pairs.saturating_sub(window + 2 + chain) / 2).clamp(2, MOST_PINS);
-        Budget { window, chain_blocks: chain as u8, pins: pins as usize }
+        // Leases are the first thing to give way when a disk is full after all.
+        let is_full = ledger.members.iter().any(|m| m.presence == Presence::Late(Cause::Disk));
+        let left = if is_full { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
+        Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75 }
     }
 }

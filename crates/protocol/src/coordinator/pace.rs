@@ -34,7 +34,7 @@ const COLLAPSE: f64 = 0.3;
 const SETTLING: (u64, Duration) = (6, Duration::from_secs(30));
 /// A process whose timers are this late, and this many times later than is usual, is being stopped.
 const STUTTER_S: f64 = 0.02;
-const STUTTER_RATIO: f64 = 4.0;
+const STUTTER_RATIO: f64 = 2.5;
 
 #[derive(Default)]
 pub(super) struct Pace {

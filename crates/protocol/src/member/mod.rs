@@ -8,7 +8,7 @@ mod report;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::join4;
+use futures_util::future::{join3, join4};
 
 pub(crate) use leader::{Leadership, petition, propose};
 pub(crate) use leave::start_draining;
@@ -26,7 +26,8 @@ pub(crate) async fn live(cx: Cx) {
         cx.rt.emit(Effect::Ready);
         join4(shelf::tidy(&cx), shelf::nurse(&cx), remember_voters(&cx), leave::leave(&cx)).await;
     };
-    beside(leader::follow(&cx), beside(once_joined, incarnations(&cx))).await;
+    let always = join3(leader::follow(&cx), report::feel_pulse(&cx), once_joined);
+    beside(always.map(|_| ()), incarnations(&cx)).await;
 }
 
 /// Joins, and joins again whenever this node's promises have been voided or broken.

@@ -17,6 +17,10 @@ const IDLE_PERIOD: Duration = Duration::from_millis(250);
 /// Each member adds this, which bounds what the leader has to hear.
 const PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
 
+/// Neither is round, so that a process which is stopped periodically cannot keep in step.
+const PULSE: Duration = Duration::from_millis(233);
+const PULSE_RECHECK: Duration = Duration::from_millis(17);
+
 /// One iteration's results, and how many of them the leader has.
 type Posted = (Vec<BlockResult>, usize);
 
@@ -57,11 +61,11 @@ impl Outbox {
 }
 
 pub(super) async fn report(cx: &Cx, me: Witness) {
-    let (outbox, mut term, mut lag) = (&cx.outbox, None::<Term>, None);
+    let (outbox, mut term) = (&cx.outbox, None::<Term>);
     loop {
         super::await_disk(cx).await;
         outbox.urgent.set(false);
-        let report = compose(cx, me, lag);
+        let report = compose(cx, me);
         let (sent_at, period) = (cx.rt.now(), report.next_in);
         let answer = petition(cx, || Petition::Report(Box::new(report.clone()))).await;
         let heard_by = if let Answer::Noted(term) = answer { Some(term) } else { None };
@@ -72,16 +76,25 @@ pub(super) async fn report(cx: &Cx, me: Witness) {
                 if same_leader { *sent + just_sent.map_or(0, |(.., new)| new.len()) } else { 0 };
         }
         outbox.urgent.set(outbox.urgent.get() || !same_leader && heard_by.is_some());
-        // Were it always a whole period, a process that is stopped periodically could keep in step.
-        let jitter = period.mul_f64((sent_at.as_micros() % 97) as f64 / 400.0);
-        let due = (sent_at + period - jitter).max(cx.rt.now());
+        let due = (sent_at + period).max(cx.rt.now());
         let hurried = outbox.hurried.until(|| outbox.urgent.get().then_some(()));
         cx.rt.within(due - cx.rt.now(), hurried).await;
-        lag = cx.rt.now().checked_sub(due);
     }
 }
 
-fn compose(cx: &Cx, me: Witness, lag: Option<Duration>) -> Report {
+/// Measures how late this process's timers are. After a late one it looks again at once, so a
+/// process that is stopped most of the time is found within a second, and a single pause is not.
+pub(super) async fn feel_pulse(cx: &Cx) {
+    let mut suspicious = false;
+    loop {
+        let pause = if suspicious { PULSE_RECHECK } else { PULSE };
+        let due = cx.rt.now() + pause;
+        cx.rt.sleep(pause).await;
+        suspicious = cx.meter.lagged(cx.rt.now() - due);
+    }
+}
+
+fn compose(cx: &Cx, me: Witness) -> Report {
     let ledger = cx.ledger();
     let busy = ledger.runs.values().any(|run| !run.open.is_empty());
     let period = if busy { BUSY_PERIOD } else { IDLE_PERIOD };
@@ -93,7 +106,7 @@ fn compose(cx: &Cx, me: Witness, lag: Option<Duration>) -> Report {
         disk_works: cx.shelf.failed_write.get().is_none(),
         unreachable: cx.doubts.complaints(cx.rt.now()),
         activity: cx.meter.activity(),
-        usage: cx.meter.sample(lag),
+        usage: cx.meter.sample(),
         counters: *cx.meter.counters.borrow(),
     }
 }

@@ -17,7 +17,7 @@ pub(crate) use catalog::{flushed, restock, rotted, store};
 pub(crate) use load::{cells, copy, parcel};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
-pub(crate) use record::{History, Label};
+pub(crate) use record::{CHAIN_ITERATIONS, History, Label};
 
 use crate::context::Cx;
 use crate::message::Share;

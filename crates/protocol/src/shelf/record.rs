@@ -13,7 +13,7 @@ use crate::{BlockId, Name};
 
 /// A chain ends at every multiple of this, which bounds the cost of decoding and makes each
 /// anchor stand alone.
-const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL / 2;
+pub(crate) const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL / 2;
 
 /// What is known of a record without reading it. A parcel's label is the default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
