@@ -2,9 +2,12 @@
 //!
 //! Following each measurement would move blocks after every report. So, from the root of the tree
 //! down, a block takes a factor of its own only if the measurements within it differ from the
-//! factor that it would inherit by more than their scatter can explain.
+//! factor that it would inherit by more than their scatter can explain. Most of the scatter is
+//! between nodes, not blocks, so all that one node measured in a stretch counts as one witness.
 
 use stratus_grid::Block;
+
+use crate::{NodeId, Plan};
 
 /// In standard errors. Among ten thousand blocks, noise alone seldom reaches it.
 const SIGNIFICANT: f64 = 4.5;
@@ -22,6 +25,7 @@ pub struct Correction {
 
 struct Entry {
     block: Block,
+    runner: Option<NodeId>,
     predicted_ns: f64,
     /// The logarithm of measured over predicted.
     error: f64,
@@ -30,16 +34,17 @@ struct Entry {
 
 impl Correction {
     /// Takes disjoint blocks in key order, each with its predicted and its measured cost.
-    pub fn new(blocks: impl Iterator<Item = (Block, f64, f64)>) -> Correction {
+    pub fn new(blocks: impl Iterator<Item = (Block, f64, f64)>, plan: Option<&Plan>) -> Correction {
         let entry = |(block, predicted_ns, measured_ns): (Block, f64, f64)| Entry {
             block,
+            runner: plan.and_then(|plan| plan.at(block)?.nodes.first().copied()),
             predicted_ns,
             error: libm::log(measured_ns / predicted_ns),
             factor: 1.0,
         };
         let mut entries: Vec<Entry> = blocks.map(entry).collect();
         let mut distances: Vec<f64> =
-            entries.windows(2).map(|pair| (pair[0].error - pair[1].error).abs()).collect();
+            changes(&entries).map(|pair| (pair[0].error - pair[1].error).abs()).collect();
         distances.sort_by(f64::total_cmp);
         if let Some(median) = distances.get(distances.len() / 2) {
             settle(&mut entries, 0.0, median / MEDIAN_DISTANCE);
@@ -59,10 +64,16 @@ impl Correction {
     }
 }
 
+/// Neighbours in key order whose measurements owe nothing to each other.
+fn changes(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
+    entries.windows(2).filter(|pair| pair[0].runner.is_none() || pair[0].runner != pair[1].runner)
+}
+
 fn settle(entries: &mut [Entry], inherited: f64, scatter: f64) {
-    let count = entries.len() as f64;
-    let mean = entries.iter().map(|entry| entry.error).sum::<f64>() / count;
-    let believed = (mean - inherited).abs() > NEGLIGIBLE.max(SIGNIFICANT * scatter / count.sqrt());
+    let witnesses = (changes(entries).count() + 1) as f64;
+    let mean = entries.iter().map(|entry| entry.error).sum::<f64>() / entries.len() as f64;
+    let believed =
+        (mean - inherited).abs() > NEGLIGIBLE.max(SIGNIFICANT * scatter / witnesses.sqrt());
     let error = if believed { mean } else { inherited };
     let [first, last] = [0, entries.len() - 1].map(|index| entries[index].block.first_key().0);
     let Some(turn) = (first ^ last).checked_ilog2() else {

@@ -4,17 +4,18 @@ use stratus_grid::{Block, Grid, Margin, Region};
 
 use crate::correction::Correction;
 use crate::density::Density;
-use crate::{Measurement, Problem};
+use crate::{Measurement, Plan, Problem};
 
-// For the storm's model on one core. Only the ratios matter.
+// Fitted to the storm model's blocks on a running cluster. Only the ratios matter.
 const OBSERVATION_NS: f64 = 50.0;
-const TRANSITION_NS: f64 = 2.0;
+const TRANSITION_NS: f64 = 1.6;
 /// An observation that lies outside a block is read, but emits to few of the block's cells.
-const BORDER_OBSERVATION_NS: f64 = 40.0;
-const BORDER_TRANSITION_NS: f64 = 0.24;
-const CELL_NS: f64 = 12.0;
-const HALO_CELL_NS: f64 = 1.5;
-const BLOCK_NS: f64 = 30_000.0;
+const BORDER_OBSERVATION_NS: f64 = 50.0;
+const BORDER_TRANSITION_NS: f64 = 0.8;
+/// Aggregating it, and then its part of the digest and the coding.
+const CELL_NS: f64 = 32.0;
+const HALO_CELL_NS: f64 = 3.0;
+const BLOCK_NS: f64 = 60_000.0;
 
 /// Enough to place a cut within a few percent of a node's work.
 const DENSITY_LEAVES_PER_NODE: usize = 128;
@@ -59,7 +60,7 @@ impl Costs {
         let density = Density::new(&grid, samples, DENSITY_LEAVES_PER_NODE * nodes.len());
         let correction = Correction::default();
         let mut costs = Costs { grid, reach, halo, density, scales: [1.0; 2], correction };
-        costs.learn(problem.measurements);
+        costs.learn(problem.measurements, problem.previous);
         costs
     }
 
@@ -103,7 +104,7 @@ impl Costs {
 
     /// Fits two numbers to all the measurements, which averages their noise away, and leaves to
     /// the [`Correction`] only what those two cannot explain.
-    fn learn(&mut self, measurements: &[Measurement]) {
+    fn learn(&mut self, measurements: &[Measurement], plan: Option<&Plan>) {
         let mut blocks: Vec<(Block, [f64; 2], f64)> = measurements
             .iter()
             .filter(|measured| measured.cpu_s.is_finite() && measured.cpu_s > 0.0)
@@ -127,6 +128,6 @@ impl Costs {
             });
         }
         let compared = blocks.iter().map(|&(b, terms, ns)| (b, predict(self.scales, terms), ns));
-        self.correction = Correction::new(compared);
+        self.correction = Correction::new(compared, plan);
     }
 }

@@ -27,7 +27,8 @@ impl Crew {
             return Crew::of(problem.nodes.to_vec());
         }
         let assignments = problem.previous.iter().flat_map(|plan| &plan.assignments);
-        let named: BTreeSet<NodeId> = assignments.flat_map(|a| &a.nodes).copied().collect();
+        let named: BTreeSet<NodeId> =
+            assignments.flat_map(|a| a.nodes.iter().chain(&a.shards)).copied().collect();
         let mut ranked = problem.nodes.to_vec();
         ranked.sort_by(|a, b| {
             let serving = |member: &Capacity| named.contains(&member.node);

@@ -33,6 +33,14 @@ pub struct Plan {
     pub assignments: Vec<Assignment>,
 }
 
+impl Plan {
+    /// The assignment that covers the first cell of `block`.
+    pub(crate) fn at(&self, block: Block) -> Option<&Assignment> {
+        let before = |assignment: &Assignment| *assignment.block.keys().end() < block.first_key();
+        self.assignments.get(self.assignments.partition_point(before))
+    }
+}
+
 impl fmt::Display for NodeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "node {}", self.0)

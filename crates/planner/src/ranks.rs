@@ -13,6 +13,8 @@ const RANKS: usize = 4;
 const FLUSH_WEIGHT: f64 = 3.0;
 /// What a copy must gain by leaving the node that has it, for each share of state that it moves.
 const INERTIA: f64 = 0.5;
+/// A share of the state and a share of the copies, with a tenth to spare.
+const MOST_FLUSHED: f64 = 2.2;
 const MOST_ROUNDS: usize = 8;
 
 /// Ranks nodes for each block of `pieces`, which are seated and in key order.
@@ -147,7 +149,10 @@ impl<'a> Holdings<'a> {
         let holder = self.partners[copy.runner][partner];
         let rise = |load: f64, by: f64| by * (2.0 * load + by) / self.crew.speed(holder);
         let moves = !copy.before.iter().take(2).any(|&seat| seat == holder);
-        FLUSH_WEIGHT * rise(self.flushed[holder], copy.state)
+        // One block can be a slow node's whole share, which the squares alone would let pass.
+        let excess = |load: f64| (load / self.crew.speed(holder) - MOST_FLUSHED).max(0.0);
+        let overflow = excess(self.flushed[holder] + copy.state) - excess(self.flushed[holder]);
+        FLUSH_WEIGHT * (rise(self.flushed[holder], copy.state) + overflow)
             + rise(self.inherited[copy.runner][partner], copy.work)
             + if moves { INERTIA * copy.state + 0.1 * copy.work } else { 0.0 }
     }

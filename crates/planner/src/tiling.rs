@@ -215,8 +215,6 @@ impl<'a> Tiler<'a> {
 
     /// The previous plan's assignment for the start of `block`.
     pub fn previous(&self, block: Block) -> Option<&'a Assignment> {
-        let assignments = &self.problem.previous?.assignments;
-        let first = block.first_key();
-        assignments.get(assignments.partition_point(|a| *a.block.keys().end() < first))
+        self.problem.previous?.at(block)
     }
 }

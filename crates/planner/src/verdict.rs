@@ -4,8 +4,9 @@ use crate::Plan;
 use crate::cost::Cost;
 use crate::crew::Crew;
 
-/// The busiest node must gain this much. It is more than the error in the estimates.
-const CLEAR_GAIN: f64 = 1.06;
+/// The busiest node must gain this much. Less is within the error of the estimates, and would not
+/// repay fetching the moved blocks and their observations.
+const CLEAR_GAIN: f64 = 1.1;
 /// A node that has less of its share than this is as good as idle.
 const IDLE: f64 = 0.5;
 
@@ -13,7 +14,6 @@ const IDLE: f64 = 0.5;
 pub struct Outlook {
     work_ns: Vec<f64>,
     flushed_cells: Vec<f64>,
-    blocks: usize,
 }
 
 impl Outlook {
@@ -30,19 +30,21 @@ impl Outlook {
                 flushed_cells[seat] += cells / crew.speed(seat);
             }
         }
-        Outlook { work_ns, flushed_cells, blocks: plan.assignments.len() }
+        Outlook { work_ns, flushed_cells }
     }
 
-    /// Whether to give up `old` for this. A gain of one kind must outweigh a loss of the other,
-    /// or two plans could replace each other for ever.
+    /// Whether to give up `old` for this. Each plan is judged by one number of its own, so that no
+    /// plans can replace each other for ever.
     pub fn clearly_beats(&self, old: &Outlook) -> bool {
+        self.burden() * CLEAR_GAIN < old.burden()
+    }
+
+    /// Among many nodes, one more hardly lightens the busiest; yet it should be given work.
+    fn burden(&self) -> f64 {
         let most = |loads: &[f64]| loads.iter().copied().fold(0.0, f64::max);
-        let work_gain = most(&old.work_ns) / most(&self.work_ns);
-        let gain = work_gain * most(&old.flushed_cells) / most(&self.flushed_cells);
         let idle_ns = IDLE * self.work_ns.iter().sum::<f64>() / self.work_ns.len() as f64;
-        let idle = |outlook: &Outlook| outlook.work_ns.iter().filter(|&&ns| ns < idle_ns).count();
-        let tidier = idle(self) < idle(old) || 3 * self.blocks < 2 * old.blocks;
-        gain > CLEAR_GAIN || tidier && gain > 1.0 / CLEAR_GAIN
+        let idle = self.work_ns.iter().filter(|&&ns| ns < idle_ns).count();
+        most(&self.work_ns) * most(&self.flushed_cells) * libm::cbrt(1.0 + idle as f64)
     }
 }
 

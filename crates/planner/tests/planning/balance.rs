@@ -30,7 +30,7 @@ fn a_thousand_nodes_get_few_blocks_few_partners_and_small_halos() {
     let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
     assert!(figures.work < 1.25 && figures.flushed < 1.25, "{figures:?}");
     assert!(figures.halo < 4.5 && figures.neighbours < 50.0, "{figures:?}");
-    assert!(figures.blocks < 10.0 && figures.total_work_s < 2.5, "{figures:?}");
+    assert!(figures.blocks < 10.0 && figures.total_work_s < 3.8, "{figures:?}");
     assert!(figures.partners < 4.2 && figures.takeover < 0.35, "{figures:?}");
 }
 

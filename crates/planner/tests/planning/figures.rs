@@ -33,7 +33,7 @@ pub fn block_costs_s(plan: &Plan, weather: &Weather) -> Vec<f64> {
     let regions: Vec<Region> = plan.assignments.iter().map(|a| grid.region(a.block)).collect();
     let grown = |region: &Region, by| grid.surroundings(region, [by; 3])[0];
     let fixed_ns = |region: &Region| {
-        30e3 + 10.5 * region.volume() as f64 + 1.5 * grown(region, 3).volume() as f64
+        60e3 + 29.0 * region.volume() as f64 + 3.0 * grown(region, 3).volume() as f64
     };
     let mut costs_ns: Vec<f64> = regions.iter().map(fixed_ns).collect();
     let mut inside = vec![Vec::new(); regions.len()];
@@ -45,7 +45,7 @@ pub fn block_costs_s(plan: &Plan, weather: &Weather) -> Vec<f64> {
         for (other, part) in grid.overlaps(&plan.assignments, |a| a.block, &grown(region, 2)) {
             let seen = inside[other].iter().filter(|&&cell| part.contains(cell)).count();
             costs_ns[index] +=
-                seen as f64 * weather.weight * if other == index { 300.0 } else { 70.0 };
+                seen as f64 * weather.weight * if other == index { 250.0 } else { 150.0 };
         }
     }
     costs_ns.into_iter().map(|ns| ns * 1e-9).collect()

@@ -1,6 +1,6 @@
 //! From one plan to the next: what moves, and when nothing does.
 
-use stratus_planner::{Capacity, MachineId, Measurement, NodeId, Plan, Problem, plan};
+use stratus_planner::{Assignment, Capacity, MachineId, Measurement, NodeId, Plan, Problem, plan};
 
 use crate::figures::{Figures, block_costs_s, moved};
 use crate::weather::{Random, Shape, Weather, nodes};
@@ -60,9 +60,13 @@ fn follow_measurements(count: usize, bias: impl Fn(u32) -> f64) -> (usize, f64) 
     let (mut current, mut changes, mut random) = (next(&weather, &nodes, None), 0, Random(4));
     let mut costs_s = true_costs_s(&current);
     for _ in 0..20 {
-        let blocks = current.assignments.iter().map(|assignment| assignment.block);
-        let noisy = |(block, s)| Measurement { block, cpu_s: s * (0.7 + 0.6 * random.unit()) };
-        let measurements: &Vec<_> = &blocks.zip(costs_s.iter().copied()).map(noisy).collect();
+        // A node that shares its core with another process is slower at all of its blocks.
+        let luck: Vec<f64> = nodes.iter().map(|_| 0.8 + 0.4 * random.unit()).collect();
+        let noisy = |(assignment, cost_s): (&Assignment, &f64)| {
+            let noise = luck[assignment.nodes[0].0 as usize] * (0.95 + 0.1 * random.unit());
+            Measurement { block: assignment.block, cpu_s: cost_s * noise }
+        };
+        let measurements: &Vec<_> = &current.assignments.iter().zip(&costs_s).map(noisy).collect();
         let problem = Problem { measurements, previous: Some(&current), ..weather.problem(&nodes) };
         if let Some(new) = plan(&problem) {
             (costs_s, current, changes) = (true_costs_s(&new), new, changes + 1);
