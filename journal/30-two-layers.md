@@ -7,7 +7,8 @@ Both must be even, and since the storm moves in every cycle, a new plan must mov
 **How it was measured.** `cargo run --release -p stratus-planner --example compare`, on a busy
 32-core Xeon VM. It judges a plan by the observations themselves, not by the planner's samples, at
 300 ns an observation, 70 ns a border observation, 12 ns a cell, 1.5 ns a halo cell and 30 µs a
-block. So these are modelled costs; only the last column is a time. The figures are for a storm's
+block: the guesses of commit 4b51c52, which [31](31-noisy-measurements.md) later corrected. So
+these are modelled costs; only the last column is a time. The figures are for a storm's
 second cycle. *Work* and *flush* are the busiest node over the mean. *Halo* is bytes between nodes
 in an iteration over the observations' bytes, with each block asking for its own. *Moved* is the
 state that changes runner, and *copies* the state whose copy goes to a node that had none.

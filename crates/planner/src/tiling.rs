@@ -192,7 +192,7 @@ impl<'a> Tiler<'a> {
         let mut sharded = Vec::with_capacity(pieces.len());
         for piece in pieces {
             let work = piece.cost.observations_ns / self.share_ns;
-            let worthwhile = piece.cost.observations_ns > 8.0 * piece.cost.shard_ns(usize::MAX);
+            let worthwhile = piece.cost.observations_ns > 4.0 * piece.cost.shard_ns(usize::MAX);
             if !self.problem.divisible || work <= 1.5 * MOST_BLOCK_WORK || !worthwhile {
                 sharded.push(piece);
                 continue;
