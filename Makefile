@@ -8,7 +8,7 @@ SYNC = $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: browser fuzz test lint demo bench soak planted launchers setup
+.PHONY: audit browser fuzz test lint demo bench soak planted launchers setup
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -37,6 +37,10 @@ soak: setup
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) \
 		cargo test --locked -p stratus-consensus --test simulation random_faults
 	$(BIN)/pytest -m soak $(ARGS)
+
+## Check each promise from outside, under load and faults: make audit ARGS="--seed 1 --duration-s 300"
+audit: setup
+	PYTHONPATH=tests $(BIN)/python -m audit $(ARGS)
 
 ## Plant known bugs, one at a time, and require the simulations to catch each.
 planted:

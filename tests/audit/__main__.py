@@ -1,0 +1,62 @@
+"""`make audit`: put a cluster under load and faults, and hold the record against each promise."""
+
+import argparse
+import os
+import random
+import shutil
+import ssl
+import sys
+import tempfile
+from pathlib import Path
+
+from . import record, runs
+from .promises import check
+from .report import report
+
+
+def arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="make audit", description=__doc__)
+    add = parser.add_argument
+    add("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
+    add("--duration-s", type=float, default=300, help="how long the faults go on")
+    add("--nodes", type=int, default=6, help="at least 3")
+    add("--faults", nargs="+", default=[], help="only these, as nemesis.py names them")
+    add("--program", type=Path, default=runs.installed_program(), help="the stratus-node to start")
+    add(
+        "--out",
+        type=Path,
+        help="a new folder for the record and the logs; default: a temporary one",
+    )
+    add("--urls", nargs="+", help="audit these nodes, which someone else runs and faults")
+    add("--token-file", type=Path, help="with --urls; default: the variable STRATUS_TOKEN")
+    add("--ca", type=Path, help="with --urls, the certificate to trust for HTTPS")
+    add("--check", type=Path, metavar="RECORD", help="only check a record that was saved")
+    return parser.parse_args()
+
+
+def main() -> int:
+    args = arguments()
+    if args.check:
+        events = record.load(args.check)
+        return report(events, check(events))
+    folder = args.out or Path(tempfile.mkdtemp(prefix="stratus-audit-"))
+    folder.mkdir(parents=True, exist_ok=True)
+    print(f"Seed {args.seed}. The record and the logs go to {folder}", flush=True)
+    if args.urls:
+        token = args.token_file.read_text() if args.token_file else os.environ["STRATUS_TOKEN"]
+        tls = ssl.create_default_context(cafile=args.ca)
+        events = runs.elsewhere(folder, args.seed, args.duration_s, args.urls, token.strip(), tls)
+    else:
+        events = runs.here(
+            folder, args.seed, args.duration_s, args.program, args.nodes, args.faults
+        )
+    status = report(events, check(events))
+    if status == 0:
+        for disk in folder.glob("127.*/"):
+            if disk.is_dir():
+                shutil.rmtree(disk)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

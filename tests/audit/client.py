@@ -1,0 +1,143 @@
+"""The routes of docs/http.md. Each call is one request to one node, recorded and never retried."""
+
+import http.client
+import json
+import ssl
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+from urllib.parse import urlsplit
+
+import numpy as np
+import zarr
+from zarr.core.buffer.cpu import Buffer
+from zarr.storage import MemoryStore
+
+from . import workload
+from .record import NO_ANSWER, Event, Recorder
+
+
+@dataclass
+class Client:
+    recorder: Recorder
+    urls: Sequence[str]
+    token: str
+    simulation: str
+    tls: ssl.SSLContext | None = None
+    timeout_s: float = 6
+
+    def call(
+        self,
+        kind: str,
+        node: str,
+        route: str,
+        body: bytes | dict[str, Any] | None = None,
+        decode: Callable[[bytes], dict[str, Any]] = json.loads,
+        **sent: Any,
+    ) -> Event:
+        """`route` is a method and a path, in which `$` stands for the simulation."""
+        method, path = route.replace("$", f"/v1/simulations/{self.simulation}").split()
+        payload = json.dumps(body).encode() if isinstance(body, dict) else body
+        start_s = self.recorder.now_s()
+        status, answer = self._exchange(node, method, path, payload)
+        end_s = self.recorder.now_s()
+        got = decode(answer) if status == 200 else {"error": answer.decode(errors="replace")}
+        return self.recorder.add(Event(kind, start_s, end_s, sent, node, status, got))
+
+    def _exchange(self, node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+        url = urlsplit(node)
+        connection = (
+            http.client.HTTPSConnection(url.netloc, timeout=self.timeout_s, context=self.tls)
+            if url.scheme == "https"
+            else http.client.HTTPConnection(url.netloc, timeout=self.timeout_s)
+        )
+        try:
+            connection.request(method, path, body, {"Authorization": f"Bearer {self.token}"})
+            response = connection.getresponse()
+            return response.status, response.read()
+        except (OSError, http.client.HTTPException) as error:
+            return NO_ANSWER, repr(error).encode()
+        finally:
+            connection.close()
+
+    def health(self, node: str) -> Event:
+        return self.call("health", node, "GET /v1/health", decode=lambda _: {})
+
+    def status(self, node: str) -> Event:
+        return self.call("status", node, "GET /v1/status", decode=self._summary)
+
+    def _summary(self, answer: bytes) -> dict[str, Any]:
+        status = json.loads(answer)
+        ours = [s for s in status["simulations"] if f"~{s['id']}" == self.simulation]
+        return {
+            "leader": next((n["url"] for n in status["nodes"] if n["leader"]), None),
+            "voters": [n["url"] for n in status["nodes"] if n["voter"] and n["status"] != "down"],
+            "lacking_copies": status["lacking_copies"],
+            "committed": ours[0]["committed"] if ours else None,
+            "waiting_for": ours[0]["waiting_for"] if ours else None,
+        }
+
+    def describe(self, node: str) -> Event:
+        return self.call("describe", node, "GET $", decode=progress)
+
+    def run(self, node: str, until: int) -> Event:
+        return self.call("run", node, "POST $/run", {"until": until}, progress, until=until)
+
+    def wait(self, node: str, until: int) -> Event:
+        route = f"GET $/wait?until={until}&timeout_s=2"
+        return self.call("wait", node, route, decode=progress, until=until)
+
+    def history(self, node: str) -> Event:
+        return self.call("history", node, "GET $/history")
+
+    def observe(self, node: str, id: str, content: int, spoiled: bool = False) -> Event:
+        route, body = f"POST $/batches/{id}", workload.arrow(content, spoiled)
+        return self.call("observe", node, route, body, id=id, content=content, spoiled=spoiled)
+
+    def tag(self, node: str, name: str, iteration: int) -> Event:
+        body = {"iteration": iteration}
+        return self.call("tag", node, f"PUT $/tags/{name}", body, name=name, iteration=iteration)
+
+    def pin(self, node: str) -> Event:
+        return self.call("pin", node, "POST $/iterations/newest/pin")
+
+    def read(
+        self,
+        node: str,
+        iteration: int,
+        low: Sequence[int] = (0, 0, 0),
+        high: Sequence[int] = workload.SHAPE,
+        field: str | None = None,
+    ) -> Event:
+        query = f"low={','.join(map(str, low))}&high={','.join(map(str, high))}"
+        route = f"GET $/iterations/{iteration}/cells?{query}" + (f"&field={field}" if field else "")
+        sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
+        return self.call(
+            "read", node, route, decode=lambda b: {"cells": workload.fingerprint(b)}, **sent
+        )
+
+    def read_chunk(self, node: str, iteration: int, field: str, cell: Sequence[int]) -> Event:
+        """Reads the Zarr chunk that holds `cell`, and has the stock library decode it."""
+        route = f"GET $/iterations/{iteration}/state.zarr/{field}"
+        metadata = self.call("metadata", node, f"{route}/zarr.json", iteration=iteration)
+        if not metadata.ok:
+            return metadata
+        size = np.array(metadata.got["chunk_grid"]["configuration"]["chunk_shape"])
+        index = np.array(cell) // size
+        low, high = (index * size).tolist(), np.minimum((index + 1) * size, workload.SHAPE).tolist()
+        key = "/".join(["c", *map(str, index)])
+
+        def decode(chunk: bytes) -> dict[str, Any]:
+            files = {"zarr.json": json.dumps(metadata.got).encode(), key: chunk}
+            store = MemoryStore({name: Buffer.from_bytes(data) for name, data in files.items()})
+            cells = np.asarray(zarr.open_array(store)[tuple(map(slice, low, high))])
+            return {"cells": workload.fingerprint(cells.tobytes())}
+
+        sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
+        return self.call("read", node, f"{route}/{key}", decode=decode, zarr=True, **sent)
+
+
+def progress(answer: bytes) -> dict[str, Any]:
+    simulation = json.loads(answer)
+    keys = ("id", "committed", "digest", "until", "oldest", "tags", "failure")
+    return {key: simulation[key] for key in keys}

@@ -1,0 +1,146 @@
+"""Node processes on loopback addresses, and what can be done to one and to its disk."""
+
+import random
+import shutil
+import signal
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+
+from .network import Network
+from .record import Recorder
+
+
+class Node:
+    """Other nodes reach it through the proxy at `port`. It listens on the two ports after that."""
+
+    def __init__(self, program: Path, folder: Path, ip: str, port: int, recorder: Recorder) -> None:
+        self.ip = ip
+        self.url = f"http://{ip}:{port + 2}"
+        self.address = f"{ip}:{port}"
+        self.dir = folder / ip
+        self.log = folder / f"{ip}.log"
+        self.seeds: list[str] = []
+        self._recorder = recorder
+        self._process: subprocess.Popen[bytes] | None = None
+        self._command = [
+            *(str(program), "run", "--dir", str(self.dir), "--cluster", str(folder / "cluster")),
+            *("--listen", f"{ip}:{port + 1}", "--http", f"{ip}:{port + 2}"),
+            *("--advertise", self.address, "--machine", ip, "--threads", "1", "--memory", "1GiB"),
+        ]
+
+    def start(self, disk: str = "own", found: bool = False, room: str = "1GB") -> None:
+        """`disk` says, for the record, what the node comes back with."""
+        how = ["--found"] if found else ["--join", ",".join(self.seeds)]
+        self._recorder.note("start", node=self.url, disk=disk)
+        with self.log.open("a") as log:
+            print(
+                f"--- started at {self._recorder.now_s():.3f} s, disk: {disk}", file=log, flush=True
+            )
+            self._process = subprocess.Popen(
+                [*self._command, *how, "--disk", room], stdout=log, stderr=log
+            )
+
+    def send(self, number: signal.Signals) -> None:
+        if self._process:
+            self._process.send_signal(number)
+
+    def kill(self) -> None:
+        self._note_exit()
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+        self._process = None
+
+    def stop(self, number: signal.Signals, grace_s: float) -> None:
+        """Asks it to stop, and kills it if it takes longer."""
+        if process := self._process:
+            process.send_signal(number)
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(grace_s)
+            process.kill()
+            process.wait()
+        self._process = None
+
+    def revive(self) -> None:
+        """Restarts a node that ended by itself, as a service manager would."""
+        if self._note_exit():
+            self.start()
+
+    def _note_exit(self) -> bool:
+        code = self._process.poll() if self._process else None
+        if code is not None:
+            last_words = self.log.read_text(errors="replace")[-300:]
+            self._recorder.note("exit", node=self.url, code=code, log=last_words)
+        return code is not None
+
+    def wipe(self) -> None:
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def snapshot(self) -> Path:
+        """Copies the disk of the running node at one instant, as a hypervisor would."""
+        assert self._process
+        copy = self.dir.with_name(f"{self.ip}.old")
+        self.send(signal.SIGSTOP)
+        tasks = Path(f"/proc/{self._process.pid}/task")
+        while any(thread_state(task) not in "TZX" for task in tasks.iterdir()):
+            pass
+        subprocess.run(["cp", "-a", "--sparse=always", self.dir, copy], check=True)
+        self.send(signal.SIGCONT)
+        return copy
+
+    def restore(self, copy: Path) -> None:
+        self.wipe()
+        copy.rename(self.dir)
+
+    def flip_bits(self, rng: random.Random) -> None:
+        """In half of the files, one bit in about every fourth page that holds anything."""
+        for path in sorted(self.dir.rglob("*")):
+            if not path.is_file() or rng.random() < 0.5:
+                continue
+            with path.open("r+b") as file:
+                while page := bytearray(file.read(4096)):
+                    if page.count(0) < len(page) and (len(page) < 4096 or rng.random() < 0.25):
+                        page[rng.randrange(len(page))] ^= 1 << rng.randrange(8)
+                        file.seek(-len(page), 1)
+                        file.write(page)
+
+
+def thread_state(task: Path) -> str:
+    try:
+        return (task / "stat").read_text().rpartition(") ")[2][0]
+    except OSError:
+        return "X"
+
+
+def free_ports(ips: list[str]) -> int:
+    """Three in a row, below those that the kernel hands out, so that a restart finds them free."""
+    while True:
+        port = random.SystemRandom().randrange(10_000, 30_000, 3)
+        with suppress(OSError):
+            for ip in ips:
+                for offset in range(3):
+                    socket.create_server((ip, port + offset)).close()
+            return port
+
+
+@contextmanager
+def cluster(
+    program: Path, folder: Path, count: int, recorder: Recorder
+) -> Iterator[tuple[list[Node], Network]]:
+    subprocess.run([program, "init", folder / "cluster"], check=True, capture_output=True)
+    ips = [f"127.0.0.{101 + n}" for n in range(count)]
+    port = free_ports(ips)
+    nodes = [Node(program, folder, ip, port, recorder) for ip in ips]
+    with closing(Network()) as network:
+        try:
+            for node in nodes:
+                network.forward(node.ip, port, port + 1)
+                node.seeds = [other.address for other in nodes if other is not node]
+                node.start(found=node is nodes[0])
+            yield nodes, network
+        finally:
+            for node in nodes:
+                node.kill()

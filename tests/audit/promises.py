@@ -1,0 +1,253 @@
+"""The checker: each promise, as conditions on a record."""
+
+import bisect
+import itertools
+import math
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import Any
+
+from . import arithmetic, workload
+from .record import NO_ANSWER, Event, brief
+
+
+class Promise(Enum):
+    KEPT = "A commit is never lost or changed, and is readable for its retention"
+    EXACT = "Every read is one whole commit, with the reference's bits"
+    ONCE = "A batch counts once an iteration, whole or not at all"
+    DURABLE = "An acknowledged batch is kept, and is in the next iteration to start"
+    REFUSED = "A minority neither acknowledges nor names the newest commit"
+    RESUMES = "Work resumes by itself, and no node ends by itself"
+    CAUGHT_UP = "A node back with an old, empty or damaged disk answers nothing stale"
+    CURRENT = "An answer reflects all that was acknowledged before it was asked for"
+    BOUNDED = "No iteration beyond the highest `until` is opened"
+    ERRORS = "Errors are the documented ones"
+
+
+@dataclass
+class Verdict:
+    checked: Counter[Promise] = field(default_factory=Counter)
+    violations: dict[Promise, list[str]] = field(default_factory=dict)
+
+
+class Highest:
+    """The highest of some values up to any time."""
+
+    def __init__(self, timed: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(timed)
+        self._times_s = [time_s for time_s, _ in ordered]
+        self._values = list(itertools.accumulate((v for _, v in ordered), max, initial=-1))
+
+    def by(self, time_s: float) -> int:
+        return self._values[bisect.bisect_right(self._times_s, time_s)]
+
+
+def commit_seen(event: Event) -> int | None:
+    """The newest iteration that this answer shows to be committed."""
+    if not event.ok:
+        return None
+    if event.kind == "history":
+        return max((commit["iteration"] for commit in event.got["commits"]), default=None)
+    if event.kind in ("read", "metadata", "tag"):
+        return event.sent["iteration"]
+    return event.got.get("committed", event.got.get("iteration"))
+
+
+class Checker:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = sorted(events, key=lambda event: event.end_s)
+        self.verdict = Verdict()
+        self.committed = Highest((e.end_s, k) for e in events if (k := commit_seen(e)) is not None)
+        self.asked = Highest([(0, 0), *((e.start_s, e.sent["until"]) for e in self.of("run"))])
+        self.sends: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(self.of("observe"), key=lambda event: event.start_s):
+            self.sends[event.sent["id"]].append(event)
+        self.batches: dict[str, dict[str, Any]] = {}
+        self.faulted: set[int] = set()
+
+    def of(self, *kinds: str) -> list[Event]:
+        return [event for event in self.events if event.kind in kinds]
+
+    def answered(self, *kinds: str) -> list[Event]:
+        return [event for event in self.of(*kinds) if event.ok]
+
+    def require(self, promise: Promise, holds: object, event: Event, otherwise: str) -> None:
+        self.verdict.checked[promise] += 1
+        if not holds:
+            self.faulted.add(id(event))
+            self.verdict.violations.setdefault(promise, []).append(f"{otherwise}: {brief(event)}")
+
+    def digests_never_change(self) -> None:
+        digests: dict[int, str] = {}
+        for event in self.answered("describe", "run", "wait", "pin", "history"):
+            named = [{"iteration": commit_seen(event), "digest": event.got.get("digest")}]
+            commits = [c for c in event.got.get("commits", named) if c["digest"]]
+            changed = [
+                c for c in commits if digests.setdefault(c["iteration"], c["digest"]) != c["digest"]
+            ]
+            self.require(Promise.KEPT, not changed, event, f"another digest for {changed[:1]}")
+
+    def commits_stay_readable(self) -> None:
+        # Time runs backwards here, to find the oldest commit that a later answer calls the newest.
+        later = Highest(
+            (-e.start_s, 2**32 - k) for e in self.of("describe", "pin") if (k := commit_seen(e))
+        )
+        tagged = {e.sent["iteration"]: e.end_s for e in reversed(self.answered("tag"))}
+        for event in self.of("read", "metadata", "tag"):
+            iteration = event.sent["iteration"]
+            if event.status == 404:
+                early = iteration > self.committed.by(event.start_s)
+                self.require(Promise.KEPT, early, event, "a commit is not found")
+            elif event.status == 410:
+                newest = min(2**32 - later.by(-event.end_s), self.asked.by(event.end_s))
+                held = tagged.get(iteration, math.inf) < event.start_s
+                past = iteration < newest - workload.RETENTION and not held
+                self.require(Promise.KEPT, past, event, f"expired at {newest}, tagged: {held}")
+            elif event.ok:
+                self.verdict.checked[Promise.KEPT] += 1
+
+    def answers_are_current(self) -> None:
+        until = Highest((e.end_s, e.sent["until"]) for e in self.answered("run"))
+        tags = self.answered("tag")
+        for event in self.answered("describe", "pin"):
+            seen, floor = commit_seen(event) or 0, self.committed.by(event.start_s)
+            self.require(Promise.CURRENT, seen >= floor, event, f"{floor} was committed before")
+        for event in self.answered("describe"):
+            floor = until.by(event.start_s)
+            self.require(Promise.CURRENT, event.got["until"] >= floor, event, f"{floor} was asked")
+            lost = {t.sent["name"] for t in tags if t.end_s < event.start_s} - {*event.got["tags"]}
+            self.require(Promise.CURRENT, not lost, event, f"tags {lost} are lost")
+
+    def only_what_was_asked_for_runs(self) -> None:
+        for event in self.events:
+            if (seen := commit_seen(event)) is not None:
+                asked = self.asked.by(event.end_s)
+                self.require(Promise.BOUNDED, seen <= asked, event, f"only {asked} was asked for")
+
+    def each_id_has_one_answer(self) -> None:
+        for event in self.answered("observe", "history"):
+            listed = event.got.get("batches", [event.got])
+            changed = [b for b in listed if self.batches.setdefault(b["id"], b) != b]
+            self.require(Promise.ONCE, not changed, event, f"another answer for {changed[:1]}")
+            distinct = {len({b[key] for b in listed}) for key in ("id", "sequence")}
+            self.require(Promise.ONCE, distinct == {len(listed)}, event, "a batch is listed twice")
+        for name, sends in self.sends.items():
+            taken = {e.sent["content"] for e in sends if e.ok}
+            self.require(Promise.ONCE, len(taken) <= 1, sends[-1], "one id took two contents")
+            for event in sends:
+                if event.status == 409:
+                    rivals = {e.sent["content"] for e in sends} - {event.sent["content"]}
+                    fair = rivals and event.sent["content"] not in taken
+                    self.require(Promise.ONCE, fair, event, "a conflict with itself")
+                if event.sent["spoiled"]:
+                    self.require(Promise.ONCE, name not in self.batches, event, "a bad batch is in")
+
+    def acknowledgments_hold(self) -> None:
+        acks = self.answered("observe")
+        sequences = Highest((e.end_s, e.got["sequence"]) for e in acks)
+        firsts = Highest((e.end_s, e.got["first_iteration"]) for e in acks)
+        owners: dict[int, str] = {}
+        for ack in acks:
+            name, first, sequence = (ack.got[key] for key in ("id", "first_iteration", "sequence"))
+            sent_s = self.sends[name][0].start_s
+            low = max(self.committed.by(sent_s) + 1, firsts.by(sent_s))
+            high = self.asked.by(ack.end_s) + 1
+            self.require(Promise.DURABLE, low <= first <= high, ack, f"not in {low} to {high}")
+            in_turn = sequence > sequences.by(sent_s) and owners.setdefault(sequence, name) == name
+            self.require(Promise.DURABLE, in_turn, ack, "its sequence is out of turn")
+        for event in self.answered("history"):
+            listed = {batch["id"] for batch in event.got["batches"]}
+            lost = {ack.sent["id"] for ack in acks if ack.end_s < event.start_s} - listed
+            self.require(Promise.DURABLE, not lost, event, f"it lacks {sorted(lost)[:5]}")
+
+    def content(self, name: str) -> int:
+        """What a batch holds: what was acknowledged, or else was not refused and has its rows."""
+
+        def likelihood(send: Event) -> tuple[bool, bool, bool]:
+            rows = len(workload.observations(send.sent["content"])["z"])
+            return send.ok, send.status != 409, rows == self.batches[name]["rows"]
+
+        return max(self.sends[name], key=likelihood).sent["content"]
+
+    def bits_are_the_reference(self) -> None:
+        batches = [
+            arithmetic.Batch(batch["first_iteration"], workload.observations(self.content(name)))
+            for name, batch in self.batches.items()
+        ]
+        reads = defaultdict(list)
+        counts: dict[int, dict[float, Event]] = defaultdict(dict)
+        for event in self.answered("read"):
+            reads[event.sent["iteration"]].append(event)
+        for event in self.answered("history"):
+            for commit in event.got["commits"]:
+                counts[commit["iteration"]][commit["statistics"].get("count", 0)] = event
+        for setup in self.of("workload"):
+            initial, until = workload.initial(setup.sent["seed"]), self.committed.by(math.inf)
+            for iteration, state in enumerate(arithmetic.states(initial, batches, until)):
+                rows = sum(len(b.columns["z"]) for b in batches if b.takes_part_in(iteration))
+                for count, event in counts[iteration].items():
+                    why = f"iteration {iteration} triggered {count} observations, not {rows}"
+                    self.require(Promise.ONCE, count == rows, event, why)
+                for event in reads[iteration]:
+                    sent = event.sent
+                    cells = workload.packed(state, sent["low"], sent["high"], sent["field"])
+                    same = event.got["cells"] == workload.fingerprint(cells)
+                    self.require(Promise.EXACT, same, event, "other bits")
+
+    def minorities_refuse(self) -> None:
+        firsts = [sends[0] for sends in self.sends.values() if len(sends) == 1]
+        for cut, event in itertools.product(
+            self.of("stranded"), firsts + self.of("describe", "pin")
+        ):
+            if event.node in cut.sent["nodes"] and cut.start_s < event.start_s < cut.end_s:
+                waited = not event.ok or event.end_s > cut.end_s
+                self.require(Promise.REFUSED, waited, event, "answered with no majority in reach")
+
+    def work_resumes(self) -> None:
+        self.verdict.checked[Promise.RESUMES] += len(self.of("settled"))
+        for event in self.of("stuck", "exit"):
+            self.require(Promise.RESUMES, False, event, event.kind)
+        self.require(Promise.RESUMES, self.of("finished"), self.events[-1], "it never finished")
+        for event in self.answered("describe", "run", "wait"):
+            if event.got["failure"]:
+                self.require(Promise.RESUMES, False, event, "a sound model failed")
+
+    def errors_are_documented(self) -> None:
+        also = {"observe": (409,), "read": (404, 410), "metadata": (404, 410), "tag": (404, 410)}
+        for event in self.events:
+            if event.status not in (None, NO_ANSWER, 200):
+                bad_batch = event.status == 400 and event.sent.get("spoiled")
+                known = event.status in (429, 503, 507, *also.get(event.kind, ())) or bad_batch
+                self.require(Promise.ERRORS, known, event, "an error that the request did not earn")
+
+    def returning_nodes_catch_up(self) -> None:
+        """Goes last, since it also holds those nodes to all the other conditions."""
+        starts = self.of("start")
+        for start in (start for start in starts if start.sent["disk"] != "own"):
+            node, floor = start.sent["node"], self.committed.by(start.start_s)
+            later = (s.start_s for s in starts if s.sent["node"] == node)
+            end_s = min((s for s in later if s > start.start_s), default=math.inf)
+            for event in self.events:
+                if event.node == node and event.ok and start.start_s < event.start_s < end_s:
+                    newest = event.got.get("committed", floor) or 0
+                    fresh = newest >= floor and id(event) not in self.faulted
+                    why = f"back with its {start.sent['disk']} disk after commit {floor}"
+                    self.require(Promise.CAUGHT_UP, fresh, event, why)
+
+
+def check(events: list[Event]) -> Verdict:
+    checker = Checker(events)
+    checker.digests_never_change()
+    checker.commits_stay_readable()
+    checker.answers_are_current()
+    checker.only_what_was_asked_for_runs()
+    checker.each_id_has_one_answer()
+    checker.acknowledgments_hold()
+    checker.bits_are_the_reference()
+    checker.minorities_refuse()
+    checker.work_resumes()
+    checker.errors_are_documented()
+    checker.returning_nodes_catch_up()
+    return checker.verdict

@@ -1,0 +1,31 @@
+"""What `make audit` prints."""
+
+from collections import Counter
+
+from .promises import Promise, Verdict, commit_seen
+from .record import Event
+
+EXAMPLES = 3
+
+
+def report(events: list[Event], verdict: Verdict) -> int:
+    """Returns the exit status."""
+    requests = [event for event in events if event.node]
+    faults = Counter(event.sent["name"] for event in events if event.kind == "fault")
+    leaders = sum(event.sent["leader"] for event in events if event.kind == "victims")
+    batches = {event.sent["id"] for event in requests if event.kind == "observe" and event.ok}
+    commits = max((commit_seen(event) or 0 for event in requests), default=0)
+    print(f"{len(requests)} requests, {len(batches)} batches acknowledged, {commits} commits")
+    print(f"answers (0 is none): {listing(Counter(str(event.status) for event in requests))}")
+    print(f"{faults.total()} faults, {leaders} blows at the leader: {listing(faults)}")
+    print("\n checked  violations  promise")
+    for promise in Promise:
+        violations = verdict.violations.get(promise, [])
+        print(f"{verdict.checked[promise]:8}  {len(violations):10}  {promise.value}")
+    for promise, violations in verdict.violations.items():
+        print(f"\n{promise.value}", *violations[:EXAMPLES], sep="\n  ")
+    return 1 if verdict.violations else 0
+
+
+def listing(counts: Counter[str]) -> str:
+    return ", ".join(f"{name}: {count}" for name, count in sorted(counts.items()))

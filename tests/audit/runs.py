@@ -1,0 +1,61 @@
+"""One run of the audit, from a new simulation to its record."""
+
+import os
+import ssl
+import sysconfig
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from . import record
+from .client import Client
+from .load import Load, StuckError
+from .nemesis import Nemesis
+from .nodes import cluster
+from .record import Event, Recorder
+
+RECORD = "record.jsonl"
+
+
+def installed_program() -> Path:
+    return Path(os.environ.get("STRATUS_NODE") or f"{sysconfig.get_path('scripts')}/stratus-node")
+
+
+@contextmanager
+def recording(folder: Path) -> Iterator[Recorder]:
+    with closing(Recorder(folder / RECORD)) as recorder:
+        try:
+            yield recorder
+        except StuckError as error:
+            recorder.note("stuck", last=str(error))
+
+
+def here(
+    folder: Path, seed: int, duration_s: float, program: Path, count: int, only: Sequence[str] = ()
+) -> list[Event]:
+    """On nodes of its own, with faults of its own."""
+    with recording(folder) as recorder, cluster(program, folder, count, recorder) as (nodes, net):
+        token = (folder / "cluster" / "token").read_text().strip()
+        client = Client(recorder, [node.url for node in nodes], token, "audit")
+        load, nemesis = Load(client, seed), Nemesis(nodes, net, client, seed)
+        nemesis.settle()
+        load.create()
+        with load.running():
+            nemesis.run(duration_s, only)
+        load.finish()
+    return record.load(folder / RECORD)
+
+
+def elsewhere(
+    folder: Path, seed: int, duration_s: float, urls: list[str], token: str, tls: ssl.SSLContext
+) -> list[Event]:
+    """On someone else's nodes. Their faults must be healed soon after `duration_s`."""
+    with recording(folder) as recorder:
+        load = Load(Client(recorder, urls, token, f"audit-{seed}-{time.time_ns()}", tls), seed)
+        load.create()
+        print("The load is running.", flush=True)
+        with load.running():
+            time.sleep(duration_s)
+        load.finish()
+    return record.load(folder / RECORD)
