@@ -75,15 +75,6 @@ impl StateId {
     }
 }
 
-impl ParcelId {
-    /// A number from 0 to 1. Those of one node's parcels are spread evenly.
-    pub(crate) fn scatter(self) -> f64 {
-        let turns = self.serial.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        let start = self.origin.0.wrapping_mul(0x6a09_e667_f3bc_c909);
-        (turns.wrapping_add(start) >> 11) as f64 / (1u64 << 53) as f64
-    }
-}
-
 impl BlockId {
     /// The state that it is a part of.
     pub fn state(self) -> StateId {
@@ -112,4 +103,18 @@ pub enum Name {
     Block(BlockId),
     /// Observations.
     Parcel(ParcelId),
+}
+
+impl Name {
+    /// A number from 0 to 1. Those of neighbouring blocks, or of one node's parcels, are spread
+    /// evenly.
+    pub(crate) fn scatter(self) -> f64 {
+        let (family, member) = match self {
+            Name::Block(id) => (id.sim.0 + u64::from(id.block.depth()), id.block.index()),
+            Name::Parcel(id) => (id.origin.0, id.serial),
+        };
+        let turns = member.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let start = family.wrapping_mul(0x6a09_e667_f3bc_c909);
+        (turns.wrapping_add(start) >> 11) as f64 / (1u64 << 53) as f64
+    }
 }

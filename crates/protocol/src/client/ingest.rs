@@ -202,7 +202,8 @@ fn homes(ledger: &Ledger, me: NodeId, parcel: ParcelId) -> Vec<NodeId> {
     let (all, mine) = ledger.parcels.values().fold((0, 0), |(all, mine), parcel| {
         (all + parcel.holders.len(), mine + usize::from(parcel.holders.contains(&me)))
     });
-    let mut nodes: Vec<_> = ledger.ring(parcel.scatter()).map(|member| member.id).collect();
+    let mut nodes: Vec<_> =
+        ledger.ring(Name::Parcel(parcel).scatter()).map(|member| member.id).collect();
     if mine <= 1 + all * 3 / 2 / nodes.len() {
         nodes.sort_by_key(|&node| node != me);
     }

@@ -44,10 +44,10 @@ pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Out
         let pieces = &ledger.checkpoints[&sim.base].plan().assignments;
         let unknown = || Error::Invalid(format!("the initial state has {} pieces", pieces.len()));
         let assignment = pieces.get(piece).ok_or_else(unknown)?;
-        let ring = ledger.ring(piece as f64 / pieces.len() as f64).map(|member| member.id);
-        let others = ring.filter(|node| !assignment.nodes.contains(node));
-        let nodes = assignment.nodes.iter().copied().chain(others).collect();
-        Ok(Some((sim.definition.clone(), sim.base.block(assignment.block), nodes)))
+        let (id, acting) = (sim.base.block(assignment.block), &assignment.nodes[..2]);
+        let ring = ledger.ring(Name::Block(id).scatter()).map(|member| member.id);
+        let nodes = acting.iter().copied().chain(ring.filter(|node| !acting.contains(node)));
+        Ok(Some((sim.definition.clone(), id, nodes.collect())))
     };
     let Some((definition, id, nodes)) = look(cx, find).await? else { return Ok(Response::Done) };
     let region = definition.grid.region(id.block);

@@ -78,6 +78,10 @@ impl Pace {
         self.nodes.get(&node).is_some_and(|gait| gait.collapsed || gait.stutters)
     }
 
+    pub fn stutters(&self, node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|gait| gait.stutters)
+    }
+
     pub fn load(&self, node: NodeId) -> f64 {
         self.nodes.get(&node).map_or(0.0, |gait| gait.load)
     }

@@ -178,6 +178,10 @@ impl Watch {
             }
             // Were a new leader to serve a probation of its own making, it would hand over at once.
             watched.benched.take_if(|_| is_new && member.address == self.own);
+            // A stutter shows without work, so its end needs no waiting for.
+            watched
+                .benched
+                .take_if(|(cause, _)| *cause == Cause::Slow && self.pace.stutters(member.id));
         }
         self.nodes.retain(|&node, _| ledger.member(node).is_alive());
         if now >= self.usual_delay.1 + Duration::from_secs(1) {

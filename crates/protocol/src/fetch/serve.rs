@@ -171,7 +171,7 @@ async fn outline(cx: &Cx, index: Index, sim: SimId, parcel: ParcelId, count: usi
     cx.when(|ledger| ledger.index >= index || ledger.parcels.contains_key(&parcel)).await;
     let definition = cx.ledger().simulations.get(&sim)?.definition.clone();
     let rows = shelf::parcel(cx, parcel, &definition).await?;
-    Some((Answer::Outline(rows.outline(count, parcel.scatter())), Bytes::new()))
+    Some((Answer::Outline(rows.outline(count, Name::Parcel(parcel).scatter())), Bytes::new()))
 }
 
 async fn keep(cx: &Cx, index: Index, name: Name, label: Label, payload: Bytes) -> Served {

@@ -2,20 +2,14 @@
 
 use std::sync::Arc;
 
-use stratus_planner::NodeId;
-
 use super::{Definition, Holders, Ledger, Member};
 use crate::{Name, StateId};
 
 /// A value that has too few copies.
-pub(crate) struct Need<'a> {
+pub(crate) struct Need {
     pub name: Name,
     pub holders: Holders,
     pub lacking: usize,
-    /// The nodes that the plan ranks for it, which keeps each machine's partners few.
-    ranked: &'a [NodeId],
-    /// Where among the members to look for others, from 0 to 1.
-    place: f64,
 }
 
 impl Ledger {
@@ -50,10 +44,10 @@ impl Ledger {
 
     /// The values that have to last and have too few copies, batches first. A commit that the
     /// next is about to supersede is not worth repairing.
-    pub(crate) fn needs(&self) -> impl Iterator<Item = Need<'_>> {
+    pub(crate) fn needs(&self) -> impl Iterator<Item = Need> {
         let wanted = self.copies_wanted();
         let parcels = self.parcels.iter().filter_map(move |(&id, parcel)| {
-            self.need(Name::Parcel(id), parcel.holders.clone(), wanted, &[], id.scatter())
+            self.need(Name::Parcel(id), parcel.holders.clone(), wanted)
         });
         let states = self.simulations.values().flat_map(move |sim| {
             let is_idle = self.head(sim.id).is_some_and(|(_, run)| run.open.is_empty());
@@ -70,12 +64,12 @@ impl Ledger {
         self.needs().map(|need| need.lacking).sum()
     }
 
-    /// The nodes that should make the lacking copies.
+    /// The nodes that should make the lacking copies. They are scattered over the whole cluster, so
+    /// that rebuilding a disk does not fall on the few partners who have just taken over its work.
     pub(crate) fn repairers(&self, need: &Need) -> Holders {
         let mut all = self.lasting(&need.holders);
         let have = all.len();
-        let ranked = need.ranked.iter().map(|&node| self.member(node));
-        for member in ranked.chain(self.ring(need.place)).filter(|member| member.works()) {
+        for member in self.ring(need.name.scatter()).filter(|member| member.works()) {
             if all.len() == have + need.lacking {
                 break;
             }
@@ -93,26 +87,17 @@ impl Ledger {
         after.iter().chain(before)
     }
 
-    fn needs_of(&self, state: StateId, wanted: usize) -> impl Iterator<Item = Need<'_>> {
+    fn needs_of(&self, state: StateId, wanted: usize) -> impl Iterator<Item = Need> {
         self.checkpoints.get(&state).into_iter().flat_map(move |checkpoint| {
-            let assignments = &checkpoint.plan().assignments;
-            assignments.iter().enumerate().filter_map(move |(position, assignment)| {
-                let (name, holders) = (state.block(assignment.block), checkpoint.holders(position));
-                let place = position as f64 / assignments.len() as f64;
-                self.need(Name::Block(name), holders, wanted, &assignment.nodes, place)
+            let blocks = checkpoint.plan().assignments.iter().zip(checkpoint.all_holders());
+            blocks.filter_map(move |(assignment, holders)| {
+                self.need(Name::Block(state.block(assignment.block)), holders, wanted)
             })
         })
     }
 
-    fn need<'a>(
-        &self,
-        name: Name,
-        holders: Holders,
-        wanted: usize,
-        ranked: &'a [NodeId],
-        place: f64,
-    ) -> Option<Need<'a>> {
+    fn need(&self, name: Name, holders: Holders, wanted: usize) -> Option<Need> {
         let lacking = wanted.saturating_sub(self.lasting(&holders).len());
-        (lacking > 0).then_some(Need { name, holders, lacking, ranked, place })
+        (lacking > 0).then_some(Need { name, holders, lacking })
     }
 }

@@ -78,7 +78,9 @@ async fn copy(cx: &Cx, name: Name) {
     };
     let hopeless =
         |ledger: &Ledger| !ledger.holders(name).iter().any(|&n| ledger.member(n).responds());
-    let fetch = fetch_one(cx, |ledger| ledger.holders(name), || Want::Copy(name, 0), accept);
+    // The last holder is the one least likely to be busy with the block.
+    let sources = |ledger: &Ledger| ledger.holders(name).into_iter().rev().collect();
+    let fetch = fetch_one(cx, sources, || Want::Copy(name, 0), accept);
     if let Some((label, payload)) = unless(cx.when(hopeless), fetch).await {
         shelf::store(cx, name, label, payload);
         shelf::flushed(cx, name).await;
