@@ -54,9 +54,11 @@ impl Budget {
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
-        // Leases are the first thing to give way when a disk is full after all.
-        let is_full = ledger.members.iter().any(|m| m.presence == Presence::Late(Cause::Disk));
-        let left = if is_full { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
+        // When a disk is full after all, leases give way; when several are, so does the window.
+        let full =
+            ledger.members.iter().filter(|m| m.presence == Presence::Late(Cause::Disk)).count();
+        let left = if full > 0 { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
+        let window = if full > 1 + ledger.members.len() / 16 { 1 } else { window };
         Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75 }
     }
 }

@@ -40,6 +40,9 @@ async fn incarnations(cx: &Cx) {
         };
         tracing::info!(node = me.0.0, incarnation = me.1.0, "joined");
         cx.outbox.clear();
+        if cx.shelf.failed_write.get().is_some() {
+            shelf::release_unwanted(cx, false);
+        }
         cx.me.set(Some(me));
         cx.changed.notify();
         let duties = async {

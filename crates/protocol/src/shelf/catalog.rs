@@ -195,12 +195,13 @@ pub(super) fn lose(cx: &Cx, mut name: Name, serial: u64) {
 }
 
 /// Releases every record that the ledger does not want and that no wanted one was coded against.
-pub(super) fn release_unwanted(cx: &Cx) {
+/// Those of open iterations are spared if this incarnation may have given receipts for them.
+pub(crate) fn release_unwanted(cx: &Cx, may_have_promised: bool) {
     let (ledger, mut catalog) = (cx.ledger(), cx.shelf.catalog.borrow_mut());
     let (mut unwanted, mut base) = (Vec::new(), None);
     for (&name, entry) in catalog.entries.iter_mut().rev() {
         let in_flight = match name {
-            Name::Block(id) => ledger.is_open(id.sim, id.iteration),
+            Name::Block(id) => may_have_promised && ledger.is_open(id.sim, id.iteration),
             Name::Parcel(id) => !ledger.keeps(name) && ledger.is_uploading(id),
         };
         if entry.flushed && !in_flight {

@@ -13,7 +13,7 @@ use std::time::Duration;
 use stratus_kernel::{Failure, Totals};
 
 use catalog::Catalog;
-pub(crate) use catalog::{flushed, restock, rotted, store};
+pub(crate) use catalog::{flushed, release_unwanted, restock, rotted, store};
 pub(crate) use load::{cells, copy, parcel};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
@@ -61,7 +61,7 @@ impl Shelf {
 pub(crate) async fn tidy(cx: &Cx) {
     loop {
         let changed = cx.changed.next();
-        catalog::release_unwanted(cx);
+        release_unwanted(cx, true);
         let memory = cx.config.memory_bytes as usize;
         let spare_bytes = (memory / 16).max(SPARE_BYTES).min(memory / 4);
         cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), spare_bytes);
@@ -73,6 +73,18 @@ pub(crate) async fn tidy(cx: &Cx) {
         cx.rt.sleep(Duration::from_millis(5) + Duration::from_micros(5) * records).await;
         cx.rt.within(Duration::from_secs(1), changed).await;
     }
+}
+
+/// Whether this node has records of open iterations in which it no longer has a part.
+fn holds_open_blocks_idly(cx: &Cx) -> bool {
+    let (ledger, Some((me, _))) = (cx.ledger(), cx.me.get()) else { return false };
+    cx.shelf.catalog.borrow().names().any(|name| {
+        let Name::Block(id) = name else { return false };
+        let mut placements =
+            ledger.runs_of(id.sim).filter_map(|(_, run)| run.placement(id.iteration));
+        !ledger.keeps(name)
+            && placements.next().is_some_and(|placement| placement.absent.contains(&me))
+    })
 }
 
 /// After a write has failed, finds out when the disk works again.
@@ -87,6 +99,10 @@ pub(crate) async fn nurse(cx: &Cx) {
         if cx.rt.write(probe).await.is_ok() {
             tracing::info!("the disk works again");
             cx.shelf.failed_write.set(None);
+        } else if holds_open_blocks_idly(cx) {
+            // If disks are full of iterations that cannot commit, nothing else will free them.
+            cx.shelf.broken_promise.set(true);
+            cx.shelf.trouble.notify();
         }
         cx.rt.emit(crate::Effect::Release(NAME.into()));
     }
