@@ -41,6 +41,11 @@ def test_the_tutorial_runs_and_can_be_run_again(tmp_path):
     assert {"tutorial.png", "noon.png", "noon.zarr"} <= {path.name for path in tmp_path.iterdir()}
 
 
+def test_the_readme_runs(tmp_path):
+    run(as_script(DOCS.parent / "README.md"), tmp_path)
+    assert (tmp_path / "readme.png").exists()
+
+
 def test_the_reference_runs(tmp_path):
     run(as_script(DOCS / "reference.md"), tmp_path)
 
