@@ -4,10 +4,13 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Buf;
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm, date_time_ymd,
 };
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
+
+/// The cheapest to verify of the signatures that browsers accept.
+const FOR_BROWSERS: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 /// The cluster's certificate or key cannot be made or used.
 #[derive(Debug, thiserror::Error)]
@@ -40,7 +43,7 @@ pub struct Issued {
 impl Authority {
     /// Makes the identity of a new cluster.
     pub fn generate() -> Result<Self, IdentityError> {
-        let key = new_key()?;
+        let key = KeyPair::generate_for(FOR_BROWSERS).map_err(IdentityError::new)?;
         let mut params = timeless(Vec::new(), "Stratus cluster")?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
@@ -50,10 +53,18 @@ impl Authority {
 
     /// Issues a certificate, with a fresh key, for these host names or IP addresses.
     pub fn issue(&self, names: Vec<String>) -> Result<Issued, IdentityError> {
+        self.issue_with(FOR_BROWSERS, names)
+    }
+
+    pub(crate) fn issue_with(
+        &self,
+        algorithm: &'static SignatureAlgorithm,
+        names: Vec<String>,
+    ) -> Result<Issued, IdentityError> {
         let signer = KeyPair::from_pem(&self.key_pem).map_err(IdentityError::new)?;
         let issuer =
             Issuer::from_ca_cert_pem(&self.certificate_pem, signer).map_err(IdentityError::new)?;
-        let key = new_key()?;
+        let key = KeyPair::generate_for(algorithm).map_err(IdentityError::new)?;
         let mut params = timeless(names, "Stratus node")?;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -72,11 +83,6 @@ impl Authority {
     pub(crate) fn certificate(&self) -> Result<CertificateDer<'static>, IdentityError> {
         CertificateDer::from_pem_slice(self.certificate_pem.as_bytes()).map_err(IdentityError::new)
     }
-}
-
-/// P-256 is the cheapest curve to verify that browsers accept too.
-fn new_key() -> Result<KeyPair, IdentityError> {
-    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(IdentityError::new)
 }
 
 /// Valid at any time that a clock can show, so that a jumping clock cuts no link. Expiry would

@@ -6,15 +6,20 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{Buf, Bytes};
+use rustls::server::Acceptor;
 use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
 use crate::frame::{CallId, Message, Reader};
-use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
+use crate::link::{Endpoint, IDLE_TICKS};
 use crate::outbox::Sent;
 use crate::socket::Socket;
+use crate::tls::CONTROL_NAME;
 use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 
 pub(crate) type Callee = Connection<Ticket>;
@@ -67,16 +72,44 @@ impl Drop for Responder {
 }
 
 impl Callee {
-    /// Hands on questions until the connection ends, then abandons those still open.
-    pub async fn serve(
+    /// Reads a new connection's greeting, and has it served on the runtime that it belongs on.
+    pub async fn welcome(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
         (stream, from): (TcpStream, SocketAddr),
         arrivals: mpsc::Sender<Arrival>,
     ) {
+        let greeted = async {
+            let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
+            let greeting = LazyConfigAcceptor::new(Acceptor::default(), socket);
+            let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
+            let is_control = greeting.client_hello().server_name() == Some(CONTROL_NAME);
+            let runtime = endpoint.runtime(is_control).clone();
+            greeting.io = greeting.io.move_to(&runtime)?;
+            io::Result::Ok((greeting, runtime))
+        };
+        match greeted.await {
+            Ok((greeting, runtime)) => {
+                runtime.spawn(self.serve(endpoint, (Box::new(greeting), from), arrivals));
+            }
+            Err(error) => {
+                let why = error.into();
+                endpoint.report(from, &why);
+                self.end(why);
+            }
+        }
+    }
+
+    /// Hands on questions until the connection ends, then abandons those still open.
+    async fn serve(
+        self: Arc<Self>,
+        endpoint: Arc<Endpoint>,
+        (greeting, from): (Box<StartHandshake<Socket>>, SocketAddr),
+        arrivals: mpsc::Sender<Arrival>,
+    ) {
         let traffic = async {
             // Boxed, so that the task does not keep the handshake's memory for life.
-            let (reading, writing) = match Box::pin(self.accept(&endpoint, stream)).await {
+            let (reading, writing) = match Box::pin(accept(&endpoint, *greeting)).await {
                 Ok(stream) => tokio::io::split(stream),
                 Err(error) => return error,
             };
@@ -90,20 +123,6 @@ impl Callee {
         for ticket in open.into_values() {
             drop(arrivals.send(Arrival::Abandoned(ticket)).await);
         }
-    }
-
-    async fn accept(
-        &self,
-        endpoint: &Endpoint,
-        stream: TcpStream,
-    ) -> io::Result<tokio_rustls::server::TlsStream<Socket>> {
-        let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
-        let handshake = endpoint.tls.acceptor.accept(socket);
-        // Until the handshake ends the peer may be anyone, and must not hold a socket for long.
-        let mut stream =
-            tokio::time::timeout(endpoint.tick * 4 * SILENT_TICKS, handshake).await??;
-        stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);
-        Ok(stream)
     }
 
     async fn read(
@@ -169,4 +188,14 @@ impl Callee {
             self.post(|state| state.outbox.ping());
         }
     }
+}
+
+async fn accept(
+    endpoint: &Endpoint,
+    greeting: StartHandshake<Socket>,
+) -> io::Result<TlsStream<Socket>> {
+    let handshake = greeting.into_stream(endpoint.tls.server.clone());
+    let mut stream = timeout(endpoint.handshake_limit(), handshake).await??;
+    stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);
+    Ok(stream)
 }

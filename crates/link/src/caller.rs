@@ -16,7 +16,8 @@ use crate::frame::{CallId, Message, Reader};
 use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::outbox::Sent;
 use crate::socket::{self, Socket};
-use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+use crate::tls::{CONTROL_NAME, DATA_NAME};
+use crate::{Lane, LinkError, MESSAGE_BYTES_MAX, Payload};
 
 type Outcome = Result<Bytes, LinkError>;
 pub(crate) type Caller = Connection<oneshot::Sender<Outcome>>;
@@ -74,10 +75,10 @@ impl Caller {
     }
 
     /// Connects, carries calls until the connection ends, then fails those still open.
-    pub async fn serve(self: Arc<Self>, endpoint: Arc<Endpoint>, to: SocketAddr) {
+    pub async fn serve(self: Arc<Self>, endpoint: Arc<Endpoint>, to: SocketAddr, lane: Lane) {
         let traffic = async {
             // Boxed, so that the task does not keep the handshake's memory for life.
-            let (reading, writing) = match Box::pin(self.connect(&endpoint, to)).await {
+            let (reading, writing) = match Box::pin(self.connect(&endpoint, to, lane)).await {
                 Ok(stream) => tokio::io::split(stream),
                 Err(error) => return error,
             };
@@ -97,10 +98,13 @@ impl Caller {
         &self,
         endpoint: &Endpoint,
         to: SocketAddr,
+        lane: Lane,
     ) -> io::Result<tokio_rustls::client::TlsStream<Socket>> {
         let stream = socket::connect(endpoint.address.ip(), to).await?;
         let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
-        let mut stream = endpoint.tls.connector.connect(endpoint.tls.name.clone(), socket).await?;
+        let name = if lane == Lane::Control { CONTROL_NAME } else { DATA_NAME };
+        let name = name.try_into().map_err(io::Error::other)?;
+        let mut stream = endpoint.tls.connector.connect(name, socket).await?;
         stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);
         Ok(stream)
     }

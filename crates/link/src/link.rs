@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
@@ -54,12 +55,14 @@ pub struct Config {
     pub wire_version: u32,
     /// How often a quiet callee is pinged. After five such ticks it is [`LinkError::Silent`].
     pub tick: Duration,
+    /// Runs every lane but [`Lane::Control`], if they are not to share its runtime.
+    pub data_runtime: Option<Handle>,
 }
 
 impl Config {
     /// The usual settings, with a tick of one second.
     pub fn new(listen: SocketAddr, authority: Authority, wire_version: u32) -> Self {
-        Self { listen, authority, wire_version, tick: Duration::from_secs(1) }
+        Self { listen, authority, wire_version, tick: Duration::from_secs(1), data_runtime: None }
     }
 }
 
@@ -81,7 +84,9 @@ pub(crate) struct Endpoint {
     pub address: SocketAddr,
     pub tls: Tls,
     pub meter: Arc<Meter>,
-    pub tick: Duration,
+    tick: Duration,
+    control_runtime: Handle,
+    data_runtime: Handle,
     callers: Mutex<HashMap<(SocketAddr, Lane), Arc<Caller>>>,
     callees: Mutex<Vec<Arc<Callee>>>,
     calls: AtomicU64,
@@ -95,14 +100,13 @@ pub struct Link(Arc<Owner>);
 
 struct Owner {
     endpoint: Arc<Endpoint>,
-    runtime: tokio::runtime::Handle,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
 impl Link {
     /// Starts to listen, and returns the link with the queue of what arrives.
     ///
-    /// Must be called within a tokio runtime, which will then run all the link's connections.
+    /// Must be called within a tokio runtime, which will run the control lane.
     pub fn bind(config: &Config) -> io::Result<(Self, mpsc::Receiver<Arrival>)> {
         let tls = Tls::new(&config.authority, config.wire_version).map_err(io::Error::other)?;
         let listener = socket::listen(config.listen)?;
@@ -111,6 +115,8 @@ impl Link {
             tls,
             meter: Arc::default(),
             tick: config.tick,
+            control_runtime: Handle::current(),
+            data_runtime: config.data_runtime.clone().unwrap_or_else(Handle::current),
             callers: Mutex::default(),
             callees: Mutex::default(),
             calls: AtomicU64::new(0),
@@ -118,11 +124,10 @@ impl Link {
             warned_this_tick: AtomicBool::new(false),
         });
         let (sender, arrivals) = mpsc::channel(ARRIVALS_MAX);
-        let runtime = tokio::runtime::Handle::current();
-        let accepting = runtime.spawn(endpoint.clone().accept(listener, sender));
-        let watching = runtime.spawn(endpoint.clone().watch());
+        let accepting = tokio::spawn(endpoint.clone().accept(listener, sender));
+        let watching = tokio::spawn(endpoint.clone().watch());
         let _tasks = [accepting, watching].map(AbortOnDropHandle::new);
-        Ok((Self(Arc::new(Owner { endpoint, runtime, _tasks })), arrivals))
+        Ok((Self(Arc::new(Owner { endpoint, _tasks })), arrivals))
     }
 
     /// The address on which the link listens.
@@ -132,13 +137,14 @@ impl Link {
 
     /// Sends a question at once, whether or not the returned future is being polled.
     pub fn call(&self, to: SocketAddr, lane: Lane, question: impl Into<Payload>) -> Call {
-        let Owner { endpoint, runtime, .. } = &*self.0;
+        let endpoint = &self.0.endpoint;
         let call = CallId(endpoint.calls.fetch_add(1, Relaxed));
         // Held until the call is open, so that a tick cannot close the connection as idle first.
         let mut callers = endpoint.callers.lock();
         if callers.get(&(to, lane)).is_none_or(|caller| caller.state.lock().end.is_some()) {
             let caller = Caller::new();
-            runtime.spawn(caller.clone().serve(endpoint.clone(), to));
+            let runtime = endpoint.runtime(lane == Lane::Control);
+            runtime.spawn(caller.clone().serve(endpoint.clone(), to, lane));
             callers.insert((to, lane), caller);
         }
         callers[&(to, lane)].call(call, question.into())
@@ -165,6 +171,15 @@ impl Drop for Owner {
 }
 
 impl Endpoint {
+    pub fn runtime(&self, is_control: bool) -> &Handle {
+        if is_control { &self.control_runtime } else { &self.data_runtime }
+    }
+
+    /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
+    pub fn handshake_limit(&self) -> Duration {
+        self.tick * 4 * SILENT_TICKS
+    }
+
     pub fn ticket(&self) -> Ticket {
         Ticket(self.tickets.fetch_add(1, Relaxed))
     }
@@ -185,7 +200,7 @@ impl Endpoint {
                 Ok(accepted) => {
                     let callee = Callee::new();
                     self.callees.lock().push(callee.clone());
-                    tokio::spawn(callee.serve(self.clone(), accepted, arrivals.clone()));
+                    tokio::spawn(callee.welcome(self.clone(), accepted, arrivals.clone()));
                 }
                 Err(error) => {
                     self.report(self.address, &error.into());

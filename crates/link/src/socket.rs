@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 
 use crate::frame::FRAME_BYTES_MAX;
 
@@ -83,6 +84,16 @@ impl Socket {
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * FRAME_BYTES_MAX as u32)?;
         Ok(Self { stream, meter, activity, gulp: Vec::new(), consumed: 0 })
+    }
+
+    /// Makes `runtime` the one that is woken when the socket is ready.
+    pub fn move_to(self, runtime: &Handle) -> io::Result<Self> {
+        if runtime.id() == Handle::current().id() {
+            return Ok(self);
+        }
+        let stream = self.stream.into_std()?;
+        let _entered = runtime.enter();
+        Ok(Self { stream: TcpStream::from_std(stream)?, ..self })
     }
 
     fn poll_gulp(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {

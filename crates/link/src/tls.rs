@@ -4,16 +4,17 @@ use std::sync::Arc;
 
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::ServerName;
 use rustls::server::WebPkiClientVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::TlsConnector;
 
 use crate::{Authority, IdentityError};
 
-/// The name in every node's certificate. It proves membership of the cluster, not an address.
-const NODE_NAME: &str = "node.stratus.internal";
+/// The names in every node's certificate, which proves membership of the cluster and no address.
+/// The name that a caller asks for tells the callee what the connection will carry.
+pub(crate) const CONTROL_NAME: &str = "control.stratus.internal";
+pub(crate) const DATA_NAME: &str = "data.stratus.internal";
 
 /// The layout of frames. The handshake compares it, along with the version of their payloads.
 const FRAME_VERSION: u32 = 1;
@@ -29,13 +30,14 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 pub(crate) struct Tls {
     pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
-    pub name: ServerName<'static>,
+    pub server: Arc<ServerConfig>,
 }
 
 impl Tls {
     pub fn new(authority: &Authority, wire_version: u32) -> Result<Self, IdentityError> {
-        let own = authority.issue(vec![NODE_NAME.to_owned()])?;
+        // A large cluster makes 100,000 handshakes in its first iteration, and Ed25519 is cheapest.
+        let own = authority
+            .issue_with(&rcgen::PKCS_ED25519, vec![CONTROL_NAME.into(), DATA_NAME.into()])?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.certificate()?).map_err(IdentityError::new)?;
         let roots = Arc::new(roots);
@@ -62,10 +64,6 @@ impl Tls {
         server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
 
-        Ok(Self {
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
-            name: NODE_NAME.try_into().map_err(IdentityError::new)?,
-        })
+        Ok(Self { connector: Arc::new(client).into(), server: Arc::new(server) })
     }
 }

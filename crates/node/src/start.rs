@@ -100,7 +100,16 @@ fn threads_or_cores(threads: Option<NonZeroUsize>) -> usize {
 pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     machine::raise_file_limit();
     let (store, found, disk_bytes) = open_store(&config)?;
-    let links = stratus_link::Config::new(config.listen, config.authority.clone(), WIRE_VERSION);
+    let mut links =
+        stratus_link::Config::new(config.listen, config.authority.clone(), WIRE_VERSION);
+    if let Some(n) = std::env::var("DATA_NICE").ok().and_then(|s| s.parse::<i32>().ok()) {
+        let rt = Builder::new_current_thread().enable_all().build()?;
+        links.data_runtime = Some(rt.handle().clone());
+        std::thread::Builder::new().name("data".into()).spawn(move || {
+            let _ = rustix::process::nice(n);
+            rt.block_on(std::future::pending::<()>())
+        })?;
+    }
     let (link, arrivals) = Link::bind(&links).map_err(|e| StartError::Listen(config.listen, e))?;
     let address = advertised(config.advertise.as_deref(), link.address())?;
     let seeds = Seeds::load(&config.dir);
