@@ -16,10 +16,10 @@ use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
 use crate::frame::{CallId, Message, Reader};
-use crate::link::{Endpoint, IDLE_TICKS};
+use crate::link::{Desk, Endpoint, IDLE_TICKS};
 use crate::outbox::Sent;
 use crate::socket::Socket;
-use crate::tls::CONTROL_NAME;
+use crate::tls::CONSENSUS_NAME;
 use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 
 pub(crate) type Callee = Connection<Ticket>;
@@ -72,25 +72,23 @@ impl Drop for Responder {
 }
 
 impl Callee {
-    /// Reads a new connection's greeting, and has it served on the runtime that it belongs on.
+    /// Reads a new connection's greeting, and has it served at the desk that it asks for.
     pub async fn welcome(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
         (stream, from): (TcpStream, SocketAddr),
-        arrivals: mpsc::Sender<Arrival>,
     ) {
         let greeted = async {
             let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
             let greeting = LazyConfigAcceptor::new(Acceptor::default(), socket);
             let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
-            let is_control = greeting.client_hello().server_name() == Some(CONTROL_NAME);
-            let runtime = endpoint.runtime(is_control).clone();
-            greeting.io = greeting.io.move_to(&runtime)?;
-            io::Result::Ok((greeting, runtime))
+            let desk = endpoint.desk(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
+            greeting.io = greeting.io.move_to(&desk.runtime)?;
+            io::Result::Ok((Box::new(greeting), desk.clone()))
         };
         match greeted.await {
-            Ok((greeting, runtime)) => {
-                runtime.spawn(self.serve(endpoint, (Box::new(greeting), from), arrivals));
+            Ok((greeting, Desk { runtime, arrivals })) => {
+                runtime.spawn(self.serve(endpoint, (greeting, from), arrivals));
             }
             Err(error) => {
                 let why = error.into();

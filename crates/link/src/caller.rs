@@ -16,7 +16,7 @@ use crate::frame::{CallId, Message, Reader};
 use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::outbox::Sent;
 use crate::socket::{self, Socket};
-use crate::tls::{CONTROL_NAME, DATA_NAME};
+use crate::tls::{CONSENSUS_NAME, NODE_NAME};
 use crate::{Lane, LinkError, MESSAGE_BYTES_MAX, Payload};
 
 type Outcome = Result<Bytes, LinkError>;
@@ -102,7 +102,7 @@ impl Caller {
     ) -> io::Result<tokio_rustls::client::TlsStream<Socket>> {
         let stream = socket::connect(endpoint.address.ip(), to).await?;
         let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
-        let name = if lane == Lane::Control { CONTROL_NAME } else { DATA_NAME };
+        let name = if lane == Lane::Consensus { CONSENSUS_NAME } else { NODE_NAME };
         let name = name.try_into().map_err(io::Error::other)?;
         let mut stream = endpoint.tls.connector.connect(name, socket).await?;
         stream.get_mut().1.set_buffer_limit(TLS_BUFFER_BYTES);

@@ -46,6 +46,6 @@ pub use callee::{Arrival, Responder, Ticket};
 pub use caller::Call;
 pub use error::LinkError;
 pub use frame::MESSAGE_BYTES_MAX;
-pub use link::{Config, Lane, Link, Traffic};
+pub use link::{Config, Desk, Lane, Link, Traffic};
 pub use payload::Payload;
 pub use tls::provider;

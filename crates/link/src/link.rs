@@ -36,12 +36,29 @@ const CALLEES_MAX: usize = 16_384;
 /// Each lane has a TCP connection of its own, so no buffer is shared between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
+    /// Calls between voters, which may have a [`Desk`] of their own.
+    Consensus,
     /// Calls that are small both ways and must not wait.
     Control,
     /// Calls for data that a step or a reader is waiting for.
     Halo,
     /// Calls for data that can take its time.
     Bulk,
+}
+
+/// Where connections are served.
+#[derive(Clone)]
+pub struct Desk {
+    pub(crate) runtime: Handle,
+    pub(crate) arrivals: mpsc::Sender<Arrival>,
+}
+
+impl Desk {
+    /// A desk whose connections run on `runtime`, and the queue of what arrives at it.
+    pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
+        let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
+        (Self { runtime, arrivals }, queue)
+    }
 }
 
 /// How to set up a link.
@@ -55,14 +72,14 @@ pub struct Config {
     pub wire_version: u32,
     /// How often a quiet callee is pinged. After five such ticks it is [`LinkError::Silent`].
     pub tick: Duration,
-    /// Runs every lane but [`Lane::Control`], if they are not to share its runtime.
-    pub data_runtime: Option<Handle>,
+    /// Serves [`Lane::Consensus`] apart, so that it is heard however busy the other lanes are.
+    pub consensus: Option<Desk>,
 }
 
 impl Config {
     /// The usual settings, with a tick of one second.
     pub fn new(listen: SocketAddr, authority: Authority, wire_version: u32) -> Self {
-        Self { listen, authority, wire_version, tick: Duration::from_secs(1), data_runtime: None }
+        Self { listen, authority, wire_version, tick: Duration::from_secs(1), consensus: None }
     }
 }
 
@@ -85,8 +102,8 @@ pub(crate) struct Endpoint {
     pub tls: Tls,
     pub meter: Arc<Meter>,
     tick: Duration,
-    control_runtime: Handle,
-    data_runtime: Handle,
+    desk: Desk,
+    consensus: Option<Desk>,
     callers: Mutex<HashMap<(SocketAddr, Lane), Arc<Caller>>>,
     callees: Mutex<Vec<Arc<Callee>>>,
     calls: AtomicU64,
@@ -106,25 +123,25 @@ struct Owner {
 impl Link {
     /// Starts to listen, and returns the link with the queue of what arrives.
     ///
-    /// Must be called within a tokio runtime, which will run the control lane.
+    /// Must be called within a tokio runtime, which will run the link's connections.
     pub fn bind(config: &Config) -> io::Result<(Self, mpsc::Receiver<Arrival>)> {
         let tls = Tls::new(&config.authority, config.wire_version).map_err(io::Error::other)?;
         let listener = socket::listen(config.listen)?;
+        let (desk, arrivals) = Desk::new(Handle::current());
         let endpoint = Arc::new(Endpoint {
             address: listener.local_addr()?,
             tls,
             meter: Arc::default(),
             tick: config.tick,
-            control_runtime: Handle::current(),
-            data_runtime: config.data_runtime.clone().unwrap_or_else(Handle::current),
+            desk,
+            consensus: config.consensus.clone(),
             callers: Mutex::default(),
             callees: Mutex::default(),
             calls: AtomicU64::new(0),
             tickets: AtomicU64::new(0),
             warned_this_tick: AtomicBool::new(false),
         });
-        let (sender, arrivals) = mpsc::channel(ARRIVALS_MAX);
-        let accepting = tokio::spawn(endpoint.clone().accept(listener, sender));
+        let accepting = tokio::spawn(endpoint.clone().accept(listener));
         let watching = tokio::spawn(endpoint.clone().watch());
         let _tasks = [accepting, watching].map(AbortOnDropHandle::new);
         Ok((Self(Arc::new(Owner { endpoint, _tasks })), arrivals))
@@ -143,7 +160,7 @@ impl Link {
         let mut callers = endpoint.callers.lock();
         if callers.get(&(to, lane)).is_none_or(|caller| caller.state.lock().end.is_some()) {
             let caller = Caller::new();
-            let runtime = endpoint.runtime(lane == Lane::Control);
+            let runtime = &endpoint.desk(lane == Lane::Consensus).runtime;
             runtime.spawn(caller.clone().serve(endpoint.clone(), to, lane));
             callers.insert((to, lane), caller);
         }
@@ -171,8 +188,8 @@ impl Drop for Owner {
 }
 
 impl Endpoint {
-    pub fn runtime(&self, is_control: bool) -> &Handle {
-        if is_control { &self.control_runtime } else { &self.data_runtime }
+    pub fn desk(&self, is_consensus: bool) -> &Desk {
+        self.consensus.as_ref().filter(|_| is_consensus).unwrap_or(&self.desk)
     }
 
     /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
@@ -194,13 +211,13 @@ impl Endpoint {
         }
     }
 
-    async fn accept(self: Arc<Self>, listener: TcpListener, arrivals: mpsc::Sender<Arrival>) {
+    async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
             match listener.accept().await {
                 Ok(accepted) => {
                     let callee = Callee::new();
                     self.callees.lock().push(callee.clone());
-                    tokio::spawn(callee.welcome(self.clone(), accepted, arrivals.clone()));
+                    tokio::spawn(callee.welcome(self.clone(), accepted));
                 }
                 Err(error) => {
                     self.report(self.address, &error.into());

@@ -13,8 +13,8 @@ use crate::{Authority, IdentityError};
 
 /// The names in every node's certificate, which proves membership of the cluster and no address.
 /// The name that a caller asks for tells the callee what the connection will carry.
-pub(crate) const CONTROL_NAME: &str = "control.stratus.internal";
-pub(crate) const DATA_NAME: &str = "data.stratus.internal";
+pub(crate) const CONSENSUS_NAME: &str = "consensus.stratus.internal";
+pub(crate) const NODE_NAME: &str = "node.stratus.internal";
 
 /// The layout of frames. The handshake compares it, along with the version of their payloads.
 const FRAME_VERSION: u32 = 1;
@@ -37,7 +37,7 @@ impl Tls {
     pub fn new(authority: &Authority, wire_version: u32) -> Result<Self, IdentityError> {
         // A large cluster makes 100,000 handshakes in its first iteration, and Ed25519 is cheapest.
         let own = authority
-            .issue_with(&rcgen::PKCS_ED25519, vec![CONTROL_NAME.into(), DATA_NAME.into()])?;
+            .issue_with(&rcgen::PKCS_ED25519, vec![CONSENSUS_NAME.into(), NODE_NAME.into()])?;
         let mut roots = RootCertStore::empty();
         roots.add(authority.certificate()?).map_err(IdentityError::new)?;
         let roots = Arc::new(roots);

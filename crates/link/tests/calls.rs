@@ -3,11 +3,13 @@
 #![allow(clippy::unwrap_used)]
 
 use std::net::SocketAddr;
+use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_link::{Arrival, Authority, Config, Lane, Link, LinkError, Payload, Responder};
+use stratus_link::{Arrival, Authority, Config, Desk, Lane, Link, LinkError, Payload, Responder};
 use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Builder;
 use tokio::sync::mpsc::Receiver;
 use tokio::time::sleep;
 
@@ -163,6 +165,22 @@ async fn an_idle_connection_is_closed_at_both_ends() {
     while caller.traffic().connections + callee.traffic().connections > 0 {
         sleep(QUICK_TICK).await;
     }
+}
+
+#[tokio::test]
+async fn consensus_is_heard_while_the_links_own_thread_is_stuck() {
+    let apart = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (desk, arrivals) = Desk::new(apart.handle().clone());
+    apart.spawn(echo(arrivals));
+    let (caller, callee, others) = pair(&Config { consensus: Some(desk), ..config() });
+    caller.call(callee.address(), Lane::Consensus, vec![1]).await.unwrap();
+
+    let (call, (done, stuck)) =
+        (caller.call(callee.address(), Lane::Consensus, vec![2]), channel());
+    apart.spawn(async move { done.send(call.await) });
+    assert_eq!(stuck.recv().unwrap().unwrap(), [2].as_slice());
+    assert!(others.is_empty());
+    apart.shutdown_background();
 }
 
 async fn refusal(from: &Config, to: SocketAddr) -> String {

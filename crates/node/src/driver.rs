@@ -17,7 +17,7 @@ use crate::handle::{Client, Handle, View};
 use crate::inbox::Mail;
 use crate::peers::Peers;
 use crate::seeds::Seeds;
-use crate::voting;
+use crate::voting::{self, Chamber};
 
 /// The most events taken from one source before the protocol advances, so that none is starved.
 const EVENTS_PER_TURN: usize = 256;
@@ -32,6 +32,7 @@ pub(crate) struct Parts {
     pub mail: mpsc::UnboundedReceiver<Mail>,
     pub seeds: Seeds,
     pub handle: Handle,
+    pub _chamber: Chamber,
 }
 
 /// Runs one node. It is not `Send`: poll it on the thread that started it.

@@ -4,8 +4,9 @@
 //!
 //! | thread | does | priority |
 //! |---|---|---|
-//! | the [`Driver`]'s | the protocol; on a small node also links, consensus and HTTP | normal |
-//! | `io` | links, consensus and HTTP, on a node with many cores | normal |
+//! | the [`Driver`]'s | the protocol; on a small node also links and HTTP | normal |
+//! | `io` | links and HTTP, on a node with many cores | normal |
+//! | `consensus` | voting, and the links between voters | normal |
 //! | `write` | every record that is queued, with one flush | normal |
 //! | `read` | reads and scrubbing | normal |
 //! | `urgent` | short jobs that someone waits for | normal |

@@ -1,45 +1,18 @@
-//! The protocol's questions to and from other nodes, on a link that it shares with consensus.
+//! The protocol's questions to and from other nodes.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::task::{Context, Poll};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use stratus_consensus::Consensus;
 use stratus_link::{Arrival, Link, Payload, Responder};
 use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
 use tokio::sync::mpsc;
 
-/// The first byte of a question says whom it is for.
-#[derive(Clone, Copy)]
-pub(crate) enum Service {
-    Protocol,
-    Consensus,
-}
-
-impl Service {
-    pub fn question(self, parts: impl IntoIterator<Item = Bytes>) -> Payload {
-        let tag: &[u8] = match self {
-            Self::Protocol => b"p",
-            Self::Consensus => b"c",
-        };
-        std::iter::once(Bytes::from_static(tag)).chain(parts).collect()
-    }
-
-    fn take_from(question: &mut Bytes) -> Option<Self> {
-        match question.try_get_u8().ok()? {
-            b'p' => Some(Self::Protocol),
-            b'c' => Some(Self::Consensus),
-            _ => None,
-        }
-    }
-}
-
 pub(crate) struct Peers {
     link: Link,
-    consensus: Consensus,
     arrivals: mpsc::Receiver<Arrival>,
     asked: HashMap<Ticket, Responder>,
     /// Each gives nothing if it was cancelled.
@@ -48,9 +21,9 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(link: Link, arrivals: mpsc::Receiver<Arrival>, consensus: Consensus) -> Self {
+    pub fn new(link: Link, arrivals: mpsc::Receiver<Arrival>) -> Self {
         let (asked, calls, cancels) = Default::default();
-        Self { link, consensus, arrivals, asked, calls, cancels }
+        Self { link, arrivals, asked, calls, cancels }
     }
 
     pub fn ask(&mut self, op: Op, to: SocketAddr, lane: Lane, parts: Vec<Bytes>) {
@@ -59,7 +32,7 @@ impl Peers {
             Lane::Halo => stratus_link::Lane::Halo,
             Lane::Bulk => stratus_link::Lane::Bulk,
         };
-        let (call, cancel) = abortable(self.link.call(to, lane, Service::Protocol.question(parts)));
+        let (call, cancel) = abortable(self.link.call(to, lane, Payload::from_iter(parts)));
         self.cancels.insert(op, cancel);
         self.calls.push(Box::pin(async move {
             Some(Event::Answered { op, result: call.await.ok()?.map_err(|why| verdict(&why)) })
@@ -99,23 +72,15 @@ impl Peers {
     }
 
     fn route(&mut self, arrival: Arrival) -> Option<Event> {
-        let (mut message, responder) = match arrival {
-            Arrival::Question(message, responder) => (message, responder),
-            Arrival::Abandoned(ticket) => {
-                let ticket = Ticket(ticket.0);
-                return self.asked.remove(&ticket).map(|_| Event::Abandoned(ticket));
-            }
-        };
-        match Service::take_from(&mut message)? {
-            Service::Protocol => {
+        match arrival {
+            Arrival::Question(message, responder) => {
                 let ticket = Ticket(responder.ticket().0);
                 self.asked.insert(ticket, responder);
                 Some(Event::Asked { ticket, message })
             }
-            Service::Consensus => {
-                let consensus = self.consensus.clone();
-                tokio::spawn(async move { responder.answer(consensus.handle(message).await) });
-                None
+            Arrival::Abandoned(ticket) => {
+                let ticket = Ticket(ticket.0);
+                self.asked.remove(&ticket).map(|_| Event::Abandoned(ticket))
             }
         }
     }

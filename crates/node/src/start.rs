@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use stratus_consensus::{Consensus, Folder};
+use stratus_consensus::Folder;
 use stratus_link::{Authority, IdentityError, Link};
 use stratus_protocol::{DiskId, Found, Node};
 use stratus_store::{Entry, FileDisk, Store};
@@ -18,7 +18,7 @@ use crate::driver::Parts;
 use crate::inbox::Inbox;
 use crate::peers::Peers;
 use crate::seeds::Seeds;
-use crate::voting::{Replica, Voters};
+use crate::voting::Chamber;
 use crate::{Driver, Handle, machine};
 
 /// The version of the messages between nodes. Raise it with any change to their format.
@@ -100,16 +100,12 @@ fn threads_or_cores(threads: Option<NonZeroUsize>) -> usize {
 pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     machine::raise_file_limit();
     let (store, found, disk_bytes) = open_store(&config)?;
-    let mut links =
-        stratus_link::Config::new(config.listen, config.authority.clone(), WIRE_VERSION);
-    if let Some(n) = std::env::var("DATA_NICE").ok().and_then(|s| s.parse::<i32>().ok()) {
-        let rt = Builder::new_current_thread().enable_all().build()?;
-        links.data_runtime = Some(rt.handle().clone());
-        std::thread::Builder::new().name("data".into()).spawn(move || {
-            let _ = rustix::process::nice(n);
-            rt.block_on(std::future::pending::<()>())
-        })?;
-    }
+    let chamber = Chamber::open()?;
+    let (desk, ballots) = chamber.desk();
+    let links = stratus_link::Config {
+        consensus: Some(desk),
+        ..stratus_link::Config::new(config.listen, config.authority.clone(), WIRE_VERSION)
+    };
     let (link, arrivals) = Link::bind(&links).map_err(|e| StartError::Listen(config.listen, e))?;
     let address = advertised(config.advertise.as_deref(), link.address())?;
     let seeds = Seeds::load(&config.dir);
@@ -134,11 +130,11 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let voting =
         stratus_consensus::Config { address, found: config.found, seeds: protocol.seeds.clone() };
     let (consensus, news) =
-        Consensus::start::<Replica>(voting, Folder::new(&config.dir), Voters(link.clone())).await?;
+        chamber.convene(voting, Folder::new(&config.dir), link.clone(), ballots).await?;
     let (inbox, mail) = Inbox::new();
     let handle = Handle::new(inbox.clone(), link.clone(), consensus.clone());
     let parts = Parts {
-        peers: Peers::new(link, arrivals, consensus.clone()),
+        peers: Peers::new(link, arrivals),
         compute: Compute::new(protocol.threads, inbox.clone()),
         disk: Disk::new(store, inbox)?,
         consensus,
@@ -146,6 +142,7 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
         mail,
         seeds,
         handle: handle.clone(),
+        _chamber: chamber,
     };
     Ok((Driver::new(Node::new(protocol, found), parts), handle))
 }

@@ -1,18 +1,67 @@
-//! Fits consensus to the protocol's log and to the link.
+//! Runs consensus on a thread of its own, fitted to the protocol's log and to the link.
+//!
+//! On a full machine the scheduler starves a thread that is always busy, as a leader's is, and
+//! favours one that seldom is. Heartbeats that queued behind a thousand reports would start an
+//! election, and each election brings the next leader a thousand handshakes.
 
 use std::io;
 use std::net::SocketAddr;
 
 use bytes::Bytes;
-use stratus_consensus::{StateMachine, Transport};
-use stratus_link::{Lane, Link};
+use stratus_consensus::{Config, Consensus, Event as News, Folder, StateMachine, Transport};
+use stratus_link::{Arrival, Desk, Lane, Link};
 use stratus_protocol::{Event, Log, Term};
+use tokio::runtime::{Builder, Handle};
+use tokio::sync::{mpsc, oneshot};
 
-use crate::peers::Service;
+/// The thread, which ends when this is dropped. It sleeps unless the node is a voter.
+pub(crate) struct Chamber {
+    runtime: Handle,
+    _open: oneshot::Sender<()>,
+}
+
+impl Chamber {
+    pub fn open() -> io::Result<Self> {
+        let runtime = Builder::new_current_thread().thread_name("log").enable_all().build()?;
+        let (_open, closed) = oneshot::channel();
+        let chamber = Self { runtime: runtime.handle().clone(), _open };
+        std::thread::Builder::new()
+            .name("consensus".into())
+            .spawn(move || runtime.block_on(closed))?;
+        Ok(chamber)
+    }
+
+    pub fn desk(&self) -> (Desk, mpsc::Receiver<Arrival>) {
+        Desk::new(self.runtime.clone())
+    }
+
+    /// Starts consensus, and has it answer what arrives at [`Self::desk`].
+    pub async fn convene(
+        &self,
+        config: Config,
+        folder: Folder,
+        link: Link,
+        arrivals: mpsc::Receiver<Arrival>,
+    ) -> io::Result<(Consensus, mpsc::Receiver<News>)> {
+        let starting = Consensus::start::<Replica>(config, folder, Voters(link));
+        let (consensus, news) = self.runtime.spawn(starting).await??;
+        self.runtime.spawn(answer(consensus.clone(), arrivals));
+        Ok((consensus, news))
+    }
+}
+
+async fn answer(consensus: Consensus, mut arrivals: mpsc::Receiver<Arrival>) {
+    while let Some(arrival) = arrivals.recv().await {
+        if let Arrival::Question(request, responder) = arrival {
+            let consensus = consensus.clone();
+            tokio::spawn(async move { responder.answer(consensus.handle(request).await) });
+        }
+    }
+}
 
 /// What the voters replicate.
 #[derive(Default)]
-pub(crate) struct Replica(Log);
+struct Replica(Log);
 
 impl StateMachine for Replica {
     fn apply(&mut self, _index: u64, entry: &[u8]) {
@@ -29,18 +78,16 @@ impl StateMachine for Replica {
 }
 
 /// How voters reach each other.
-pub(crate) struct Voters(pub Link);
+struct Voters(Link);
 
 impl Transport for Voters {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
-        let question = Service::Consensus.question([request]);
-        self.0.call(to, Lane::Control, question).await.map_err(io::Error::other)
+        self.0.call(to, Lane::Consensus, request).await.map_err(io::Error::other)
     }
 }
 
 /// News from consensus, as the protocol takes it.
-pub(crate) fn event(news: stratus_consensus::Event) -> Event {
-    use stratus_consensus::Event as News;
+pub(crate) fn event(news: News) -> Event {
     match news {
         News::Leading { term, snapshot, .. } => Event::Leading { term: Term(term), snapshot },
         News::Applied { command, .. } => Event::Applied(command),
