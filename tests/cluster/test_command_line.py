@@ -91,7 +91,7 @@ def test_a_token_works_until_it_is_revoked(cluster):
     assert "token" in command("status", status=1, **grace)
 
 
-def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained(tmp_path):
+def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained_or_removed(tmp_path):
     free, folder, nodes = ports.claim(tmp_path, 8, ()), tmp_path / "cluster", []
     command("init", folder, "--url", f"http://127.0.0.1:{free[4]}")
     try:
@@ -102,7 +102,13 @@ def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained(tmp_path):
             nodes.append(subprocess.Popen([STRATUS, *words]))
         eventually(lambda: "4 up" in command("status", "--cluster", folder))
         assert "draining" in command("drain", "m3", "--cluster", folder)
+        assert nodes[3].wait() == 0
         eventually(lambda: "3 up" in command("status", "--cluster", folder))
+        assert "drain it instead" in command("remove", "m2", "--cluster", folder, status=1)
+        nodes[2].kill()
+        eventually(lambda: "2 up" in command("status", "--cluster", folder))
+        command("remove", "m2", "--cluster", folder)
+        eventually(lambda: "m2" not in command("status", "--cluster", folder))
     finally:
         for node in nodes:
             node.kill()
