@@ -10,8 +10,7 @@ use crate::{Measurement, Plan, Problem};
 const OBSERVATION_NS: f64 = 50.0;
 const TRANSITION_NS: f64 = 1.6;
 /// An observation that lies outside a block is read, but emits to few of the block's cells.
-const BORDER_OBSERVATION_NS: f64 = 50.0;
-const BORDER_TRANSITION_NS: f64 = 0.8;
+const BORDER_SHARE: f64 = 0.6;
 /// Aggregating it, and then its part of the digest and the coding.
 const CELL_NS: f64 = 32.0;
 const HALO_CELL_NS: f64 = 3.0;
@@ -82,9 +81,8 @@ impl Costs {
         let transitions: f64 = (0..3).map(|axis| f64::from(span(axis))).product();
         let cells = region.volume() as f64;
         Cost {
-            observations_ns: inside * (OBSERVATION_NS + transitions * TRANSITION_NS)
-                + (seen - inside).max(0.0)
-                    * (BORDER_OBSERVATION_NS + transitions * BORDER_TRANSITION_NS),
+            observations_ns: (inside + BORDER_SHARE * (seen - inside).max(0.0))
+                * (OBSERVATION_NS + transitions * TRANSITION_NS),
             cells_ns: cells * CELL_NS,
             overhead_ns: (read - cells) * HALO_CELL_NS + BLOCK_NS,
         }

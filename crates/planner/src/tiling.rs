@@ -199,7 +199,7 @@ impl<'a> Tiler<'a> {
             }
             let before = self.previous(piece.block).filter(|a| a.block == piece.block);
             let before = before.map_or(&[][..], |assignment| &assignment.shards);
-            let affordable = piece.cost.observations_ns / (2.0 * piece.cost.shard_ns(usize::MAX));
+            let affordable = piece.cost.observations_ns / (4.0 * piece.cost.shard_ns(usize::MAX));
             let wanted = (work / SHARD_WORK).min(affordable).ceil() as usize;
             // A new number of shards gives every one of them different observations.
             let steady = (wanted * 3 / 4..=wanted * 3 / 2).contains(&before.len());
