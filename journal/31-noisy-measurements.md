@@ -12,8 +12,8 @@ busy machine scatters them, and the busiest of many nodes by noise alone always 
    mean is 4.5 standard errors from the factor above it. The scatter is estimated from the
    measurements themselves, so nothing is tuned to a machine.
 3. A plan has one score: the busiest node's arithmetic, times the busiest node's bytes, times a
-   penalty for idle nodes. A new plan must be 10% better. Testing each part alone let plans replace
-   each other in turn, which a property test found.
+   penalty for idle nodes. A new plan must be 10% better, or 6% before anything is measured. With
+   one score, plans cannot replace each other in turn.
 
 The planner keeps no state, so its caller goes on passing the last measurements after a new plan.
 

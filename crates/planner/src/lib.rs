@@ -75,5 +75,6 @@ pub fn plan(problem: &Problem<'_>) -> Option<Plan> {
     let pieces = runners::seat(&mut tiler, inherited);
     let partners = partners::partners(&crew, problem.previous);
     let plan = Plan { assignments: ranks::rank(&tiler, &pieces, &partners) };
-    old.is_none_or(|old| outlook(&plan, &pieces).clearly_beats(&old)).then_some(plan)
+    let is_measured = !problem.measurements.is_empty();
+    old.is_none_or(|old| outlook(&plan, &pieces).clearly_beats(&old, is_measured)).then_some(plan)
 }

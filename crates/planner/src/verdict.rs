@@ -4,9 +4,10 @@ use crate::Plan;
 use crate::cost::Cost;
 use crate::crew::Crew;
 
-/// The busiest node must gain this much. Less is within the error of the estimates, and would not
-/// repay fetching the moved blocks and their observations.
-const CLEAR_GAIN: f64 = 1.1;
+/// How much better a new plan must be. Less is within the error of the estimates.
+const CLEAR_GAIN: f64 = 1.06;
+/// Once there are measurements the observations are in place, and must move with their blocks.
+const CLEAR_GAIN_MID_CYCLE: f64 = 1.1;
 /// A node that has less of its share than this is as good as idle.
 const IDLE: f64 = 0.5;
 
@@ -35,8 +36,9 @@ impl Outlook {
 
     /// Whether to give up `old` for this. Each plan is judged by one number of its own, so that no
     /// plans can replace each other for ever.
-    pub fn clearly_beats(&self, old: &Outlook) -> bool {
-        self.burden() * CLEAR_GAIN < old.burden()
+    pub fn clearly_beats(&self, old: &Outlook, is_measured: bool) -> bool {
+        let gain = if is_measured { CLEAR_GAIN_MID_CYCLE } else { CLEAR_GAIN };
+        self.burden() * gain < old.burden()
     }
 
     /// Among many nodes, one more hardly lightens the busiest; yet it should be given work.
