@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import json
+import math
 import operator
 import time
 from collections.abc import Iterable, Sequence
@@ -31,7 +32,10 @@ if TYPE_CHECKING:
 #: A wait is renewed this often, which bounds how long a paused node can hide a commit.
 POLL_S = 1
 STALLED_S = 3.0
-LOADING_THREADS = 8
+#: Each piece waits for the log twice, and a large cluster has thousands of small ones. So as many
+#: are sent at once as fit in `LOADING_BYTES`, within these bounds.
+LOADING_THREADS = (8, 128)
+LOADING_BYTES = 32 << 20
 
 
 class Simulation:
@@ -257,6 +261,8 @@ class Simulation:
         index, count = part or (0, 1)
         dtype = cell_dtype(self._description["model"])
         pieces = self._transport.json("GET", f"{self._path}/pieces", kind="pieces")["pieces"]
+        fitting = LOADING_BYTES * len(pieces) // (math.prod(self.shape) * dtype.itemsize)
+        threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
         pieces = [p for p in pieces if not p["loaded"] and p["index"] % count == index]
 
         def send(piece: dict[str, Any]) -> None:
@@ -266,7 +272,7 @@ class Simulation:
             self._transport.send(Request("PUT", path, body, kind="piece"))
 
         with bar(progress, "initial state", len(pieces), " pieces") as shown:
-            for _ in overlapped(send, pieces, LOADING_THREADS):
+            for _ in overlapped(send, pieces, threads):
                 shown.update()
         if part is None:
             self.wait(0, timeout_s=self._transport.timeout_s * PATIENCE)
