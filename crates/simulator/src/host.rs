@@ -69,6 +69,8 @@ pub(crate) struct Process {
     pub leader_hint: Option<SocketAddr>,
     /// The newest entry of the log when it started.
     index_at_start: stratus_protocol::Index,
+    /// It was told of this many hosts when it started.
+    pub seeds: usize,
     /// When it is next to be advanced.
     alarm: Option<Duration>,
 }
@@ -179,6 +181,7 @@ impl World {
             ready: false,
             leader_hint: None,
             index_at_start: self.ledger().index,
+            seeds: self.hosts.len(),
             alarm: None,
         });
         self.wake(id, Duration::ZERO);

@@ -76,6 +76,7 @@ impl World {
             self.add_host(self.hosts.len() + 20);
         }
         self.until("every node is ready or has left", |world| {
+            world.hosts().into_iter().for_each(|host| world.reintroduce(host));
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
@@ -119,6 +120,15 @@ impl World {
                 Ok(()) | Err(Error::NotFound(_) | Error::Expired(_)) => {}
                 Err(error) => Promise::Progress.broken(format_args!("{error:?} after healing")),
             }
+        }
+    }
+
+    /// A node that never got in, and whose every seed has gone for good, needs its operator.
+    fn reintroduce(&mut self, host: crate::HostId) {
+        let Some(process) = self[host].process.as_ref().filter(|it| !it.ready) else { return };
+        if (0..process.seeds).all(|seed| seed == host.0 || self.hosts[seed].retired) {
+            self.kill(host);
+            self.start(host);
         }
     }
 

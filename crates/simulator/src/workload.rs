@@ -102,6 +102,11 @@ impl World {
         };
         let sim = self.ledger().simulations[&id].clone();
         if let Some(load) = self.missing_piece(&sim).filter(|_| !self.one_in(8)) {
+            for _ in 0..self.rng.u32(..40) {
+                self.missing_piece(&sim)
+                    .into_iter()
+                    .for_each(|it| self.persist(it, 3, Box::new(|_, _| {})));
+            }
             return load;
         }
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));

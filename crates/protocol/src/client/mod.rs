@@ -72,16 +72,21 @@ async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
     check_name("simulation's name", &fork.name)?;
     fork.definition = checked(cx, fork.definition).await?;
     let (parent, iteration) = (fork.parent, fork.iteration);
-    log(cx, Command::Sync).await?;
-    if cx.ledger().named(&fork.name).is_none() {
-        read::await_readable(cx, parent, iteration).await?;
+    let command = Command::Fork(Box::new(fork));
+    match log(cx, command.clone()).await {
+        // The ledger has ordered the copies that the commit lacks.
+        Err(Error::Unavailable(_))
+            if cx
+                .ledger()
+                .simulations
+                .get(&parent)
+                .is_some_and(|it| it.forking.contains(&iteration)) =>
+        {
+            read::await_copies(cx, parent, iteration).await?;
+            log(cx, command).await
+        }
+        outcome => outcome,
     }
-    let response = log(cx, Command::Fork(Box::new(fork))).await?;
-    // The fork cannot recompute its first commit, so it is not confirmed until that is safe.
-    if let Response::Simulation(child) = response {
-        read::await_copies(cx, child, iteration).await?;
-    }
-    Ok(response)
 }
 
 /// Refuses a model that no node could run, before it is in the log.

@@ -49,12 +49,11 @@ pub(super) async fn read(
     };
     let _room = cx.intake.admit(cx, region.volume() * cell_bytes)?;
     let parts = loop {
-        let (state, plan) = await_stored(cx, sim, iteration, Some(region)).await?;
+        let (state, plan) = await_stored(cx, sim, iteration, region).await?;
         let mut gather = Gather::new(cx, &definition, (state, &plan), Purpose::Read(field));
         let blocks = gather.add(&[region], None);
         let lost = cx.when(|ledger| {
-            stored(ledger, sim, iteration, Some(region))
-                .is_none_or(|(_, now)| !Arc::ptr_eq(&now, &plan))
+            stored(ledger, sim, iteration, region).is_none_or(|(_, now)| !Arc::ptr_eq(&now, &plan))
         });
         let parts = unless(lost, beside(gather.run(), gather.parts(&blocks)));
         if let Some(parts) = cx.rt.within(PATIENCE, parts).await.ok_or_else(unreachable)? {
@@ -63,11 +62,6 @@ pub(super) async fn read(
     };
     let cells = cx.urgently(move || Cells::assemble(region, cell_bytes, &parts)).await;
     Ok(Response::Cells(cells.bytes().clone()))
-}
-
-/// Waits until all of a commit is on disks that respond, having it recomputed if need be.
-pub(super) async fn await_readable(cx: &Cx, sim: SimId, iteration: Iteration) -> Result<(), Error> {
-    await_stored(cx, sim, iteration, None).await.map(drop)
 }
 
 /// Waits until a commit that has to last has all its copies.
@@ -83,7 +77,7 @@ async fn await_stored(
     cx: &Cx,
     sim: SimId,
     iteration: Iteration,
-    region: Option<Region>,
+    region: Region,
 ) -> Result<(StateId, Arc<Plan>), Error> {
     let pin = Command::Pin { sim, iteration: Some(iteration) };
     loop {
@@ -111,12 +105,11 @@ fn stored(
     ledger: &Ledger,
     sim: SimId,
     iteration: Iteration,
-    region: Option<Region>,
+    region: Region,
 ) -> Option<(StateId, Arc<Plan>)> {
     let sim = ledger.simulations.get(&sim).filter(|sim| sim.committed >= Some(iteration))?;
     let (state, grid) = (sim.state(iteration), sim.definition.grid);
     let checkpoint = ledger.checkpoints.get(&state)?;
-    let region = region.unwrap_or(grid.whole());
     let blocks = grid.overlaps(&checkpoint.plan().assignments, |a| a.block, &region);
     let is_held = |&(position, _): &(usize, Region)| {
         checkpoint.holders(position).iter().any(|&node| ledger.member(node).responds())

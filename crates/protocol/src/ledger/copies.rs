@@ -56,7 +56,14 @@ impl Ledger {
             let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));
             copies.map(|(iteration, wanted)| (sim.state(iteration), wanted))
         });
-        parcels.chain(states.flat_map(|(state, wanted)| self.needs_of(state, wanted)))
+        // A piece that is still on its way in would be claimed by its first holder and copied again.
+        let is_arriving = |need: &Need| {
+            let Name::Block(id) = need.name else { return false };
+            need.holders.is_empty()
+                && self.simulations.get(&id.sim).is_some_and(|it| it.committed.is_none())
+        };
+        let blocks = states.flat_map(|(state, wanted)| self.needs_of(state, wanted));
+        parcels.chain(blocks.filter(move |need| !is_arriving(need)))
     }
 
     /// How many copies are still to be made. At zero, the cluster can stand its next loss.

@@ -59,7 +59,10 @@ impl Ledger {
             Decision::Start { sim, from, replay_to } => self.start_run(sim, from, replay_to),
             Decision::Stop(run) => drop(self.runs.remove(&run)),
             Decision::Unpin(sim, iteration) => {
-                self.simulations.get_mut(&sim).and_then(|sim| sim.pins.remove(&iteration));
+                if let Some(sim) = self.simulations.get_mut(&sim) {
+                    sim.pins.remove(&iteration);
+                    sim.forking.remove(&iteration);
+                }
             }
             Decision::Voters(voters) => self.voters = voters,
         }

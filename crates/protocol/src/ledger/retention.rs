@@ -23,7 +23,7 @@ const LEAST_MEMORY_STATES: u64 = 3;
 impl Simulation {
     /// The commits that must last for their own sake.
     pub fn lasting(&self) -> impl Iterator<Item = Iteration> {
-        self.anchors.iter().chain(self.tags.values()).copied()
+        self.anchors.iter().chain(self.tags.values()).chain(&self.forking).copied()
     }
 
     fn has_expired(&self, iteration: Iteration) -> bool {

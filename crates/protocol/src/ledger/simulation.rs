@@ -90,6 +90,8 @@ pub struct Simulation {
     pub tags: BTreeMap<String, Iteration>,
     /// Commits that readers have leased, with the entry that last renewed each lease.
     pub pins: BTreeMap<Iteration, Index>,
+    /// Those of the leased commits that somebody wants to fork.
+    pub(crate) forking: BTreeSet<Iteration>,
     /// The kept batches, by their first iteration.
     pub(crate) cohorts: BTreeMap<Iteration, Vec<Portion>>,
     pub(crate) next_sequence: u64,
@@ -157,6 +159,7 @@ impl Simulation {
             anchors: BTreeSet::from([base.iteration]),
             tags: BTreeMap::new(),
             pins: BTreeMap::new(),
+            forking: BTreeSet::new(),
             cohorts: BTreeMap::new(),
             next_sequence: 0,
             declared: BTreeMap::new(),
@@ -303,6 +306,12 @@ impl Ledger {
             };
         }
         self.check_fork(parent, &fork)?;
+        // A fork cannot recompute its first commit, so that has all its copies before it begins.
+        if !self.has_copies(base, self.copies_wanted()) {
+            self.pin(fork.parent, Some(from))?;
+            self.simulation_mut(fork.parent)?.forking.insert(from);
+            return Err(Error::Unavailable("the commit is being copied; try again".into()));
+        }
         let id = SimId(self.last_sim.0 + 1);
         let mut child = Simulation::new(id, fork.name, fork.definition, base);
         child.committed = Some(from);
@@ -325,9 +334,6 @@ impl Ledger {
         }
         if let Some(id) = fork.without.iter().find(|&id| !parent.batches.contains_key(id)) {
             return Err(Error::NotFound(format!("{:?} has no batch {id:?}", parent.name)));
-        }
-        if !self.is_readable(parent.state(fork.iteration)) {
-            return Err(Error::Unavailable("the commit is being recomputed; try again".into()));
         }
         self.check_room(new)
     }

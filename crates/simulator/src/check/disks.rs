@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Origin};
-use stratus_protocol::ledger::{Definition, Member, Simulation};
+use stratus_protocol::ledger::{Checkpoint, Definition, Member, Simulation};
 use stratus_protocol::{BlockId, DiskId, Iteration, Name};
 use stratus_store::{Record, SimulatedDisk, Store};
 
@@ -252,13 +252,17 @@ impl World {
     /// Whether all damage has been noticed, and what cannot be recomputed has all its copies again.
     pub fn is_repaired(&mut self) -> bool {
         let (ledger, wanted) = (self.ledger(), self.ledger().copies_wanted());
-        let is_copied = |sim: &Simulation| {
-            sim.committed.is_none()
-                || sim.lasting().all(|k| ledger.has_copies(sim.state(k), wanted))
-        };
         let machines = |holders: &[_]| {
             let staying = holders.iter().map(|&node| ledger.member(node)).filter(|it| !it.draining);
             staying.map(|member| member.machine_id).collect::<BTreeSet<_>>().len()
+        };
+        let is_copied = |sim: &Simulation| {
+            let mut pieces =
+                ledger.checkpoints.get(&sim.base).into_iter().flat_map(Checkpoint::all_holders);
+            match sim.committed {
+                None => pieces.all(|holders| holders.is_empty() || machines(&holders) >= wanted),
+                Some(_) => sim.lasting().all(|k| ledger.has_copies(sim.state(k), wanted)),
+            }
         };
         let is_listed = ledger.simulations.values().all(is_copied)
             && ledger.parcels.values().all(|parcel| machines(&parcel.holders) >= wanted)

@@ -64,8 +64,7 @@ fn one_starved_machine_does_not_count_twice_through_its_shard() {
     each_seed(|seed| {
         for host in (0..3).map(HostId) {
             let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
-            let crowd = scene.rows(1).repeat(8000);
-            scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+            scene.observe_a_crowd();
             scene.world.set_starved(host, true);
             scene.world.run(scene.sim, 3).unwrap();
         }
@@ -201,5 +200,23 @@ fn a_node_that_takes_seconds_over_each_flush_or_step_is_passed_over() {
             // At its pace, these would take far longer than a run is given.
             scene.world.run(scene.sim, 400).unwrap();
         }
+    });
+}
+
+#[test]
+fn a_fork_survives_two_machines_destroyed_the_moment_it_begins() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.run(scene.sim, 7).unwrap();
+        let (state, fork) = (scene.simulation().state(7), scene.fork(7));
+        while scene.world.ledger().named("fork").is_none() {
+            scene.world.call_once(HostId(0), Request::Fork(fork.clone()), SECOND / 1000);
+        }
+        for node in scene.world.ledger().checkpoints[&state].holders(0).into_iter().take(2) {
+            scene.world.destroy(scene.host_of(node));
+        }
+        scene.world.call(Request::Delete { sim: scene.sim }).unwrap();
+        let child = scene.world.ledger().named("fork").unwrap().id;
+        scene.world.run(child, 9).unwrap();
     });
 }

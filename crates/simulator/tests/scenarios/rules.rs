@@ -10,8 +10,7 @@ use stratus_simulator::{HostId, Slowness};
 fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |it| it.model.lifetime = Some(4));
-        let crowd = scene.rows(1).repeat(8000);
-        scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+        scene.observe_a_crowd();
         scene.start_running(4);
         let plan = scene.head().open[0].plan.clone();
         let divided = plan.assignments.iter().find(|it| it.shards.len() > 1).unwrap();

@@ -93,6 +93,12 @@ impl Scene {
         self.world.observe(self.sim, id, rows).unwrap()
     }
 
+    /// So many observations at one point that the planner divides them among nodes.
+    pub fn observe_a_crowd(&mut self) {
+        let rows = self.rows(1).repeat(20_000);
+        self.world.observe(self.sim, "crowd", rows).unwrap();
+    }
+
     /// Returns as soon as an iteration is open.
     pub fn start_running(&mut self, until: Iteration) {
         let sim = self.sim;
