@@ -47,6 +47,7 @@ class Day:
         self._args, self._storm, self._crew, self._site = args, storm, crew, site
         self._saboteur = Saboteur(site, crew)
         self._clocks: list[tuple[float, float]] = []
+        self._sampled: list[check.Step] = []
         self._slow_node, self._unlucky_node = map(
             int, np.random.default_rng(storm.seed).integers(args.nodes, size=2)
         )
@@ -147,10 +148,7 @@ class Day:
         timing.cycle_s = timing.elapsed_s()
         followed.result()
         timing.faults += inflicted.result()
-        if sampled is not None:
-            self.record.steps += sampled.result() or check.steps(
-                self._storm, cycle, sim.read(until - 1), sim.read(until)
-            )
+        self._sampled = (sampled.result() if sampled else None) or []
 
     def _follow(self, before: int, timing: figures.Timing) -> None:
         """Notes each commit. This can fall behind, so it does not hold the clock."""
@@ -161,7 +159,13 @@ class Day:
                 job.say(f"iteration {iteration} at {timing.commits_s[-1]:.1f} s")
 
     def _keep_answer(self, cycle: int) -> None:
-        state = self._sim.read((cycle + 1) * job.ITERATIONS)
+        until = (cycle + 1) * job.ITERATIONS
+        state = self._sim.read(until)
+        if self._args.check == "windows":
+            # Reading a superseded commit replays the cycle, so it comes after the counters.
+            self.record.steps += self._sampled or check.steps(
+                self._storm, cycle, self._sim.read(until - 1), state
+            )
         if self._args.check == "whole":
             self.record.digests.append(job.digest(check.read(state, Box.whole(self._storm.shape))))
         elif cycle == 0:
