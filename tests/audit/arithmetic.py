@@ -21,11 +21,13 @@ class Batch:
         return self.first_iteration <= iteration < self.first_iteration + LIFETIME
 
 
-def states(initial: Columns, batches: Sequence[Batch], until: int) -> Iterator[Columns]:
-    """The states of iterations 0 to `until`."""
+def states(
+    initial: Columns, batches: Sequence[Batch], until: int, since: int = 0
+) -> Iterator[Columns]:
+    """The states of iterations `since` to `until`."""
     state = initial
     yield state
-    for iteration in range(1, until + 1):
+    for iteration in range(since + 1, until + 1):
         live = [batch.columns for batch in batches if batch.takes_part_in(iteration)]
         state = step(state, live)
         yield state

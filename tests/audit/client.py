@@ -25,6 +25,7 @@ class Client:
     simulation: str
     tls: ssl.SSLContext | None = None
     timeout_s: float = 6
+    fork_name: str | None = None
 
     def call(
         self,
@@ -42,6 +43,8 @@ class Client:
         status, answer = self._exchange(node, method, path, payload)
         end_s = self.recorder.now_s()
         got = decode(answer) if status == 200 else {"error": answer.decode(errors="replace")}
+        if self.fork_name:
+            kind, sent = f"fork_{kind}", {**sent, "name": self.fork_name}
         return self.recorder.add(Event(kind, start_s, end_s, sent, node, status, got))
 
     def _exchange(self, node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
@@ -97,6 +100,10 @@ class Client:
     def tag(self, node: str, name: str, iteration: int) -> Event:
         body = {"iteration": iteration}
         return self.call("tag", node, f"PUT $/tags/{name}", body, name=name, iteration=iteration)
+
+    def fork(self, node: str, name: str, base: int, without: list[str]) -> Event:
+        body: dict[str, Any] = {"name": name, "iteration": base, "without": without}
+        return self.call("fork", node, "POST $/fork", body, progress, **body)
 
     def pin(self, node: str) -> Event:
         return self.call("pin", node, "POST $/iterations/newest/pin")

@@ -1,4 +1,4 @@
-"""The load: senders, a runner, readers, and a prober that stays with each node come what may."""
+"""The load: senders and readers that roam, and a runner and a prober that stay with each node."""
 
 import itertools
 import random
@@ -19,6 +19,7 @@ from .record import Event, brief
 
 SENDERS = 4
 READERS = 4
+QUESTIONS = 150
 # Turns a hang into a violation. It is no claim about speed.
 PATIENCE_S = 180
 
@@ -37,6 +38,7 @@ class Load:
         self.acknowledged: list[tuple[str, int]] = []
         self._numbers = itertools.count()
         self._stop = threading.Event()
+        self._questions = ThreadPoolExecutor(QUESTIONS)
 
     def insist(
         self, request: Callable[[str], Event], enough: Callable[[Event], bool] = bool
@@ -66,16 +68,36 @@ class Load:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        turns = [self._send] * SENDERS + [self._read] * READERS + [self._advance] * 2
-        turns += [self._look_back, *(partial(self._probe, node) for node in self.client.urls)]
+        turns = [self._send] * SENDERS + [self._read] * READERS
+        turns += [self._look_back, self._fork]
+        # With a runner for each node, iterations go on while some nodes hang.
+        for node in self.client.urls:
+            turns += [partial(self._probe, node), partial(self._advance, node)]
         with ThreadPoolExecutor(len(turns)) as pool:
             loops = [pool.submit(self._repeat, turn, n) for n, turn in enumerate(turns)]
             try:
                 yield
             finally:
                 self._stop.set()
+                self._questions.shutdown()
         for loop in loops:
             loop.result()
+
+    def question(self, node: str) -> None:
+        """Asks what only a majority may answer, and does not wait."""
+        number = next(self._numbers)
+        self._questions.submit(self.client.observe, node, f"b{number}", number)
+        self._questions.submit(self.client.describe, node)
+        self._questions.submit(self.client.pin, node)
+
+    def await_progress(self) -> None:
+        """Until a new batch is acknowledged, has had ten commits, and the newest is read."""
+        start_s, number = self.client.recorder.now_s(), next(self._numbers)
+        ack = self.insist(partial(self.client.observe, id=f"b{number}", content=number))
+        until = ack.got["first_iteration"] + 10
+        self.insist(self.client.describe, lambda event: event.got["committed"] >= until)
+        self.insist(lambda node: self.client.read(node, self.newest))
+        self.client.recorder.note("went_on", start_s)
 
     def finish(self) -> None:
         """With every fault healed: new work must commit, and all that is kept must be readable."""
@@ -131,11 +153,12 @@ class Load:
         with ThreadPoolExecutor(len(contents)) as pool:
             list(pool.map(self.client.observe, nodes, [id] * len(contents), contents))
 
-    def _advance(self, rng: random.Random) -> None:
+    def _advance(self, node: str, rng: random.Random) -> None:
+        self._stop.wait(rng.uniform(0, 0.1) * len(self.client.urls))
         until = self.newest + rng.choice([1, 2, 3, 8])
         self.until = max(self.until, until)
-        self._saw(self.client.run(self._any(rng), until))
-        self._saw(self.client.wait(self._any(rng), until))
+        self._saw(self.client.run(node, until))
+        self._saw(self.client.wait(node, until))
 
     def _read(self, rng: random.Random) -> None:
         draw = rng.random()
@@ -162,6 +185,42 @@ class Load:
         iteration = max(0, self.newest - rng.choice([0, 0, 5]))
         if rng.random() < 0.15 and self.client.tag(self._any(rng), f"t{iteration}", iteration).ok:
             self.tagged.append(iteration)
+
+    def _fork(self, rng: random.Random) -> None:
+        """Forks a recent commit without some batches, runs and reads the fork, and deletes it."""
+        if self._stop.wait(3) or not self.acknowledged:
+            return
+        name = f"fork{self.client.simulation.replace('~', '-')}-{next(self._numbers)}"
+        base = max(0, self.newest - rng.choice([0, 0, 2, 30]))
+        without = sorted({rng.choice(self.acknowledged[-100:])[0] for _ in range(3)})
+        made = self._try(rng, partial(self.client.fork, name=name, base=base, without=without))
+        if not made:
+            return
+        fork, until = (
+            replace(self.client, simulation=f"~{made.got['id']}", fork_name=name),
+            base + 3,
+        )
+        self._try(rng, partial(fork.run, until=until))
+        self._try(rng, partial(fork.wait, until=until), lambda e: e.got["committed"] == until)
+        if self._try(rng, fork.history):
+            for iteration in (until, base):
+                self._try(rng, partial(fork.read, iteration=iteration))
+        self._try(rng, lambda node: fork.call("delete", node, "DELETE $"))
+
+    def _try(
+        self,
+        rng: random.Random,
+        request: Callable[[str], Event],
+        enough: Callable[[Event], bool] = bool,
+    ) -> Event | None:
+        """Until it is answered or refused, or the load stops."""
+        while not self._stop.wait(0.1):
+            event = request(self._any(rng))
+            if event.ok and enough(event):
+                return event
+            if event.status in (400, 404, 409, 410):
+                break
+        return None
 
     def _probe(self, node: str, rng: random.Random) -> None:
         draw = rng.random()

@@ -7,22 +7,21 @@ waits until the cluster says that it can stand its next loss.
 import random
 import signal
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
 
-from .client import Client
-from .load import PATIENCE_S, StuckError
+from .load import PATIENCE_S, Load, StuckError
 from .network import Direction, Network
 from .nodes import Node
 from .record import brief
 
 
 class Nemesis:
-    def __init__(self, nodes: list[Node], network: Network, client: Client, seed: int) -> None:
+    def __init__(self, nodes: list[Node], network: Network, load: Load, seed: int) -> None:
         self.nodes = nodes
         self.network = network
-        self.client = client
-        self.recorder = client.recorder
+        self.load = load
+        self.client = load.client
+        self.recorder = load.client.recorder
         self.rng = random.Random(seed)
         self.leader = nodes[0]
         self.voters = nodes[:5]
@@ -38,9 +37,11 @@ class Nemesis:
                 self.stutter,
             ),
             *(self.cut_minority, self.cut_one_way, self.cut_pair, self.cut_flapping),
-            *(self.wipe, self.roll_back, self.flip_bits, self.fill_disk),
+            *(self.wipe, self.roll_back, self.flip_bits, self.swap_disk, self.fill_disk),
             *(self.wipe_and_kill_all, self.roll_back_and_kill_all, self.roll_back_behind_cut),
         ]
+        faults += [self.lasting_kill, self.lasting_pause, self.lasting_cut, self.lasting_cut_pair]
+        faults += [self.lasting_wipe, self.lasting_full_disk, self.fill_all_disks]
         if len(self.nodes) >= 5:
             faults.append(self.wipe_two)
         return {fault.__name__: fault for fault in faults}
@@ -103,11 +104,13 @@ class Nemesis:
     def _linger(self, least_s: float = 0.5, most_s: float = 7) -> None:
         time.sleep(self.rng.uniform(least_s, most_s))
 
-    @contextmanager
-    def _stranded(self, nodes: list[Node]) -> Iterator[None]:
-        """Notes a time in which these nodes could reach no majority of the voters."""
+    def _question(self, nodes: list[Node], least_s: float, most_s: float) -> None:
+        """Puts questions to nodes that can reach no majority of the voters, and notes when."""
         start_s = self.recorder.now_s()
-        yield
+        for _ in range(int(self.rng.uniform(least_s, most_s) / 0.25)):
+            for node in nodes:
+                self.load.question(node.url)
+            time.sleep(0.25)
         self.recorder.note("stranded", start_s, nodes=[node.url for node in nodes])
 
     def _around(self, side: list[Node]) -> list[Direction]:
@@ -143,8 +146,7 @@ class Nemesis:
         spared = self._victims(1)
         others = [node for node in self.nodes if node not in spared]
         self._kill(others)
-        with self._stranded(spared):
-            self._linger(2, 5)
+        self._question(spared, 2, 5)
         self._start(others)
 
     def drain(self) -> None:
@@ -174,8 +176,7 @@ class Nemesis:
         self.settle()
         side = self._victims()
         self.network.cut(self._around(side))
-        with self._stranded(side):
-            self._linger(3, 9)
+        self._question(side, 3, 9)
         self._heal()
 
     def cut_one_way(self) -> None:
@@ -205,6 +206,62 @@ class Nemesis:
         node.kill()
         node.start()
 
+    def fill_all_disks(self) -> None:
+        self._kill(self.nodes)
+        for node in self.nodes:
+            node.start(room="1MB")
+        self._linger(3)
+        self.kill_all()
+
+    def lasting_kill(self) -> None:
+        """A lasting fault is healed only once work has gone on in spite of it."""
+        self.settle()
+        self._kill(victims := self._victims())
+        self.load.await_progress()
+        self._start(victims)
+
+    def lasting_wipe(self) -> None:
+        """They come back before, during or after the repair, which starts at about 10 s."""
+        self.settle()
+        self._kill(victims := self._victims())
+        for node in victims:
+            node.wipe()
+        self.load.await_progress()
+        self._linger(5, 14)
+        self._start(victims, victims, "empty")
+
+    def lasting_pause(self) -> None:
+        self.settle()
+        for node in (victims := self._victims()):
+            node.send(signal.SIGSTOP)
+        self.load.await_progress()
+        for node in victims:
+            node.send(signal.SIGCONT)
+
+    def lasting_cut(self) -> None:
+        self.settle()
+        side, ends = self._victims(), self.rng.choice([[0], [1], [0, 1]])
+        ips = [node.ip for node in side]
+        self.network.cut(d for d in self._around(side) if any(d[end] in ips for end in ends))
+        self.load.await_progress()
+        self._heal()
+
+    def lasting_cut_pair(self) -> None:
+        self.settle()
+        a, b = self._victims(2)
+        self.network.cut([(a.ip, b.ip), (b.ip, a.ip)])
+        self.load.await_progress()
+        self._heal()
+
+    def lasting_full_disk(self) -> None:
+        self.settle()
+        (node,) = self._victims(1)
+        node.kill()
+        node.start(room="1MB")
+        self.load.await_progress()
+        node.kill()
+        node.start()
+
     def _harm(self, count: int, disk: str, harm: Callable[[Node], None], everyone: bool) -> None:
         self.settle()
         victims = self._victims(count)
@@ -223,6 +280,16 @@ class Nemesis:
 
     def wipe_and_kill_all(self) -> None:
         self._harm(1, "empty", Node.wipe, everyone=True)
+
+    def swap_disk(self) -> None:
+        """The node must refuse another cluster's disk, and join once it has an empty one."""
+
+        def swap(node: Node) -> None:
+            node.take_foreign_disk()
+            node.start_in_vain(PATIENCE_S)
+            node.wipe()
+
+        self._harm(1, "empty", swap, everyone=False)
 
     def flip_bits(self) -> None:
         rng = random.Random(self.rng.random())

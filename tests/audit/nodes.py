@@ -1,10 +1,12 @@
 """Node processes on loopback addresses, and what can be done to one and to its disk."""
 
+import hashlib
 import random
 import shutil
 import signal
 import socket
 import subprocess
+import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
@@ -94,6 +96,36 @@ class Node:
     def restore(self, copy: Path) -> None:
         self.wipe()
         copy.rename(self.dir)
+
+    def take_foreign_disk(self) -> None:
+        """Lets it found another cluster, on a disk that it then keeps."""
+        self.wipe()
+        other = self.dir.with_name("other-cluster")
+        subprocess.run([self._command[0], "init", other], check=True, capture_output=True)
+        command = [*self._command[:4], "--cluster", str(other), "--found", "--disk", "1GB"]
+        command += ["--listen", f"{self.ip}:0", "--http", f"{self.ip}:0"]
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as founder:
+            while founder.poll() is None and not (self.dir / "raft.redb").exists():
+                time.sleep(0.1)
+            with suppress(subprocess.TimeoutExpired):
+                founder.wait(2)
+            founder.kill()
+
+    def start_in_vain(self, patience_s: float) -> None:
+        """Notes whether it refuses to start, and whether it leaves its folder as it was."""
+        before = self._files()
+        self.start("foreign")
+        assert self._process
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(patience_s)
+        refused = bool(self._process.poll())
+        self.stop(signal.SIGKILL, 0)
+        untouched = self._files() == before
+        self._recorder.note("foreign", node=self.url, refused=refused, untouched=untouched)
+
+    def _files(self) -> dict[Path, bytes]:
+        files = (path for path in self.dir.rglob("*") if path.is_file())
+        return {path: hashlib.sha256(path.read_bytes()).digest() for path in files}
 
     def flip_bits(self, rng: random.Random) -> None:
         """In half of the files, one bit in about every fourth page that holds anything."""

@@ -20,9 +20,10 @@ class Promise(Enum):
     DURABLE = "An acknowledged batch is kept, and is in the next iteration to start"
     REFUSED = "A minority neither acknowledges nor names the newest commit"
     RESUMES = "Work resumes by itself, and no node ends by itself"
-    CAUGHT_UP = "A node back with an old, empty or damaged disk answers nothing stale"
+    CAUGHT_UP = "A node back with an old, empty, damaged or foreign disk answers nothing stale"
     CURRENT = "An answer reflects all that was acknowledged before it was asked for"
     BOUNDED = "No iteration beyond the highest `until` is opened"
+    FORKED = "A fork goes on from its commit with the other live batches"
     ERRORS = "Errors are the documented ones"
 
 
@@ -46,13 +47,18 @@ class Highest:
 
 def commit_seen(event: Event) -> int | None:
     """The newest iteration that this answer shows to be committed."""
-    if not event.ok:
+    if not event.ok or event.kind.startswith("fork"):
         return None
     if event.kind == "history":
         return max((commit["iteration"] for commit in event.got["commits"]), default=None)
     if event.kind in ("read", "metadata", "tag"):
         return event.sent["iteration"]
     return event.got.get("committed", event.got.get("iteration"))
+
+
+def shows(read: Event, state: arithmetic.Columns) -> bool:
+    cells = workload.packed(state, read.sent["low"], read.sent["high"], read.sent["field"])
+    return read.got["cells"] == workload.fingerprint(cells)
 
 
 class Checker:
@@ -171,11 +177,13 @@ class Checker:
 
         return max(self.sends[name], key=likelihood).sent["content"]
 
+    def batch(self, listed: dict[str, Any]) -> arithmetic.Batch:
+        columns = workload.observations(self.content(listed["id"]))
+        return arithmetic.Batch(listed["first_iteration"], columns)
+
     def bits_are_the_reference(self) -> None:
-        batches = [
-            arithmetic.Batch(batch["first_iteration"], workload.observations(self.content(name)))
-            for name, batch in self.batches.items()
-        ]
+        batches = [self.batch(listed) for listed in self.batches.values()]
+        forks = {event.sent["name"]: event for event in self.answered("fork")}
         reads = defaultdict(list)
         counts: dict[int, dict[float, Event]] = defaultdict(dict)
         for event in self.answered("read"):
@@ -191,10 +199,31 @@ class Checker:
                     why = f"iteration {iteration} triggered {count} observations, not {rows}"
                     self.require(Promise.ONCE, count == rows, event, why)
                 for event in reads[iteration]:
-                    sent = event.sent
-                    cells = workload.packed(state, sent["low"], sent["high"], sent["field"])
-                    same = event.got["cells"] == workload.fingerprint(cells)
-                    self.require(Promise.EXACT, same, event, "other bits")
+                    self.require(Promise.EXACT, shows(event, state), event, "other bits")
+                for fork in forks.values():
+                    if fork.sent["iteration"] == iteration:
+                        self.fork_goes_on(fork, state)
+
+    def fork_goes_on(self, fork: Event, state: arithmetic.Columns) -> None:
+        name, base, without = (fork.sent[key] for key in ("name", "iteration", "without"))
+        own = [e for e in self.answered("fork_history", "fork_read") if e.sent["name"] == name]
+        if not own:
+            return
+        history, *reads = own
+        listed = {b["id"]: b["first_iteration"] for b in history.got["batches"]}
+        # Batches that start after the commit may or may not come along, so the fork says which.
+        live = {
+            id: batch["first_iteration"]
+            for id, batch in self.batches.items()
+            if base + 1 - arithmetic.LIFETIME < batch["first_iteration"] <= base
+            and id not in without
+        }
+        inherited = live.items() <= listed.items() and not listed.keys() & without
+        self.require(Promise.FORKED, inherited, history, "other batches")
+        batches = [self.batch(each) for each in history.got["batches"]]
+        for read in reads:
+            *_, then = arithmetic.states(state, batches, read.sent["iteration"], since=base)
+            self.require(Promise.FORKED, shows(read, then), read, "other bits")
 
     def minorities_refuse(self) -> None:
         firsts = [sends[0] for sends in self.sends.values() if len(sends) == 1]
@@ -206,7 +235,7 @@ class Checker:
                 self.require(Promise.REFUSED, waited, event, "answered with no majority in reach")
 
     def work_resumes(self) -> None:
-        self.verdict.checked[Promise.RESUMES] += len(self.of("settled"))
+        self.verdict.checked[Promise.RESUMES] += len(self.of("settled", "went_on"))
         for event in self.of("stuck", "exit"):
             self.require(Promise.RESUMES, False, event, event.kind)
         self.require(Promise.RESUMES, self.of("finished"), self.events[-1], "it never finished")
@@ -216,11 +245,17 @@ class Checker:
 
     def errors_are_documented(self) -> None:
         also = {"observe": (409,), "read": (404, 410), "metadata": (404, 410), "tag": (404, 410)}
+        also |= {"fork": (404, 410), "fork_delete": (404, 410)}
         for event in self.events:
             if event.status not in (None, NO_ANSWER, 200):
                 bad_batch = event.status == 400 and event.sent.get("spoiled")
                 known = event.status in (429, 503, 507, *also.get(event.kind, ())) or bad_batch
                 self.require(Promise.ERRORS, known, event, "an error that the request did not earn")
+
+    def foreign_disks_are_refused(self) -> None:
+        for event in self.of("foreign"):
+            spared = event.sent["refused"] and event.sent["untouched"]
+            self.require(Promise.CAUGHT_UP, spared, event, "it used another cluster's disk")
 
     def returning_nodes_catch_up(self) -> None:
         """Goes last, since it also holds those nodes to all the other conditions."""
@@ -231,7 +266,8 @@ class Checker:
             end_s = min((s for s in later if s > start.start_s), default=math.inf)
             for event in self.events:
                 if event.node == node and event.ok and start.start_s < event.start_s < end_s:
-                    newest = event.got.get("committed", floor) or 0
+                    named = "committed" in event.got and not event.kind.startswith("fork")
+                    newest = (commit_seen(event) or 0) if named else floor
                     fresh = newest >= floor and id(event) not in self.faulted
                     why = f"back with its {start.sent['disk']} disk after commit {floor}"
                     self.require(Promise.CAUGHT_UP, fresh, event, why)
@@ -249,5 +285,6 @@ def check(events: list[Event]) -> Verdict:
     checker.minorities_refuse()
     checker.work_resumes()
     checker.errors_are_documented()
+    checker.foreign_disks_are_refused()
     checker.returning_nodes_catch_up()
     return checker.verdict

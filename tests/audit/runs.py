@@ -38,7 +38,8 @@ def here(
     with recording(folder) as recorder, cluster(program, folder, count, recorder) as (nodes, net):
         token = (folder / "cluster" / "token").read_text().strip()
         client = Client(recorder, [node.url for node in nodes], token, "audit")
-        load, nemesis = Load(client, seed), Nemesis(nodes, net, client, seed)
+        load = Load(client, seed)
+        nemesis = Nemesis(nodes, net, load, seed)
         nemesis.settle()
         load.create()
         with load.running():
@@ -48,7 +49,12 @@ def here(
 
 
 def elsewhere(
-    folder: Path, seed: int, duration_s: float, urls: list[str], token: str, tls: ssl.SSLContext
+    folder: Path,
+    seed: int,
+    duration_s: float,
+    urls: list[str],
+    token: str,
+    tls: ssl.SSLContext | None,
 ) -> list[Event]:
     """On someone else's nodes. Their faults must be healed soon after `duration_s`."""
     with recording(folder) as recorder:

@@ -4,6 +4,7 @@ import copy
 import hashlib
 import json
 from collections.abc import Callable
+from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
 
@@ -11,8 +12,9 @@ import numpy as np
 import pyarrow.parquet
 
 from . import arithmetic, runs
+from .nodes import cluster
 from .promises import Promise, check
-from .record import Event
+from .record import Event, Recorder
 
 VECTORS = Path(__file__).parents[1] / "vectors"
 Events = list[Event]
@@ -77,7 +79,7 @@ def never_finish(events: Events) -> None:
 
 
 def answer_from_an_old_disk(events: Events) -> None:
-    end_s, node = events[-1].end_s, last(events, "status").node
+    end_s, node = events[-1].end_s, last(events, "describe").node
     events.append(Event("start", end_s, end_s, {"node": node, "disk": "old"}))
     events.append(Event("status", end_s + 1, end_s + 2, {}, node, 200, {"committed": 0}))
 
@@ -122,7 +124,12 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
 
 
 def test_a_doctored_record_fails(tmp_path: Path) -> None:
-    events = runs.here(tmp_path, 2, 0, runs.installed_program(), 3)
+    with (
+        closing(Recorder(tmp_path / "starts.jsonl")) as starts,
+        cluster(runs.installed_program(), tmp_path, 3, starts) as (nodes, _),
+    ):
+        token = (tmp_path / "cluster" / "token").read_text().strip()
+        events = runs.elsewhere(tmp_path, 2, 0, [node.url for node in nodes], token, tls=None)
     assert check(events).violations == {}
     for doctor, promise in DOCTORINGS.items():
         doctored = copy.deepcopy(events)
