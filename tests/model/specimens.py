@@ -5,9 +5,11 @@ After changing one, or the compiler's output: `python tests/model/specimens.py`.
 
 import copy
 import json
+import math
 from pathlib import Path
 
 from stratus import Max, Min, Model, Ordered, Sum, nearby
+from stratus.models import barnes
 from stratus.models.storm import storm, window
 
 storm_in_a_loop = copy.copy(storm)
@@ -22,6 +24,23 @@ def _(obs, state, emit):
         wt = (window(abs(k - obs.z)) * window(abs(j - obs.y))) * window(abs(i - obs.x))
         emit(k, j, i, u=wt * u, v=wt * v, w=wt * w, dbz=wt * dbz, weight=wt)
     emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
+
+
+#: Its weight is no product of one window for each axis, so it cannot be a spread.
+bell = Model({"t": "f4"}, {"t": "f4"}, {"pull": Sum(), "weight": Sum()}, reach=2, lifetime=50)
+
+
+@bell.trigger
+def _(obs, state, emit):
+    miss = obs.t - state.interpolate(obs).t
+    for k, j, i in nearby(obs):
+        w = 1 / (1 + (k - obs.z) ** 2 + (j - obs.y) ** 2 + (i - obs.x) ** 2)
+        emit(k, j, i, pull=w * miss, weight=w)
+
+
+@bell.aggregate
+def _(cell, total):
+    cell.t += total.pull / (total.weight + 32)
 
 
 def slope(distance):
@@ -118,6 +137,37 @@ def _(obs, state, emit):
             emit(cell, t=0.125 * (i - cell[2]))
 
 
+#: Its loops fill boxes: several at once, with gaps, unclipped, and with values too large for the
+#: host's quick way. The last may emit twice to a cell, so cannot.
+patchy = Model(
+    {"t": "f8"}, {"value": "f4"}, {"a": Sum(), "b": Sum(2**-30), "c": Sum(2)}, reach=(1, 2, 6)
+)
+
+
+@patchy.trigger
+def _(obs, state, emit):
+    for k, j, i in nearby(obs):
+        if i > obs.x + 3:
+            continue
+        emit(k, j, i, a=state[k, j, i].t, c=i * j)
+        if j < obs.y:
+            emit(k, j, i, b=obs.value * (k - obs.z))
+    left = 1.0
+    for cell in nearby(obs):
+        left *= 0.99
+        emit(cell, a=left)
+    for k, j, i in nearby(obs):
+        emit(k, j, i, b=obs.value, c=2.0**53 * obs.value if i % 7 == 6 else j)
+    for k, j, i in nearby(obs):
+        for _ in range(i % 3):
+            emit(k, j, i, a=obs.value)
+
+
+@patchy.aggregate
+def _(cell, total):
+    cell.t = (total.a + total.b + total.c % 1024) / 4096
+
+
 #: Any change in the order of a cell's transitions changes its answer.
 ordered = Model({"t": "f8"}, {"value": "f4"}, {"value": Ordered(), "gain": Ordered()}, (1, 2, 1))
 
@@ -149,15 +199,37 @@ def _(cell, total):
     cell.t = total.t
 
 
+brimming_in_a_loop = copy.copy(brimming)
+
+
+@brimming_in_a_loop.trigger
+def _(obs, state, emit):
+    for cell in nearby(obs):
+        emit(cell, t=obs.value)
+
+
+exponential = Model({"t": "f8"})
+
+
+@exponential.aggregate
+def _(cell, total):
+    cell.t = math.exp(cell.t)
+
+
 SPECIMENS = {
     "storm": storm,
     "storm_in_a_loop": storm_in_a_loop,
+    "bell": bell,
+    "barnes": barnes(radius=2.4),
     "mixed": mixed,
     "wide": wide,
     "running": running,
     "carrying": carrying,
+    "patchy": patchy,
     "ordered": ordered,
     "brimming": brimming,
+    "brimming_in_a_loop": brimming_in_a_loop,
+    "exponential": exponential,
 }
 
 if __name__ == "__main__":

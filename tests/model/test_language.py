@@ -44,7 +44,9 @@ def assert_same_as_python(model, shape, periodic, rows=5, seed=0):
         assert compiled[name].values.tobytes() == plain[name].values.tobytes()
 
 
-@pytest.mark.parametrize("name", ["storm", "mixed", "wide", "running", "carrying", "ordered"])
+@pytest.mark.parametrize(
+    "name", ["storm", "bell", "mixed", "wide", "running", "carrying", "patchy", "ordered"]
+)
 @settings(deadline=None, max_examples=8)
 @given(st.tuples(*[st.integers(1, 6)] * 3), st.tuples(*[st.booleans()] * 3), st.integers(0, 2**32))
 def test_a_compiled_model_gives_the_bits_of_plain_python(name, shape, periodic, seed):
@@ -67,6 +69,39 @@ def test_a_grid_may_have_one_or_two_dimensions(shape, wraps):
         cell.t += total.pull / (total.n + 1) + cell.x - cell.y
 
     assert_same_as_python(model, shape, [wraps] * len(shape))
+
+
+def test_a_loop_takes_no_turn_beyond_the_grid():
+    model, table = Model({"t": "f8"}, {}, {"t": Sum()}, reach=3), np.arange(4.0)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for j, i in nearby(obs):
+            emit(j, i, t=table[i] / (i + 1) + table[j] / (j + 1))
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.t
+
+    assert_same_as_python(model, (4, 4), [False, False])
+
+
+def test_a_cell_that_is_kept_from_an_earlier_turn_is_not_the_turns_own():
+    model = Model({"t": "f8"}, {}, {"t": Sum()}, reach=2)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        first = True
+        for cell in nearby(obs):
+            if first:
+                kept, first = cell, False
+            emit(kept, t=1)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.t
+
+    assert_same_as_python(model, (6, 6), [False, False])
 
 
 def cells_around(obs):

@@ -55,6 +55,13 @@ def emits_nan(obs, state, emit):
         emit(i, t=math.inf * 0 if obs.t == 7 else 0)  # !
 
 
+def emits_too_much_the_second_time(obs, state, emit):
+    for i in nearby(obs):
+        emit(i, t=1)
+        if i > obs.x:
+            emit(i, t=obs.t**20)  # !
+
+
 def spreads_too_much(obs, state, emit):
     emit.spread(obs, lambda distance: 1, t=obs.t**20)  # !
 
@@ -82,6 +89,7 @@ def divides_in_a_helper(obs, state, emit):
         (emits_too_far, "beyond its reach"),
         (reads_too_far, "beyond its reach"),
         (emits_nan, "not finite"),
+        (emits_too_much_the_second_time, "overflows"),
         (spreads_too_much, "overflows"),
         (raises, "too warm"),
         (indexes_badly, "IndexError"),

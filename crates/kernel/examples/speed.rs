@@ -1,7 +1,8 @@
-//! Times the storm's step on one core, for blocks of several sizes and densities.
+//! Times a specimen's step on one core, for blocks of several sizes and densities.
 //!
-//! `cargo run --release -p stratus-kernel --example speed [-- storm_in_a_loop]`
+//! `cargo run --release -p stratus-kernel --example speed [-- storm_in_a_loop | bell | barnes]`
 //!
+//! The specimen must have a reach of 2, and only float32 fields.
 //! A transition's time is the whole step's, over 125 for each observation that lies in the block.
 //! So it includes aggregating, and the observations that are gathered from round about.
 
@@ -36,7 +37,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     ] {
         let grid = Grid::new(extent.map(|cells| cells + 2 * rim), [false; 3])?;
         let region = Region { low: [rim; 3], high: extent.map(|cells| cells + rim) };
-        let ns = fastest_step_ns(&*kernel, &grid, region, density)?;
+        let ns = fastest_step_ns(&model, &*kernel, &grid, region, density)?;
         let cell_ns = ns / region.volume() as f64;
         let label = if rim == 0 { "whole grid".into() } else { format!("{extent:?}") };
         let (ms, transition_ns) = (ns / 1e6, cell_ns / density / 125.0);
@@ -46,6 +47,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 fn fastest_step_ns(
+    model: &Model,
     kernel: &dyn Kernel,
     grid: &Grid,
     region: Region,
@@ -56,11 +58,12 @@ fn fastest_step_ns(
         seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
         (seed >> 40) as f32 / (1 << 24) as f32
     };
-    let values = (0..4 * grid.whole().volume()).flat_map(|_| (20.0 * random()).to_le_bytes());
+    let values = (0..model.state.0.len() * grid.whole().volume())
+        .flat_map(|_| (20.0 * random()).to_le_bytes());
     let state = &[Cells::new(grid.whole(), Vec::from_iter(values))];
     let near = grid.surroundings(&region, [2; 3])[0];
     let count = (density * grid.whole().volume() as f64) as usize / RUNS;
-    let observations = &[(); RUNS].map(|()| run(grid, near, count, &mut random));
+    let observations = &[(); RUNS].map(|()| run(model, grid, near, count, &mut random));
 
     let (input, started) =
         (Input { grid, region, iteration: 1, state, observations }, Instant::now());
@@ -78,12 +81,19 @@ fn processor_time() -> Duration {
 }
 
 /// Those of `count` uniform observations that lie in `near`, in key order.
-fn run(grid: &Grid, near: Region, count: usize, random: &mut impl FnMut() -> f32) -> Bytes {
+fn run(
+    model: &Model,
+    grid: &Grid,
+    near: Region,
+    count: usize,
+    random: &mut impl FnMut() -> f32,
+) -> Bytes {
     let mut rows = Vec::new();
     for _ in 0..count {
         let place = grid.shape().map(|cells| random() * (cells - 1) as f32);
         let cell = place.map(|along| (f64::from(along) + 0.5) as u32);
         let fields = place.into_iter().chain([0.1, 0.6, 0.8, 20.0 * random(), 50.0 * random()]);
+        let fields = fields.take(model.observation.0.len());
         let row = Origin::new(0, 0).to_bytes().into_iter().chain(fields.flat_map(f32::to_le_bytes));
         if near.contains(cell) {
             rows.push((grid.key(cell), Vec::from_iter(row)));

@@ -160,6 +160,13 @@ fn a_loop_whose_turns_depend_on_each_other_is_not_clipped() {
 }
 
 #[test]
+fn boxes_do_not_depend_on_the_division() {
+    assert_division_changes_nothing("bell");
+    assert_division_changes_nothing("barnes");
+    assert_division_changes_nothing("patchy");
+}
+
+#[test]
 fn a_clipped_loop_gives_the_bits_of_a_spread() {
     let (spread, looped) = (Specimen::named("storm"), Specimen::named("storm_in_a_loop"));
     proptest!(|(case in cases(60))| {
@@ -169,13 +176,14 @@ fn a_clipped_loop_gives_the_bits_of_a_spread() {
 
 #[test]
 fn a_total_overflows_in_every_division_or_in_none() {
-    let specimen = Specimen::named("brimming");
+    let (specimen, looped) = (Specimen::named("brimming"), Specimen::named("brimming_in_a_loop"));
     let outcomes = std::cell::RefCell::new(std::collections::BTreeSet::new());
     proptest!(ProptestConfig::with_cases(1000), |(case in cases(24))| {
         let whole = specimen.whole(&case);
         prop_assert!(whole.as_ref().err().is_none_or(|f| f.message.contains("overflowed")));
         outcomes.borrow_mut().insert(whole.is_ok());
         let certain = |failure: Failure| failure.certain;
+        prop_assert_eq!(looped.divided(&case).map_err(certain), whole.clone().map_err(certain));
         prop_assert_eq!(specimen.divided(&case).map_err(certain), whole.map_err(certain));
     });
     assert_eq!(outcomes.borrow().len(), 2, "some cases must overflow, and some not");

@@ -6,6 +6,7 @@ use stratus_grid::{Cells, Dtype, Field, Grid, Origin};
 use stratus_kernel::{Failure, Input, Model, Outcome, check, load};
 
 const IMPORTS: &str = r#"
+    (@custom "stratus" "\01\00\00\00")
     (import "env" "__linear_memory" (memory 0))
     (import "env" "flush" (func $flush (param i32)))
     (import "env" "fail" (func $fail (param i32 i32 i64 i64 i64)))"#;
@@ -74,6 +75,17 @@ fn a_module_is_refused_if_it_wants_the_host_or_a_state_of_its_own() {
 }
 
 #[test]
+fn a_module_from_another_release_is_refused_with_advice() {
+    let mut module = storm().module.to_vec();
+    let version = module.len() - 4;
+    module[version] = 99;
+    let model = Model { module: module.into(), ..storm() };
+    assert_fails(&model, true, "version 99 of the kernel interface, but this node has version");
+    let unmarked = wat::parse_str("(module)").unwrap().into();
+    assert_fails(&Model { module: unmarked, ..storm() }, true, "the same release of Stratus");
+}
+
+#[test]
 fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
     let mut model = storm();
     model.reach.emit = [128; 3];
@@ -122,13 +134,14 @@ proptest! {
     #[test]
     fn no_log_can_crash_the_host(
         words in prop::collection::vec(
-            prop_oneof![0..3_i64, any::<i64>(), any::<f64>().prop_map(|x| x.to_bits() as i64)],
+            prop_oneof![0..4_i64, any::<i64>(), any::<f64>().prop_map(|x| x.to_bits() as i64)],
             0..64,
         ),
+        zeros in prop_oneof![Just(0), 600..700_usize],
     ) {
         let store = |(n, word)| format!("(i64.store offset={} {OUTPUT} (i64.const {word}))", 8 * n);
         let stores: String = words.iter().enumerate().map(store).collect();
-        let end = format!("(return (i32.add {OUTPUT} (i32.const {})))", 8 * words.len());
+        let end = format!("(return (i32.add {OUTPUT} (i32.const {})))", 8 * (words.len() + zeros));
         let _ = step(&module("", &(stores + &end), ""));
     }
 

@@ -12,12 +12,17 @@
 //!   each cell's totals as f64; for an ordered model, the address where each cell's transitions
 //!   start, and where the last end, as i64.
 //!
-//! Either may call `fail(fault, site, z, y, x)`, which does not return.
+//! Its custom section `stratus` holds the [`VERSION`] that it was compiled for, as a u32.
+//!
+//! Either function may call `fail(fault, site, z, y, x)`, which does not return.
 
 use wasmtime::wasmparser::{Parser, Payload, TypeRef};
 
 use super::{math, sandbox};
 use crate::check::MOST_REACH;
+
+/// Rises with every change to this contract. Any other version's module would misread its frame.
+const VERSION: u32 = 1;
 
 /// The frame is an array of i64. A slot that names a cell is the first of three.
 pub(super) mod slot {
@@ -54,6 +59,12 @@ pub(super) mod record {
     pub const SPREAD: u8 = 1;
     /// Then a value for each statistic.
     pub const STATISTICS: u8 = 2;
+    /// Then, between two paddings, a value for each field of every cell within reach, in C order.
+    /// Only the cells in the region need be written.
+    pub const BOX: u8 = 3;
+    pub const BOX_PADDING_WORDS: usize = 7;
+    /// A loop may fill several boxes at once, so the log must have this much room past its limit.
+    pub const MOST_BOXES_BYTES: usize = 1 << 20;
     /// Stands for a field that was left out, where zero would not do. No arithmetic makes it.
     pub const ABSENT: u64 = 0x7ff8_5354_5241_5455;
 }
@@ -75,6 +86,7 @@ const MOST_CODE_BYTES: u32 = 1 << 20;
 /// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.
 pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     wasmtime::Module::validate(sandbox::engine(), module).map_err(|error| format!("{error:#}"))?;
+    check_version(module)?;
     let mut exported = Vec::new();
     for payload in Parser::new(0).parse_all(module) {
         match payload.map_err(|error| error.to_string())? {
@@ -103,6 +115,22 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     match ["trigger", "aggregate"].iter().find(|name| !exported.contains(name)) {
         Some(name) => Err(format!("it has no {name}")),
         None => Ok(()),
+    }
+}
+
+fn check_version(module: &[u8]) -> Result<(), String> {
+    let version = Parser::new(0).parse_all(module).find_map(|payload| match payload {
+        Ok(Payload::CustomSection(section)) if section.name() == "stratus" => {
+            section.data().try_into().ok().map(u32::from_le_bytes)
+        }
+        _ => None,
+    });
+    match version.unwrap_or(0) {
+        VERSION => Ok(()),
+        other => Err(format!(
+            "it was compiled for version {other} of the kernel interface, but this node has \
+             version {VERSION}. Use the same release of Stratus for Python and for the nodes"
+        )),
     }
 }
 

@@ -7,8 +7,8 @@ use wasmtime::{
     Ref, ResourceLimiter, Store, Table, Trap, TypedFunc, UpdateDeadline, Val,
 };
 
-use super::abi::{PAGE_BYTES, fault, slot};
-use super::fold::{self, Collector};
+use super::abi::{PAGE_BYTES, fault, record, slot};
+use super::fold::Collector;
 use super::math;
 use super::watchdog::{MOST_ITEM_TIME, Stopwatch};
 use crate::{Failure, Model};
@@ -76,7 +76,8 @@ impl Sandbox {
         let arena = data_pages.unwrap_or(0) as usize * PAGE_BYTES + STACK_BYTES;
         let frame = arena + ARENA_BYTES;
         let log = (frame + slot::SLOTS * 8).next_multiple_of(64);
-        let free = (log + LOG_BYTES + fold::most_record_bytes(model)).next_multiple_of(64);
+        // No other kind of record comes near that size. Pages that are never written cost nothing.
+        let free = log + LOG_BYTES + record::MOST_BOXES_BYTES;
 
         let (collector, stopwatch) = (Collector::new(model), Stopwatch::default());
         let allowed_bytes = free.next_multiple_of(PAGE_BYTES);

@@ -2,6 +2,10 @@
 
 from enum import IntEnum
 
+#: A module says in a custom section which version of this contract it was compiled for.
+VERSION = 1
+VERSION_SECTION = b"stratus"
+
 
 class Slot(IntEnum):
     """The frame's 64-bit words. One that names a cell is the first of three."""
@@ -31,6 +35,7 @@ class Record(IntEnum):
     POINT = 0
     SPREAD = 1
     STATISTICS = 2
+    BOX = 3
 
 
 class Fault(IntEnum):
@@ -43,6 +48,11 @@ class Fault(IntEnum):
 
 #: Stands for a field that was left out, where zero would not do.
 ABSENT = 0x7FF8_5354_5241_5455
+
+#: On each side of a box's values.
+BOX_PADDING_WORDS = 7
+#: For all the boxes that one loop has open.
+MOST_BOXES_BYTES = 1 << 20
 
 #: An item starts with the y and x at which the region sees its nearest cell.
 ITEM_HEADER_BYTES = 8

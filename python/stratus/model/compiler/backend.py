@@ -6,7 +6,7 @@ from pathlib import Path
 
 from llvmlite import binding as llvm
 
-from stratus.model.compiler.abi import OFFERED
+from stratus.model.compiler.abi import OFFERED, VERSION, VERSION_SECTION
 from stratus.model.compiler.views import Mistake
 
 HERE = Path(__file__).parent
@@ -33,10 +33,10 @@ def to_webassembly(parts: list[str]) -> bytes:
     for symbol in [*module.functions, *module.global_variables]:
         if not symbol.is_declaration and symbol.name not in EXPORTS:
             symbol.linkage = "internal"
-    _optimise(module, machine)
+    module = _optimise(module, machine)
     needed = [s.name for s in [*module.functions, *module.global_variables] if s.is_declaration]
     _require_offered([name for name in needed if not name.startswith("llvm.")])
-    code = _without_custom_sections(machine.emit_object(module))
+    code = _without_custom_sections(machine.emit_object(module)) + _version_section()
     if len(code) > MOST_MODULE_BYTES:
         raise Mistake("its code and tables take over 8 MiB. Keep large arrays in the state.")
     return code
@@ -59,17 +59,20 @@ def _parse(text: str, machine: llvm.TargetMachine) -> llvm.ModuleRef:
     return llvm.parse_assembly(target + text)
 
 
-def _optimise(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> None:
+def _optimise(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> llvm.ModuleRef:
     """With no fast-math flags, nothing here reorders or fuses arithmetic."""
     module.verify()
     tuning = llvm.create_pipeline_tuning_options(speed_level=3)
     tuning.slp_vectorization, tuning.loop_vectorization = True, False
     passes = llvm.create_pass_builder(machine, tuning)
     passes.getModulePassManager().run(module, passes)
+    text = re.sub(r"(call .*)@llvm\.exp\.f64", r"\1@inline_exp", str(module))
+    module = llvm.parse_assembly(text + "\ndeclare double @inline_exp(double)")
     module.link_in(_parse((HERE / "late.ll").read_text(), machine))
     inliner = llvm.create_new_module_pass_manager()
     inliner.add_always_inliner_pass()
     inliner.run(module, llvm.create_pass_builder(machine, tuning))
+    return module
 
 
 def _require_offered(names: list[str]) -> None:
@@ -89,6 +92,11 @@ def _require_offered(names: list[str]) -> None:
 def _without_custom_sections(code: bytes) -> bytes:
     """They hold the names of symbols, which should not make one model differ from another."""
     return code[:8] + b"".join(section for section in _sections(code) if section[0] != 0)
+
+
+def _version_section() -> bytes:
+    content = bytes([len(VERSION_SECTION), *VERSION_SECTION]) + VERSION.to_bytes(4, "little")
+    return bytes([0, len(content)]) + content
 
 
 def _sections(code: bytes) -> Iterator[bytes]:

@@ -5,28 +5,32 @@ observation outside a block reaches only a few of the block's cells, so most tur
 provided that nothing but the skipped cells could tell.
 """
 
-from collections import defaultdict
+from collections.abc import Callable
 from typing import Any
 
 from llvmlite import ir as llvm
 from numba.core import analysis, cgutils, ir
 
 from stratus.model.compiler.abi import Slot
+from stratus.model.compiler.boxes import Box, close_boxes, plan_boxes
 from stratus.model.compiler.scope import Scope
+from stratus.model.compiler.turns import Turns
 from stratus.model.compiler.values import I64, Value
 from stratus.model.compiler.views import Mistake, Views
 
 #: Set once the whole trigger is compiled.
 MAY_CLIP = "may_clip"
 
-RAISES = (ir.Raise, ir.StaticRaise, ir.DynamicRaise)
-
 
 class NearbyLoop:
     """One loop's code. Its counters are offsets from the centre."""
 
-    def __init__(self, iterator: ir.Var, body: set[int], clipped: bool) -> None:
-        self.iterator, self.body, self.clipped = iterator, body, clipped
+    def __init__(self, iterator: ir.Var, body: set[int], clipped: bool, boxes: list[Box]) -> None:
+        self.iterator, self.body, self.clipped, self.boxes = iterator, body, clipped, boxes
+        # A test before each turn would cut a row into pieces, in each of which the node's compiler
+        # works out afresh all that they share. So a turn beyond the row's ends repeats the one at
+        # the end, into a part of the box that the host ignores.
+        self.repeats = clipped and any(not box.sparse for box in boxes)
 
     def prepare(self, builder: llvm.IRBuilder, axes: range, header: llvm.Block) -> None:
         """`header` is the block that asks for the next cell. A turn ends by going to `latch`."""
@@ -57,21 +61,34 @@ class NearbyLoop:
             builder.position_at_end(self.heads[axis])
         builder.branch(self.header)
 
+    def offsets(self, scope: Scope) -> dict[int, Value]:
+        """Where the present turn's cell lies from the centre."""
+        return {axis: scope.value(scope.builder.load(at)) for axis, at in self.counters.items()}
+
     def advance(self, scope: Scope) -> tuple[list[Value], Value]:
         """The next cell, and whether there is one."""
-        builder = scope.builder
-        offsets = {axis: scope.value(builder.load(at)) for axis, at in self.counters.items()}
+        builder, offsets = scope.builder, self.offsets(scope)
         more = offsets[2] <= scope.layout.emit[2]
+        first, last = self._bounds(scope, 2)
         with builder.if_else(more.raw) as (in_row, after_row):
             with in_row:
-                first, last = self._bounds(scope, 2)
-                with builder.if_then(((offsets[2] < first) | (offsets[2] > last)).raw):
+                skipped = (offsets[2] < first) | (offsets[2] > last)
+                if self.repeats:
+                    skipped &= ~_may_clip(scope)
+                with builder.if_then(skipped.raw):
                     builder.branch(self.latch)
+                for box in self.boxes:
+                    if box.sparse:
+                        box.fill(scope, offsets, {})
             with after_row:
                 for axis in reversed(scope.layout.axes[:-1]):
                     with builder.if_then((offsets[axis] < self._bounds(scope, axis)[1]).raw):
                         builder.store((offsets[axis] + 1).raw, self.counters[axis])
                         builder.branch(self.heads[axis])
+                if self.boxes:
+                    close_boxes(scope, self.boxes)
+        if self.repeats:
+            offsets[2] = offsets[2].at_least(first).at_most(last)
         return [scope[f"centre.{axis}"] + offset for axis, offset in offsets.items()], more
 
 
@@ -81,7 +98,9 @@ def _may_clip(scope: Scope) -> Value:
     return scope.value(scope.builder.load(flag)) > 0
 
 
-def find_loops(blocks: dict[int, ir.Block], typemap: Any, views: Views) -> dict[int, NearbyLoop]:
+def find_loops(
+    blocks: dict[int, ir.Block], typemap: Any, views: Views, cite: Callable[[ir.Loc], int]
+) -> dict[int, NearbyLoop]:
     """A function's loops over `nearby`, by the label of the block that asks for the next cell."""
     graph, found = analysis.compute_cfg_from_blocks(blocks), {}
     for header, block in blocks.items():
@@ -89,66 +108,10 @@ def find_loops(blocks: dict[int, ir.Block], typemap: Any, views: Views) -> dict[
             if typemap[step.value.name] == views.cells:
                 if header not in graph.loops():
                     raise Mistake("this loop always ends in its first turn.", step.loc)
-                body = graph.loops()[header].body
-                clipped = _Turns(blocks, graph, header, body).are_independent(step, typemap, views)
-                found[header] = NearbyLoop(step.value, body, clipped)
+                turns = Turns(blocks, graph, header, step)
+                emits = turns.own_emits(typemap, views)
+                # A turn that raises still does so in the block that holds its cell.
+                clipped = bool(emits) and turns.leave_nothing()
+                boxes = plan_boxes(views.layout, turns, emits, cite)
+                found[header] = NearbyLoop(step.value, turns.body, clipped, boxes)
     return found
-
-
-class _Turns:
-    """The turns of one loop. Each may be left to the block that holds its cell if it emits only
-    to that cell, and leaves nothing behind. Even one that raises still does so in some block."""
-
-    def __init__(self, blocks: dict[int, ir.Block], graph: Any, header: int, body: set[int]):
-        self.blocks, self.graph, self.header, self.body = blocks, graph, header, body
-        self.definitions = defaultdict(list)
-        for block in blocks.values():
-            for assignment in block.find_insts(ir.Assign):
-                self.definitions[assignment.target.name].append(assignment.value)
-
-    def are_independent(self, step: ir.Expr, typemap: Any, views: Views) -> bool:
-        calls = [call for label in self.body for call in self.blocks[label].find_exprs("call")]
-        emits = [
-            call
-            for call in calls
-            if any(views.emit.name in str(typemap[var.name]) for var in call.list_vars())
-        ]
-        direct = all(typemap[call.func.name] == views.emit for call in emits)
-        own = direct and all(self._is_to_own_cell(call, step) for call in emits)
-        return bool(emits) and own and self._runs_to_its_end() and self._leaves_nothing()
-
-    def _runs_to_its_end(self) -> bool:
-        inner = self.body - {self.header}
-        exits = {to for label in inner for to, _ in self.graph.successors(label)} - self.body
-        return all(isinstance(self.blocks[label].terminator, RAISES) for label in exits)
-
-    def _leaves_nothing(self) -> bool:
-        uses = analysis.compute_use_defs(self.blocks)
-        live = analysis.compute_live_map(self.graph, self.blocks, uses.usemap, uses.defmap)
-        return not any(uses.defmap[label] & live[self.header] for label in self.body)
-
-    def _is_to_own_cell(self, call: ir.Expr, step: ir.Expr) -> bool:
-        def is_cell(var: Any) -> bool:
-            pair = self._operand(var, "pair_first")
-            return pair is not None and self._definition(pair) is step
-
-        def is_index(var: ir.Var, axis: int) -> bool:
-            unpacked = self._operand(self._operand(var, "static_getitem"), "exhaust_iter")
-            return is_cell(unpacked) and self._definition(var).index == axis
-
-        given = [*call.args, call.vararg] if call.vararg else call.args
-        if len(given) == 1:
-            return is_cell(given[0])
-        return all(is_index(var, axis) for axis, var in enumerate(given))
-
-    def _definition(self, value: Any) -> Any:
-        """The one expression that a variable can hold, if there is just one."""
-        while isinstance(value, ir.Var):
-            definitions = self.definitions[value.name]
-            value = definitions[0] if len(definitions) == 1 else None
-        return value
-
-    def _operand(self, var: Any, operation: str) -> Any:
-        definition = self._definition(var)
-        matches = isinstance(definition, ir.Expr) and definition.op == operation
-        return definition.value if matches else None

@@ -7,8 +7,9 @@ from numba import types
 from numba.core import cgutils, ir, lowering
 
 from stratus.model.compiler.abi import Fault, Slot
-from stratus.model.compiler.loops import RAISES, find_loops
+from stratus.model.compiler.loops import find_loops
 from stratus.model.compiler.scope import Scope
+from stratus.model.compiler.turns import RAISES
 from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import F64, I32, Value, call
 from stratus.model.compiler.views import Method, Mistake, View, Views
@@ -27,10 +28,10 @@ class ModelLower(lowering.Lower):
     def pre_lower(self) -> None:
         super().pre_lower()
         self.is_users = self.func_ir.loc.filename in self.unit.files
-        self.loops = (
-            find_loops(self.blocks, self.fndesc.typemap, self.views) if self.is_users else {}
-        )
+        self.loops = {}
         if self.is_users:
+            typemap = self.fndesc.typemap
+            self.loops = find_loops(self.blocks, typemap, self.views, lambda at: self._site(at=at))
             self.function.attributes.add("alwaysinline")
 
     def lower_block(self, block: ir.Block) -> None:
@@ -97,11 +98,12 @@ class ModelLower(lowering.Lower):
     def _scope(self, var: ir.Var) -> Scope:
         return Scope(self.unit.layout, self.builder, self.loadvar(var.name))
 
-    def _here(self, note: str = "") -> Site:
-        return Site(self.loc.filename, self.loc.line, self.func_ir.func_id.func_name, note)
+    def _here(self, note: str = "", at: ir.Loc | None = None) -> Site:
+        at = at or self.loc
+        return Site(at.filename, at.line, self.func_ir.func_id.func_name, note)
 
-    def _site(self, note: str = "") -> int:
-        return self.unit.add_site(self._here(note))
+    def _site(self, note: str = "", at: ir.Loc | None = None) -> int:
+        return self.unit.add_site(self._here(note, at))
 
     def _fail(self, site: int) -> None:
         numbers = [I32(int(Fault.RAISED)), I32(site), 0, 0, 0]
@@ -174,12 +176,21 @@ class ModelLower(lowering.Lower):
         if method.label == "interpolate":
             return self._tuple(self.views.interpolated, self._interpolate(scope, method, args))
         if method.label == "emit":
-            scope.emit(self._numbers(args, types.int64), values, self._site())
+            self._emit(scope, expr, args, values)
         elif method.label == "emit.spread":
             scope.spread(self._weights(scope, args[1:]), values, self._site())
         else:
             scope.count(values, self._site())
         return self.context.get_dummy_value()
+
+    def _emit(
+        self, scope: Scope, call: ir.Expr, args: list[ir.Var], values: dict[str, Value]
+    ) -> None:
+        for loop in self.loops.values():
+            for box in loop.boxes:
+                if box.call is call:
+                    return box.fill(scope, loop.offsets(scope), values)
+        return scope.emit(self._numbers(args, types.int64), values, self._site())
 
     def _interpolate(self, scope: Scope, method: Method, args: list[ir.Var]) -> list[Value]:
         if self.typeof(args[0].name) == self.views.obs:

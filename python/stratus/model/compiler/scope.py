@@ -150,27 +150,33 @@ class Scope:
         packed = self.value(0)
         for axis, offset in zip(self.layout.axes, offsets, strict=True):
             packed |= (offset & 0xFFFF) << (16 * axis)
-        self._append(Record.POINT, site, [packed, *self._transition(values)])
+        self._append(Record.POINT, site, [packed, *self.transition(values)])
 
     def spread(self, weights: list[Value], values: dict[str, Value], site: int) -> None:
         missing_axes = [self.value(F64(1.0))] * (3 - self.layout.ndim)
-        self._append(Record.SPREAD, site, [*self._transition(values), *missing_axes, *weights])
+        self._append(Record.SPREAD, site, [*self.transition(values), *missing_axes, *weights])
 
     def count(self, values: dict[str, Value], site: int) -> None:
         words = [values.get(name, self.value(0)) for name in self.layout.statistics]
         self._append(Record.STATISTICS, site, words)
 
-    def _transition(self, values: dict[str, Value]) -> list[Value]:
+    def transition(self, values: dict[str, Value]) -> list[Value]:
         return [
             values.get(name, self.value(ABSENT if isinstance(fold, Min | Max) else 0))
             for name, fold in self.layout.transition.items()
         ]
 
+    def header(self, kind: Record, site: int) -> Value:
+        return (self["item"] << 32) | (kind | site << 8)
+
     def _append(self, kind: Record, site: int, words: list[Value]) -> None:
-        log = self["log"]
-        for number, word in enumerate([(self["item"] << 32) | (kind | site << 8), *words]):
-            log.store(word, 8 * number)
-        end = self["log"] = log + 8 * (1 + len(words))
+        for number, word in enumerate([self.header(kind, site), *words]):
+            self["log"].store(word, 8 * number)
+        self.extend_log(8 * (1 + len(words)))
+
+    def extend_log(self, record_bytes: int) -> None:
+        """Takes in records that have been written at the log's end."""
+        end = self["log"] = self["log"] + record_bytes
         with self.builder.if_then((end > self.frame(Slot.LOG_LIMIT)).raw, likely=False):
             call(self.builder, "flush", end.to(I32))
             self["log"] = self.frame(Slot.OUTPUT)

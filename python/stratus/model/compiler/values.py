@@ -45,6 +45,9 @@ class Value:
     __gt__ = _comparison(">")
     __ge__ = _comparison(">=")
 
+    def __invert__(self) -> "Value":
+        return self.wrap(self.builder.not_(self.raw))
+
     @property
     def is_integer(self) -> bool:
         return isinstance(self.raw.type, ir.IntType)

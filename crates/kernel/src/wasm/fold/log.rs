@@ -2,6 +2,7 @@
 
 use super::Word;
 use crate::Model;
+use crate::wasm::abi::record::BOX_PADDING_WORDS;
 
 pub(super) struct Record<'a> {
     pub kind: u8,
@@ -16,7 +17,7 @@ pub(super) struct Record<'a> {
 impl<'a> Record<'a> {
     /// `None` unless the log starts with a whole record of a known kind.
     #[inline(always)]
-    pub fn first(log: &'a [Word], sizes: &[usize; 3]) -> Option<Record<'a>> {
+    pub fn first(log: &'a [Word], sizes: &[usize; 4]) -> Option<Record<'a>> {
         let (&header, body) = log.split_first()?;
         let header = u64::from_le_bytes(header);
         let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
@@ -26,15 +27,11 @@ impl<'a> Record<'a> {
 }
 
 /// How many words follow the header, for each kind of record.
-pub(super) fn record_words(model: &Model) -> [usize; 3] {
-    let weights: usize = model.reach.emit.iter().map(|&reach| 2 * reach as usize + 1).sum();
+pub(super) fn record_words(model: &Model) -> [usize; 4] {
+    let widths = model.reach.emit.map(|reach| 2 * reach as usize + 1);
+    let (weights, cells): (usize, usize) = (widths.iter().sum(), widths.iter().product());
     let fields = model.transition.len();
-    [1 + fields, fields + weights, model.statistics.len()]
-}
-
-/// The size of the largest record that a model writes.
-pub(in crate::wasm) fn most_record_bytes(model: &Model) -> usize {
-    8 * (1 + record_words(model).into_iter().fold(0, usize::max))
+    [1 + fields, fields + weights, model.statistics.len(), 2 * BOX_PADDING_WORDS + cells * fields]
 }
 
 /// Where a single transition goes, from its observation's nearest cell.

@@ -1,5 +1,6 @@
 //! Folds a trigger's log into totals, for the planes that the sweep has open.
 
+mod boxes;
 mod lanes;
 mod lists;
 mod log;
@@ -16,7 +17,6 @@ use super::abi::record;
 use crate::{Failure, Model};
 use lanes::{Lanes, quanta};
 use lists::Lists;
-pub(super) use log::most_record_bytes;
 use log::{Record, record_words, unpack_offset};
 pub(super) use shard::{Shard, ShardWriter};
 use vectors::{Portable, Vectors};
@@ -148,6 +148,7 @@ impl Collector {
             let folded = match kind {
                 record::POINT => self.point(item, words),
                 record::SPREAD => self.spread(item, words),
+                record::BOX => self.cells(item, words),
                 record::STATISTICS if self.inside(self.items[item].cell).is_some() => {
                     count(&mut self.statistics, &self.model, words)
                 }
@@ -164,7 +165,7 @@ impl Collector {
         &mut self,
         v: impl Vectors,
         mut log: &'a [Word],
-        sizes: &[usize; 3],
+        sizes: &[usize; 4],
     ) -> &'a [Word] {
         let Keep::Combined(lanes) = &mut self.keep else { return log };
         let Some((sums, mut target)) = lanes.quick() else { return log };
@@ -175,7 +176,8 @@ impl Collector {
             let left = match kind {
                 record::POINT => sums.points(&mut target, centre, log),
                 record::SPREAD if sums.spread(v, &mut target, centre, words) => rest,
-                record::SPREAD => log,
+                record::BOX if sums.add_box(v, &mut target, centre, words) => rest,
+                record::SPREAD | record::BOX => log,
                 _ if (0..3).any(|axis| centre[axis] as u64 >= target.extent[axis] as u64) => rest,
                 // A refusal fails the step, so it does not matter that some were counted.
                 _ => count(&mut self.statistics, &self.model, words).map_or(log, |()| rest),
@@ -215,6 +217,23 @@ impl Collector {
                         bits => ((gz * gy) * gx) * f64::from_bits(bits),
                     });
                     self.fold(item, [z, y, x], weighted)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(never)]
+    fn cells(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+        let along = self.model.reach.emit.map(|cells| -i64::from(cells)..=i64::from(cells));
+        let (fields, mut words) =
+            (self.model.transition.len(), &words[record::BOX_PADDING_WORDS..]);
+        for z in along[0].clone() {
+            for y in along[1].clone() {
+                for x in along[2].clone() {
+                    let values = words[..fields].iter().map(|&word| f64::from_le_bytes(word));
+                    self.fold(item, [z, y, x], values)?;
+                    words = &words[fields..];
                 }
             }
         }

@@ -12,7 +12,7 @@ use super::Word;
 use super::vectors::{LINE_LANES, Line, SMALL, Vectors, round_small};
 
 /// So many lines' weights and values fit in registers.
-const MOST_LINES: usize = 4;
+pub(super) const MOST_LINES: usize = 4;
 /// Bounds the table of meanings.
 const MOST_ROW_LANES: usize = 4096;
 
@@ -29,24 +29,24 @@ pub(super) struct Target<'a> {
 /// An observation's nearest cell, counted from the region's first.
 pub(super) type Centre = [i64; 3];
 
-/// What each lane of a cache line stands for, in a row of a spread.
+/// What each lane of a cache line stands for, in a row of a spread or a box.
 #[derive(Clone, Copy)]
 #[repr(align(64))]
-struct Meaning {
-    /// Along x, from the start of the spread; beyond its end, for a lane that sticks out.
-    cell: Line<u64>,
+pub(super) struct Meaning {
+    /// Along x, from the start of the row; beyond its end, for a lane that sticks out.
+    pub cell: Line<u64>,
     field: Line<u64>,
-    scale: Line<f64>,
+    pub scale: Line<f64>,
 }
 
 pub(super) struct Sums {
-    reach: [i64; 3],
+    pub reach: [i64; 3],
     /// One over each field's quantum. Being powers of two, they can be applied before the
     /// weights without changing a bit.
-    scales: Vec<f64>,
+    pub scales: Vec<f64>,
     largest_scale: f64,
     /// For each place where a line can start, from a line before a row of a spread to its end.
-    meanings: Vec<Meaning>,
+    pub meanings: Vec<Meaning>,
 }
 
 impl Sums {
@@ -100,9 +100,9 @@ impl Sums {
         *target.headroom -= bound;
 
         let first: [i64; 3] = from_fn(|axis| centre[axis] - self.reach[axis]);
-        let (planes, along_z) = clip(first[0], along_z, target.extent[0]);
-        let (rows, along_y) = clip(first[1], along_y, target.extent[1]);
-        let (cells, _) = clip(first[2], along_x, target.extent[2]);
+        let (planes, along_z) = clip_weights(first[0], along_z, target.extent[0]);
+        let (rows, along_y) = clip_weights(first[1], along_y, target.extent[1]);
+        let cells = clip(first[2], along_x.len(), target.extent[2]);
         let mut lines =
             cells.start * fields / LINE_LANES..(cells.end * fields).div_ceil(LINE_LANES);
         while !lines.is_empty() {
@@ -192,11 +192,17 @@ impl Sums {
     }
 }
 
-/// Of the indices that `weights` has from `first` on, those in `0..extent`, and their weights.
+/// Of `count` indices from `first` on, those in `0..extent`.
 #[inline(always)]
-fn clip(first: i64, weights: &[Word], extent: i64) -> (Range<usize>, &[Word]) {
-    let (start, end) = (first.max(0), (first + weights.len() as i64).min(extent));
-    (start as usize..end as usize, &weights[(start - first) as usize..(end - first) as usize])
+pub(super) fn clip(first: i64, count: usize, extent: i64) -> Range<usize> {
+    first.max(0) as usize..(first + count as i64).min(extent) as usize
+}
+
+/// Likewise for the indices of `weights`, with the weights that are left.
+#[inline(always)]
+fn clip_weights(first: i64, weights: &[Word], extent: i64) -> (Range<usize>, &[Word]) {
+    let Range { start, end } = clip(first, weights.len(), extent);
+    (start..end, &weights[(start as i64 - first) as usize..(end as i64 - first) as usize])
 }
 
 /// A few cache lines of every row of a spread.

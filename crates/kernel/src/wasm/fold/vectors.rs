@@ -1,8 +1,9 @@
-//! The few operations on a cache line of lanes that a spread needs, in two forms that give the
-//! same bits: one in plain Rust for the compiler to vectorise, and one for AVX-512, which can
-//! permute and round in one instruction each, but takes only tables that fit a register.
+//! The few operations on a cache line of lanes that spreads and boxes need, in two forms that
+//! give the same bits: one in plain Rust for the compiler to vectorise, and one for AVX-512, which
+//! can permute and round in one instruction each, but takes only tables that fit a register.
 
 use std::array::from_fn;
+use std::ops::Range;
 
 use super::Word;
 
@@ -25,6 +26,9 @@ pub(super) fn round_small(value: f64) -> i64 {
 pub(super) trait Vectors: Copy {
     type Floats: Copy;
 
+    /// A choice of lanes.
+    type Mask: Copy;
+
     /// Some words, ready to be picked from.
     type Table<'a>: Copy;
 
@@ -44,6 +48,19 @@ pub(super) trait Vectors: Copy {
 
     /// Rounds values that are less than [`SMALL`] in size, and adds them.
     fn accumulate(self, lanes: &mut Line<i64>, values: Self::Floats);
+
+    /// The lanes whose index lies in `range`.
+    fn mask(self, indices: &Line<u64>, range: Range<usize>) -> Self::Mask;
+
+    /// The product in the chosen lanes, and zero in the others, whatever their words hold.
+    fn multiply_where(self, mask: Self::Mask, words: &Line<Word>, by: Self::Floats)
+    -> Self::Floats;
+
+    /// Its last bit differs between the forms, so it may only choose between equal ways to fold.
+    fn add_squares(self, sums: Self::Floats, values: Self::Floats) -> Self::Floats;
+
+    /// The sum of all the lanes, with the same caution.
+    fn total<const N: usize>(self, lines: [Self::Floats; N]) -> f64;
 }
 
 #[derive(Clone, Copy)]
@@ -51,7 +68,7 @@ pub(super) struct Portable;
 
 impl Vectors for Portable {
     type Floats = Line<f64>;
-
+    type Mask = Line<u64>;
     type Table<'a> = &'a [Word];
 
     #[inline(always)]
@@ -95,6 +112,27 @@ impl Vectors for Portable {
     fn accumulate(self, lanes: &mut Line<i64>, values: Line<f64>) {
         *lanes = from_fn(|n| lanes[n].wrapping_add(round_small(values[n])));
     }
+
+    #[inline(always)]
+    fn mask(self, indices: &Line<u64>, range: Range<usize>) -> Line<u64> {
+        from_fn(|n| if range.contains(&(indices[n] as usize)) { u64::MAX } else { 0 })
+    }
+
+    #[inline(always)]
+    fn multiply_where(self, mask: Line<u64>, words: &Line<Word>, by: Line<f64>) -> Line<f64> {
+        from_fn(|n| f64::from_bits(u64::from_le_bytes(words[n]) & mask[n]) * by[n])
+    }
+
+    #[inline(always)]
+    fn add_squares(self, sums: Line<f64>, values: Line<f64>) -> Line<f64> {
+        from_fn(|n| sums[n] + values[n] * values[n])
+    }
+
+    #[inline(always)]
+    fn total<const N: usize>(self, lines: [Line<f64>; N]) -> f64 {
+        let sums: Line<f64> = from_fn(|n| lines.iter().map(|line| line[n]).sum());
+        sums.iter().sum()
+    }
 }
 
 #[cfg(target_arch = "x86_64")]
@@ -103,6 +141,7 @@ pub(super) use avx512::Avx512;
 #[cfg(target_arch = "x86_64")]
 mod avx512 {
     use std::arch::x86_64::*;
+    use std::ops::Range;
 
     use super::{LINE_LANES, Line, Vectors, Word};
 
@@ -122,6 +161,7 @@ mod avx512 {
 
     impl Vectors for Avx512 {
         type Floats = __m512d;
+        type Mask = __mmask8;
         type Table<'a> = __m512i;
 
         #[inline(always)]
@@ -182,6 +222,40 @@ mod avx512 {
                     _mm512_cvtpd_epi64(values),
                 );
                 _mm512_storeu_epi64(lanes.as_mut_ptr(), sums);
+            }
+        }
+
+        #[inline(always)]
+        fn mask(self, indices: &Line<u64>, range: Range<usize>) -> __mmask8 {
+            // SAFETY: `self` proves the instructions, and `indices` is a whole vector.
+            unsafe {
+                let indices = _mm512_loadu_epi64(indices.as_ptr().cast());
+                let beyond = _mm512_sub_epi64(indices, _mm512_set1_epi64(range.start as i64));
+                _mm512_cmplt_epu64_mask(beyond, _mm512_set1_epi64(range.len() as i64))
+            }
+        }
+
+        #[inline(always)]
+        fn multiply_where(self, mask: __mmask8, words: &Line<Word>, by: __m512d) -> __m512d {
+            // SAFETY: `self` proves the instructions, and `words` is a whole vector.
+            unsafe { _mm512_maskz_mul_pd(mask, _mm512_loadu_pd(words.as_ptr().cast()), by) }
+        }
+
+        #[inline(always)]
+        fn add_squares(self, sums: __m512d, values: __m512d) -> __m512d {
+            // SAFETY: `self` proves the instruction.
+            unsafe { _mm512_fmadd_pd(values, values, sums) }
+        }
+
+        #[inline(always)]
+        fn total<const N: usize>(self, lines: [__m512d; N]) -> f64 {
+            // SAFETY: `self` proves the instructions.
+            unsafe {
+                let mut sums = _mm512_setzero_pd();
+                for line in lines {
+                    sums = _mm512_add_pd(sums, line);
+                }
+                _mm512_reduce_add_pd(sums)
             }
         }
     }
