@@ -81,6 +81,11 @@ impl World {
         self[host].disk.set_capacity(if full { bytes } else { u64::MAX });
     }
 
+    /// Lets the store of `host` grow to `bytes`, though its node believes that it has more room.
+    pub fn set_disk_capacity(&mut self, host: HostId, bytes: u64) {
+        self[host].disk.set_capacity(bytes);
+    }
+
     /// Stops every read and write on `host` from ending, or lets them.
     pub fn set_disk_hung(&mut self, host: HostId, hung: bool) {
         self[host].disk_hangs = hung;

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use stratus_protocol::ledger::Presence;
 use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, inspect};
 use stratus_store::{Failure, SimulatedDisk, Store};
 
@@ -294,7 +295,8 @@ impl World {
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
         self.kill(id.host);
         // With nobody to hand over to, it stops and keeps its data. Its operator starts it again.
-        if self.ledger().members.iter().any(|it| it.address == id.host.address() && it.is_alive()) {
+        let mut members = self.ledger().members.iter().filter(|it| it.address == id.host.address());
+        if members.any(|member| member.presence != Presence::Gone) {
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
         self.marks.insert("a node drained and left");

@@ -158,7 +158,8 @@ fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
         );
         scene.world.set_paused(lost, true);
         for (host, machine) in old.into_iter().zip(10..) {
-            scene.world.add_host(machine);
+            let new = scene.world.add_host(machine);
+            scene.world.until("it has joined", |world| world.is_ready(new));
             scene.world.drain(host);
             scene.world.until("it has left", |world| !world.hosts().contains(&host));
         }
@@ -218,5 +219,22 @@ fn a_fork_survives_two_machines_destroyed_the_moment_it_begins() {
         scene.world.call(Request::Delete { sim: scene.sim }).unwrap();
         let child = scene.world.ledger().named("fork").unwrap().id;
         scene.world.run(child, 9).unwrap();
+    });
+}
+
+#[test]
+fn disks_that_fill_with_open_iterations_give_them_up_and_the_run_goes_on() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.pass(5 * SECOND);
+        // Iteration 0 has three copies, so this leaves room for about four iterations of two.
+        let hosts = scene.world.hosts();
+        let mean_bytes = hosts.iter().map(|&host| scene.world.stored_bytes(host)).sum::<u64>() / 5;
+        for host in hosts {
+            scene
+                .world
+                .set_disk_capacity(host, scene.world.stored_bytes(host) + mean_bytes * 8 / 3);
+        }
+        scene.world.run(scene.sim, 12).unwrap();
     });
 }
