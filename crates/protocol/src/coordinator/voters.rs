@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::watch::Watch;
 use crate::context::Cx;
-use crate::ledger::{Decision, Member, Presence};
+use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::{Effect, Ledger, Term, Time};
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -14,6 +14,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A voter that has just restarted is in force before it is reported, but not for this long.
 const SETTLING: Duration = Duration::from_millis(500);
 const LEAST_TENURE: Duration = Duration::from_secs(1);
+/// For each member, how long a slow leader stays in office.
+const SLOW_TENURE_PER_MEMBER: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(super) struct Voters {
@@ -64,6 +66,7 @@ impl Voters {
         let merit = |member: &&Member| {
             let sits = ledger.voters.contains(&member.address) || asked.contains(&member.address);
             let is_fit = member.presence == Presence::Up
+                || member.address == own && is_merely_busy(member, ledger, watch, now)
                 || sits && watch.unchanged_for(member, now) < PATIENCE;
             (!is_fit, !is_fit && !member.responds(), member.address != own, !sits, member.id)
         };
@@ -92,9 +95,17 @@ impl Voters {
         let due = *self.next_hand_over.get_or_insert(now + LEAST_TENURE);
         let has_heir =
             ledger.members.iter().any(|m| m.works() && ledger.voters.contains(&m.address));
-        if !me.works() && has_heir && now >= due {
+        if !me.works() && has_heir && now >= due && !is_merely_busy(me, ledger, watch, now) {
             self.next_hand_over = Some(now + PATIENCE);
             cx.rt.emit(Effect::HandOver);
         }
     }
+}
+
+/// Leading a large cluster can itself make a node slow. Its heir would be no faster, and would
+/// first have to shake hands with every member; so it sheds its blocks, and keeps its office.
+fn is_merely_busy(leader: &Member, ledger: &Ledger, watch: &Watch, now: Time) -> bool {
+    leader.presence == Presence::Late(Cause::Slow)
+        && !leader.draining
+        && watch.unchanged_for(leader, now) < SLOW_TENURE_PER_MEMBER * ledger.members.len() as u32
 }
