@@ -17,6 +17,8 @@ use crate::{Ledger, Time};
 const LEAST_GRACE: Duration = Duration::from_millis(300);
 const MOST_GRACE: Duration = Duration::from_secs(5);
 const GRACE_IN_USUAL_DELAYS: u32 = 3;
+/// This many nodes, or a twentieth of a larger cluster, are unlikely to fall silent together.
+const LEAST_CROWD: usize = 12;
 /// Time for every node to find a new leader.
 const FIRST_GRACE: Duration = Duration::from_millis(700);
 const FIRST_GRACE_PER_MEMBER: Duration = Duration::from_millis(3);
@@ -135,8 +137,9 @@ impl Watch {
         let reports = self.nodes.values().filter_map(|watched| watched.report.as_ref());
         self.pace.review(ledger, reports, self.iteration, now);
         let alive = || ledger.members.iter().filter(|member| member.is_alive());
+        let backlog = self.backlog(ledger, now);
         let mut verdicts: Vec<(&Member, Presence)> =
-            alive().map(|member| (member, self.verdict(ledger, member, now))).collect();
+            alive().map(|member| (member, self.verdict(ledger, member, backlog, now))).collect();
         if let Some(cut_off) = self.most_cut_off(ledger, now) {
             let verdict = verdicts.iter_mut().find(|(member, _)| member.id == cut_off);
             verdict
@@ -198,13 +201,26 @@ impl Watch {
             .min(MOST_GRACE)
     }
 
-    fn verdict(&self, ledger: &Ledger, member: &Member, now: Time) -> Presence {
+    /// By how much a whole crowd of working nodes is overdue. Machines fail a few at a time, so
+    /// their reports are more likely queued here; if not, they are found down a little later.
+    fn backlog(&self, ledger: &Ledger, now: Time) -> Duration {
+        let working = self.nodes.iter().filter(|(node, _)| ledger.member(**node).works());
+        let mut overdue: Vec<_> = working.filter_map(|(_, w)| now.checked_sub(w.due)).collect();
+        let crowd = LEAST_CROWD.max(self.nodes.len() / 20);
+        overdue
+            .len()
+            .checked_sub(crowd)
+            .map_or(Duration::ZERO, |at| *overdue.select_nth_unstable(at).1)
+    }
+
+    fn verdict(&self, ledger: &Ledger, member: &Member, backlog: Duration, now: Time) -> Presence {
         let watched = &self.nodes[&member.id];
         let overdue = now.saturating_sub(watched.due);
         if overdue > DOWN_AFTER + DOWN_AFTER_PER_MEMBER * ledger.members.len() as u32 {
             return Presence::Down;
         }
-        if watched.vanished || overdue > self.grace() {
+        let excuse = if member.presence == Presence::Up { backlog } else { Duration::ZERO };
+        if watched.vanished || overdue > self.grace() + excuse {
             return Presence::Late(Cause::Silent);
         }
         let Some((report, _)) = &watched.report else { return member.presence };
