@@ -33,13 +33,20 @@ parked question. The model's leader went from 11-13 MB of heap to 5-6 MB.
 
 At 1,000 nodes the first iteration opens over 100,000 connections. In one run of ten iterations Raft
 reached term 11, and deposed leaders took up to 9 s to notice. Each new leader then has to shake hands
-with every node, which starves it in turn. There were two causes.
+with every node, which starves it in turn. There were three causes.
 
 1. **Heartbeats queued behind reports**, on a thread that got one share among a thousand. Consensus now
    has a thread and a lane of its own. That thread is seldom busy, so the scheduler runs it promptly.
 2. With that mended, **the leader found itself slow** and handed over, eleven leaders in a run: its
    timers were late because it was leading. A slow leader now sheds its blocks but keeps its office,
    for 40 ms for each member.
+3. **A starved leader took its own backlog for silence**, and marked up to 692 nodes late in ten
+   seconds. Now the time by which a whole crowd is overdue is excused in everyone. The next run had
+   one such verdict in its first two minutes, and three leaders in all.
+
+That run still did not finish its 16 iterations in three minutes. It got about 6 of the 32 cores,
+unevenly, and nodes kept being found slow. So these changes are shown to remove their causes, and not
+to make 1,000 nodes fast: that takes a quiet machine to judge.
 
 Handshakes were cut where that was free: nodes' keys are Ed25519, and the TLS library no longer gathers
 CPU jitter as each process starts. Resuming sessions would skip the signatures, but a ticket serves
@@ -51,7 +58,7 @@ once, and a node opens a hundred connections at the same moment.
 
 | | |
 |---|---|
-| from the call until all have joined | 2.6 to 7.9 s |
-| an idle node's resident memory (median) | 19 to 21 MB, of which under 3 MB is not shared |
+| from the call until all have joined | 2.6 to 9.5 s |
+| an idle node's resident memory (median) | 18 to 21 MB, of which under 3 MB is not shared |
 | an idle node's CPU | 0.08% of a core |
-| the idle leader | 0.21 of a core; 66 MB just after the start |
+| the idle leader | 0.21 of a core; 66 to 81 MB just after the start |
