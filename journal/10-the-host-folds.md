@@ -28,8 +28,7 @@ lines, with zero weights on the lanes that stick out, needs no masks and no rim 
 
 **The price** is the last row. A single emit is written and then read back, about a hundred
 instructions in all. A prototype that added inside the module was faster at that, though slower at
-`spread`. If loops that cannot be written as a spread come to matter, the next step is a record for a
-whole row of `nearby`.
+`spread`. [14](14-the-plain-loop.md) closes that gap, with a record for a whole loop.
 
 ## The sweep
 

@@ -100,7 +100,9 @@ def _follow(reports: IO[bytes], iterations: int, progress: bool | None) -> list[
         while len(steps) < iterations and (line := reports.readline()):
             report = json.loads(line)
             if "failure" in report:
-                raise ModelError(f"The model failed {report['failure']}")
+                failure = report["failure"]
+                lead = "The model failed" if failure.startswith("in ") else "Nothing was run:"
+                raise ModelError(f"{lead} {failure}")
             steps.append(report["step"])
             shown.update()
     return steps
