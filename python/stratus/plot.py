@@ -22,7 +22,7 @@ WIND = {"x": "u", "y": "v", "z": "w"}
 
 
 def slice(
-    state: "xr.Dataset",
+    state: "xr.Dataset | xr.DataArray",
     field: str | None = None,
     *,
     z: int | None = None,
@@ -32,7 +32,7 @@ def slice(
     ax: Axes | None = None,
     **style: Any,
 ) -> Axes:
-    """One plane of a state, with wind arrows. Only that plane is read.
+    """One plane of a state or of one field, with wind arrows. Only that plane is read.
 
     Args:
         field: What to colour by. The default is `dbz` if there is one, or else the first field.
@@ -41,10 +41,13 @@ def slice(
             in the plane, if the state has them.
         style: For `pcolormesh`: `cmap`, `vmin`, `vmax` and so on.
     """
+    state = _dataset(state)
     name = field or ("dbz" if "dbz" in state else str(next(iter(state.data_vars))))
     if name not in state.data_vars:
         raise InvalidError(f"There is no field {name!r}; choose from {list(state.data_vars)}.")
     cut = {axis: at for axis, at in {"z": z, "y": y, "x": x}.items() if at is not None}
+    if absent := [axis for axis in cut if axis not in state.dims]:
+        raise InvalidError(f"The state has no axis {absent[0]}; it has {list(state.dims)}.")
     if not cut and state[name].ndim == 3:
         cut = {"z": state.sizes["z"] // 2}
     plane = _in_kilometres(state).isel(cut)
@@ -152,6 +155,14 @@ def _draw_arrows(ax: Axes, plane: "xr.Dataset", pair: Any, across: str, up: str)
     key = float(f"{fastest:.1g}")
     label = f"{key:g} {sparse[pair[0]].attrs.get('units', '')}"
     ax.quiverkey(drawn, 0.94, 1.025, key, label, labelpos="W")
+
+
+def _dataset(state: Any) -> "xr.Dataset":
+    if hasattr(state, "to_dataset"):
+        return state.to_dataset(name=state.name or "value")
+    if not hasattr(state, "data_vars"):
+        raise InvalidError(f"A {type(state).__name__} is not a state. Give `sim.read()`.")
+    return state
 
 
 def _in_kilometres(state: "xr.Dataset") -> "xr.Dataset":

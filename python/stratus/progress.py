@@ -36,7 +36,13 @@ def bar(show: bool | None, description: str, total: int | None, unit: str, **opt
 def overlapped(
     work: Callable[[Item], Result], items: Iterable[Item], threads: int
 ) -> Iterator[Result]:
-    """`map` on threads, holding only a few items at a time. Ctrl-C does not wait for them."""
+    """`map` on threads, holding only a few items at a time. Ctrl-C does not wait for them.
+
+    With one thread, no item is begun unless all those before it succeeded.
+    """
+    if threads == 1:
+        yield from map(work, items)
+        return
     pool = ThreadPoolExecutor(threads)
     pending: deque[Future[Result]] = deque()
     try:

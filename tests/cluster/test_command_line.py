@@ -113,3 +113,11 @@ def test_nodes_started_by_hand_join_by_an_address_and_can_be_drained_or_removed(
         for node in nodes:
             node.kill()
             node.wait()
+
+
+def test_run_uses_the_cluster_that_the_other_commands_use(cluster, name, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("stratus-cluster").symlink_to(cluster.dir)
+    Path("job.py").write_text(RADAR_JOB)
+    command("run", "job.py", "--name", name, "--until", 1)
+    assert cluster.open(name).committed == 1

@@ -76,3 +76,14 @@ def test_a_bad_initial_state_is_refused_before_it_takes_the_name(cluster, name, 
         cluster.simulation(name, nudging(), initial, shape=SMALL.shape)
     with pytest.raises(stratus.NotFoundError):
         cluster.open(name)
+
+
+def test_resuming_with_one_other_cell_is_refused(cluster, name):
+    first = cluster.simulation(name, nudging(), SMALL.initial, attributes={"title": "first"})
+    changed = SMALL.initial
+    changed["t"][3, 7, 9] += 1
+    with pytest.raises(stratus.ConflictError, match="another initial state"):
+        cluster.simulation(name, nudging(), changed)
+    for same in None, {"t": SMALL.initial["t"].astype("f8")}, lambda z, y, x: changed:
+        again = cluster.simulation(name, nudging(), same, attributes={"title": "first"})
+        assert again.id == first.id

@@ -127,3 +127,12 @@ def test_the_digest_does_not_depend_on_the_cluster(cluster, any_cluster, name):
         digests.append([commit.digest for commit in simulation.history().commits])
     assert digests[0] == digests[1]
     assert len(set(digests[0])) == 7
+
+
+def test_the_reference_has_the_coordinates_that_a_commit_has(cluster, name):
+    case = Case()
+    grid = stratus.Grid.around(35.3, -97.3, shape=case.shape, spacing=500)
+    simulation = cluster.simulation(name, nudging(), case.initial, grid=grid)
+    sent = [observe(simulation, case.batch(0), "radar")]
+    simulation.run(2)
+    assert simulation.read().equals(case.expected(nudging(), sent, 2, grid=grid))

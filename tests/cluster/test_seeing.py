@@ -54,3 +54,16 @@ def test_convergence_shows_the_rms_of_the_misses_falling(analysed):
 def test_the_blocks_cover_the_grid(analysed):
     ax = stratus.plot.blocks(analysed)
     assert (ax.get_xlim(), ax.get_ylim()) == ((-0.5, 89.5), (-0.5, 59.5))
+
+
+def test_an_increment_can_be_drawn_as_it_is(analysed):
+    increment = analysed.read().u - analysed.read(0).u
+    (mesh,) = stratus.plot.slice(increment, z=2).collections
+    np.testing.assert_array_equal(mesh.get_array(), increment[2])
+
+
+def test_a_slice_of_what_is_not_there_says_what_is(analysed):
+    with pytest.raises(stratus.InvalidError, match=r"sim\.read"):
+        stratus.plot.slice(analysed)
+    with pytest.raises(stratus.InvalidError, match="no axis z"):
+        stratus.plot.slice(analysed.read().isel(z=0), z=0)

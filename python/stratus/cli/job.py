@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import click
 
+from stratus.cli.login import DEFAULT_FOLDER
 from stratus.client.cluster import Cluster, connect
 from stratus.errors import InvalidError
 
@@ -64,9 +65,12 @@ class Job:
     metavar="WHERE",
     envvar="STRATUS_CLUSTER",
     show_envvar=True,
-    help="A cluster folder, or a node's URL.  [default: a local cluster for this job alone]",
+    help="A cluster folder, or a node's URL.  "
+    f"[default: {DEFAULT_FOLDER} if it exists, or else a local cluster for this job alone]",
 )
-@click.option("--nodes", type=int, help="The size of that local cluster.  [default: 4]")
+@click.option(
+    "--nodes", type=click.IntRange(min=2), help="Start that many for this job alone.  [default: 4]"
+)
 def run(
     model_file: str,
     observations: tuple[Path, ...],
@@ -82,8 +86,8 @@ def run(
     """Run a model on Parquet or radar files, or folders of them.
 
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
-    a stock model, such as `storm`. Each file is a batch named after it, so running the same
-    command again sends only what is new and carries on from the last commit.
+    a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
+    stays up, the same command again sends only what is new and carries on from the last commit.
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -113,6 +117,8 @@ def _cluster(where: str | None, nodes: int | None) -> Iterator[Cluster]:
 
     if where and nodes:
         raise click.UsageError("--nodes starts a cluster of its own, so leave out --cluster.")
+    if not where and not nodes and Path(DEFAULT_FOLDER).is_dir():
+        where = DEFAULT_FOLDER
     token = os.environ.get("STRATUS_TOKEN")
     with connect(where, token) if where else LocalCluster(nodes) as cluster:
         yield cluster

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.errors import InvalidError
-from stratus.grid import Grid
+from stratus.grid import AXES, Grid
 
 MOST_ROWS = 1 << 24
 MOST_BYTES = 256 << 20
@@ -71,6 +71,18 @@ def divide(paths: Iterable[Path], batch_rows: int) -> Iterator[tuple[str, Any]]:
             first += rows.num_rows
 
 
+def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
+    """A node's refusal, and what the grid takes if a position was off it."""
+    if not any(reason["reason"] == "off_grid" for reason in refusal.reasons):
+        return refusal
+    axes = zip(AXES[-len(grid.shape) :], grid.shape, grid.periodic, strict=True)
+    spans = ", ".join(
+        f"{axis} from 0 to {f'below {n}' if wraps else n - 1}" for axis, n, wraps in axes
+    )
+    refusal.args = (f"{refusal}. Positions count in cells: {spans}.",)
+    return refusal
+
+
 def _open(path: Path) -> Any:
     import pyarrow.parquet as pq
 
@@ -99,9 +111,11 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
         if "latitude" not in columns:
             raise InvalidError("The batch has a column `longitude` but no `latitude`.")
         columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
-    # If nothing matches, the node still needs a table in order to say what is missing.
-    names = [name for name in fields if name in columns] or list(columns)
-    arrays = {name: _array(name, columns[name]) for name in names}
+    # The node never sees the other columns, among which is the one that was misspelt.
+    for name in fields:
+        if name not in columns and name not in AXES[: -len(grid.shape)]:
+            raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.")
+    arrays = {name: _array(name, columns[name]) for name in fields if name in columns}
     if len({len(array) for array in arrays.values()}) > 1:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")

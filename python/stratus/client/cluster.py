@@ -123,8 +123,9 @@ class Cluster:
     ) -> "Simulation":
         """Creates a simulation, or resumes the one of that name.
 
-        Resuming with another model or grid is a `ConflictError`. `initial` is read only for the
-        pieces of iteration 0 that the cluster lacks, so running a script again changes nothing.
+        Running a script again changes nothing. Resuming with another model, grid or initial state
+        is a `ConflictError`, but `initial` is not compared if it is a function, is over 64 MiB or
+        is loaded in parts. It is then read only for the pieces that the cluster lacks.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
@@ -141,12 +142,13 @@ class Cluster:
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
                 does not wait for the others; `sim.wait(0)` does.
         """
-        from stratus.client.definition import define
+        from stratus.client.definition import define, fingerprinted
         from stratus.client.initial import Initial
         from stratus.client.simulation import Simulation
 
         if part is not None and not 0 <= part[0] < part[1]:
             raise errors.InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
+        self._check_can_commit()
         source = None if initial is None else Initial(initial)
         path, existing = f"/v1/simulations/{segment(name)}", None
         with contextlib.suppress(errors.NotFoundError):
@@ -156,6 +158,7 @@ class Cluster:
         options = {"retention": retention, "priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
+        definition = fingerprinted(definition, existing, None if part else source)
         description = self._transport.json("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
@@ -206,6 +209,9 @@ class Cluster:
 
     def __repr__(self) -> str:
         return f"<Cluster: {self._summary()}>"
+
+    def _check_can_commit(self) -> None:
+        """Machines that someone else starts may be about to join, so they are worth the wait."""
 
     def _summary(self) -> str:
         try:

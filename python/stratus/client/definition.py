@@ -6,11 +6,13 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus.client.initial import Initial
-from stratus.errors import InvalidError
+from stratus.errors import ConflictError, InvalidError
 from stratus.grid import Grid
 
 if TYPE_CHECKING:
     from stratus.model import Model
+
+FINGERPRINT = "stratus_initial"
 
 
 def define(
@@ -43,6 +45,28 @@ def define(
         if grid.crs is not None:
             metadata["attributes"] = {"Conventions": "CF-1.11", **metadata.get("attributes", {})}
     return definition | {"metadata": metadata}
+
+
+def fingerprinted(
+    definition: dict[str, Any], existing: dict[str, Any] | None, initial: Initial | None
+) -> dict[str, Any]:
+    """The request with a hash of the initial state, which must be the one that it began with."""
+    dtype, shape = cell_dtype(definition["model"]), tuple(definition["shape"])
+    if existing is None:
+        kept = initial and initial.fingerprint(dtype, shape)
+    else:
+        kept = existing["metadata"].get("attributes", {}).get(FINGERPRINT)
+        # Other fields or another shape get a better reason from the node.
+        alike = (dtype, shape) == (cell_dtype(existing["model"]), tuple(existing["shape"]))
+        if kept and alike and initial and initial.fingerprint(dtype, shape) not in (None, kept):
+            raise ConflictError(
+                f"{existing['name']} began with another initial state. Choose another name, or "
+                "delete it first; or leave out `initial` to go on with it as it is."
+            )
+    if not kept:
+        return definition
+    attributes = {**definition["metadata"].get("attributes", {}), FINGERPRINT: kept}
+    return definition | {"metadata": definition["metadata"] | {"attributes": attributes}}
 
 
 def compiled(model: "Model", ndim: int) -> dict[str, Any]:

@@ -1,5 +1,7 @@
 """A simulation's iteration 0, produced one piece at a time so that no process holds it all."""
 
+import hashlib
+import math
 import os
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
@@ -12,6 +14,8 @@ from stratus.grid import AXES, Grid
 
 #: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
 InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
+#: A larger state is not read whole just to resume.
+FINGERPRINT_BYTES = 64 << 20
 
 
 class Initial:
@@ -71,6 +75,13 @@ class Initial:
             _aligned(name, self._source[name], shape)
             if isinstance(given := self._source[name], np.ndarray) or np.ndim(given) == 0:
                 _check_values(name, np.asanyarray(given), dtype[name])
+
+    def fingerprint(self, dtype: np.dtype, shape: Sequence[int]) -> str | None:
+        """A hash of all the cells, if they are cheap to get. A function's may not be."""
+        if callable(self._source) or math.prod(shape) * dtype.itemsize > FINGERPRINT_BYTES:
+            return None
+        cells = self.cells(dtype, shape, tuple(slice(0, length) for length in shape))
+        return hashlib.sha256(cells.reshape(-1).view("u1").data).hexdigest()[:16]
 
     def cells(self, dtype: np.dtype, shape: Sequence[int], box: tuple[slice, ...]) -> np.ndarray:
         """The packed cells of one box."""

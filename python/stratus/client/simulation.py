@@ -81,7 +81,10 @@ class Simulation:
         body = batches.encode(observations, fields, self.grid)
         id = hashlib.sha256(body).hexdigest()[:32] if id is None else id
         request = Request("POST", f"{self._path}/batches/{segment(id)}", body, kind="batch")
-        return Ack.from_json(json.loads(self._transport.send(request)[1]))
+        try:
+            return Ack.from_json(json.loads(self._transport.send(request)[1]))
+        except errors.InvalidError as refusal:
+            raise batches.explained(refusal, self.grid) from None
 
     def ingest(
         self,
@@ -169,6 +172,11 @@ class Simulation:
         progress: bool | None = None,
     ) -> Path:
         """Writes a commit to a Zarr folder. A folder that already holds it is left alone."""
+        if Path(path).suffix in (".nc", ".nc4", ".npz"):
+            raise errors.InvalidError(
+                f"An export is a Zarr folder, which {path} is not. For NetCDF, use "
+                "`sim.read().to_netcdf(path)`."
+            )
         self._state(iteration).export(Path(path), overwrite, progress)
         return Path(path)
 
@@ -305,9 +313,12 @@ class Simulation:
             while seen < until:
                 self._check_can_reach(status, until, asked)
                 if timeout_s is not None and time.monotonic() - started > timeout_s:
+                    advice = "It goes on; wait again, or `cancel` it"
+                    if status["until"] < until:
+                        advice = f"Nobody has asked for that iteration; `run({until})` does"
                     raise errors.UnavailableError(
                         f"After {timeout_s:g} s, {self.name} is at iteration {seen} of {until}"
-                        f"{self._held_up_by()}. It goes on; wait again, or `cancel` it."
+                        f"{self._held_up_by()}. {advice}."
                     )
                 status = self._poll(until if shown.disable else seen + 1, status)
                 if _committed(status) > seen:
@@ -354,10 +365,10 @@ class Simulation:
 
 
 def _whole(iteration: Any) -> int:
-    try:
-        return operator.index(iteration)
-    except TypeError:
-        raise errors.InvalidError(f"An iteration is a whole number, not {iteration!r}.") from None
+    with contextlib.suppress(TypeError):
+        if (number := operator.index(iteration)) >= 0:
+            return number
+    raise errors.InvalidError(f"An iteration is a whole number from 0 up, not {iteration!r}.")
 
 
 def _committed(status: dict[str, Any]) -> int:

@@ -114,6 +114,16 @@ class State:
                 shown.update(written)
 
 
+def as_coordinates(described: dict[str, Any]) -> dict[str, Any]:
+    """The coordinates in a simulation's metadata, as a Dataset takes them."""
+    coordinates = {}
+    for name, given in described.items():
+        values = np.array(given["values"], given.get("dtype", "f8"))
+        values = values if given["dimensions"] else values.reshape(())
+        coordinates[name] = (given["dimensions"], values, given.get("attributes"))
+    return coordinates
+
+
 class _Backend(BackendEntrypoint):
     def open_dataset(self, state: Any, *, drop_variables: Any = None) -> xr.Dataset:
         shape, metadata = state.description["shape"], state.description["metadata"]
@@ -128,17 +138,12 @@ class _Backend(BackendEntrypoint):
                 metadata.get("fields", {}).get(field["name"]),
                 encoding={"preferred_chunks": dict(zip(axes, chunks, strict=True))},
             )
-        coordinates = {}
-        for name, given in metadata.get("coordinates", {}).items():
-            values = np.array(given["values"], given.get("dtype", "f8"))
-            values = values if given["dimensions"] else values.reshape(())
-            coordinates[name] = (given["dimensions"], values, given.get("attributes"))
         attributes = metadata.get("attributes", {}) | {
             "stratus_simulation": state.description["name"],
             "stratus_iteration": state.iteration,
             "stratus_digest": state.digest,
         }
-        return xr.Dataset(fields, coordinates, attributes)
+        return xr.Dataset(fields, as_coordinates(metadata.get("coordinates", {})), attributes)
 
 
 class _Field(BackendArray):

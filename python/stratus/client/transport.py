@@ -101,8 +101,7 @@ class Transport:
 
     def send(self, request: Request, timeout_s: float | None = None) -> tuple[str, bytes]:
         """The URL of the node that answered first, and what it said."""
-        if self._stopped:
-            raise errors.UnavailableError(f"The cluster cannot answer: {self._stopped}.")
+        self.check_not_stopped()
         if self._discover and time.monotonic() - self._discovered_at > DISCOVER_EVERY_S:
             self._discovered_at = time.monotonic()
             threading.Thread(target=self._rediscover, daemon=True).start()
@@ -133,9 +132,14 @@ class Transport:
                 self.roster.add(self._folder.urls())
 
     def stop(self, reason: str) -> None:
-        """Makes later calls fail at once, for a cluster that is known to be gone."""
+        """Makes calls fail at their next attempt, for a cluster that is known to be gone."""
         self._stopped = reason
         self.pool.close()
+
+    def check_not_stopped(self) -> None:
+        """Raises after `stop`."""
+        if self._stopped:
+            raise errors.UnavailableError(f"The cluster cannot answer: {self._stopped}.")
 
     def _rediscover(self) -> None:
         with contextlib.suppress(errors.Error):
@@ -185,6 +189,8 @@ class _Call:
         ) from last
 
     def _launch(self) -> None:
+        # Python waits at exit for a thread that is still trying.
+        self._transport.check_not_stopped()
         url = self._transport.roster.choose(self._tried, [a.url for a in self._started])
         if url is None:
             return

@@ -151,6 +151,15 @@ class LocalCluster(Cluster):
         machines = len({node.machine for node in self.nodes})
         return f"<LocalCluster in {self.dir}, on {machines} simulated machines: {self._summary()}>"
 
+    def _check_can_commit(self) -> None:
+        if len({node.machine for node in self.nodes}) > 1:
+            return
+        if len({node["machine"] for node in self.status()["nodes"]}) < 2:
+            raise InvalidError(
+                "A commit needs two machines, and this cluster has one. Use `LocalCluster(nodes=3)`"
+                " or `add_node()`. `stratus.reference` runs a model with no cluster."
+            )
+
     def _release(self) -> Warden | None:
         """Gives up the nodes, once, and never from a forked child."""
         if os.getpid() != self._owner:

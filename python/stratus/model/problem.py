@@ -11,6 +11,7 @@ import xarray as xr
 
 from stratus.client import batches as tables
 from stratus.client.initial import Initial, InitialLike
+from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import Grid
 from stratus.model.definition import Model
@@ -25,6 +26,8 @@ class Problem:
     grid: Grid
     cells: np.ndarray
     batches: list[tuple[int, np.ndarray]]
+    #: Whether anything says where the cells are. If not, a cluster gives no coordinates either.
+    placed: bool
 
     @staticmethod
     def gather(
@@ -41,7 +44,8 @@ class Problem:
         shape = grid.shape if grid else shape or source.shape(list(model.state))
         if shape is None:
             raise InvalidError("`initial` does not show the grid's shape. Give `shape=`.")
-        grid = grid or source.grid(shape) or Grid(shape)
+        described = grid or source.grid(shape)
+        grid = described or Grid(shape)
         if periodic is not None:
             grid = Grid(
                 shape,
@@ -56,7 +60,7 @@ class Problem:
             if not (isinstance(batch, tuple | list) and len(batch) == 2 and int(batch[0]) >= 1):
                 raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
             packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
-        return Problem(model, grid, cells, packed)
+        return Problem(model, grid, cells, packed, placed=described is not None)
 
     def dataset(self, cells: np.ndarray, iteration: int, statistics: list[list[int]]) -> xr.Dataset:
         """The answer. `statistics` has each iteration's, in quanta."""
@@ -68,7 +72,8 @@ class Problem:
             name: [row[column] * fold.quantum for row in statistics]
             for column, (name, fold) in enumerate(model.statistics.items())
         }
-        return xr.Dataset(fields, attrs={"iteration": iteration, "statistics": totals})
+        coordinates = as_coordinates(self.grid.to_metadata()) if self.placed else {}
+        return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
 
 
 def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
