@@ -1,6 +1,7 @@
 """The load: senders and readers that roam, and a runner and a prober that stay with each node."""
 
 import itertools
+import math
 import random
 import threading
 import time
@@ -213,14 +214,19 @@ class Load:
         request: Callable[[str], Event],
         enough: Callable[[Event], bool] = bool,
     ) -> Event | None:
-        """Until it is answered or refused, or the load stops."""
-        while not self._stop.wait(0.1):
+        """Until it is answered or refused. Patience counts only once the faults are over."""
+        deadline_s = math.inf
+        while True:
+            time.sleep(0.1)
             event = request(self._any(rng))
             if event.ok and enough(event):
                 return event
             if event.status in (400, 404, 409, 410):
-                break
-        return None
+                return None
+            if self._stop.is_set():
+                deadline_s = min(deadline_s, time.monotonic() + PATIENCE_S)
+            if time.monotonic() > deadline_s:
+                raise StuckError(brief(event))
 
     def _probe(self, node: str, rng: random.Random) -> None:
         draw = rng.random()
