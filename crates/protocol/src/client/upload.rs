@@ -20,6 +20,13 @@ const HEDGE: Duration = Duration::from_millis(250);
 const HEDGE_BYTES_PER_S: f64 = 10e6;
 const MOST_HEDGES: u32 = 40;
 
+/// What came of asking one node.
+enum Outcome {
+    Kept(Witness),
+    Unwritten,
+    Unanswered,
+}
+
 /// Flushes a record on as many machines as the ledger wants, trying `nodes` in their order.
 pub(super) async fn upload(
     cx: &Cx,
@@ -32,6 +39,8 @@ pub(super) async fn upload(
     let mut untried = candidates(cx, nodes);
     let (mut kept, mut asked) = (Vec::<Witness>::new(), Vec::<NodeId>::new());
     let (mut keeps, mut hedges) = (FuturesUnordered::new(), 0);
+    // A disk that is nearly full comes and goes in the ledger, so a last look may miss it.
+    let mut troubled = troubled_disk(&cx.ledger());
     while hedges < MOST_HEDGES {
         {
             let ledger = cx.ledger();
@@ -53,15 +62,32 @@ pub(super) async fn upload(
         match cx.rt.within(patience, keeps.next()).await {
             None => hedges += 1,
             Some(None) => break,
-            Some(Some((node, witness))) => {
+            Some(Some((node, outcome))) => {
                 asked.retain(|&other| other != node);
-                kept.extend(witness);
+                match outcome {
+                    Outcome::Kept(witness) => kept.push(witness),
+                    Outcome::Unwritten => troubled = Some(node),
+                    Outcome::Unanswered => {}
+                }
             }
         }
     }
-    cx.ledger().check_durability()?;
-    let message = "this could not be flushed on enough machines just now; send it again";
-    Err(Error::Unavailable(message.into()))
+    let ledger = cx.ledger();
+    ledger.check_durability()?;
+    let advice = match troubled_disk(&ledger).or(troubled) {
+        Some(node) => format!(
+            "the disk of {node} on {} may be full or failing: free some space, delete a \
+             simulation or add a machine",
+            ledger.member(node).machine
+        ),
+        None => "send it again".into(),
+    };
+    let message = format!("this could not be flushed on enough machines just now; {advice}");
+    Err(Error::Unavailable(message))
+}
+
+fn troubled_disk(ledger: &Ledger) -> Option<NodeId> {
+    ledger.members.iter().find(|m| m.presence == Presence::Late(Cause::Disk)).map(|m| m.id)
 }
 
 /// Those of `nodes` that could hold it, the most promising first.
@@ -76,16 +102,18 @@ fn candidates(cx: &Cx, nodes: Vec<NodeId>) -> Vec<NodeId> {
     able.into_iter().map(|member| member.id).collect()
 }
 
-async fn keep(cx: &Cx, node: NodeId, want: Want, payload: Bytes) -> (NodeId, Option<Witness>) {
+async fn keep(cx: &Cx, node: NodeId, want: Want, payload: Bytes) -> (NodeId, Outcome) {
     let silent = cx.when(|ledger: &Ledger| !ledger.member(node).responds());
     let keeping = async {
-        let (Answer::Kept(witness), _) = call(cx, node, want, payload).await? else { return None };
+        let (Answer::Kept(witness), _) = call(cx, node, want, payload).await? else {
+            return Some(Outcome::Unwritten);
+        };
         // It may have joined again so lately that this node's ledger does not show it.
         let is_known = |ledger: &Ledger| {
             ledger.members.get(witness.0.0 as usize).is_some_and(|m| m.incarnation >= witness.1)
         };
         cx.when(is_known).await;
-        Some(witness)
+        Some(Outcome::Kept(witness))
     };
-    (node, unless(silent, keeping).await.flatten())
+    (node, unless(silent, keeping).await.flatten().unwrap_or(Outcome::Unanswered))
 }
