@@ -2,9 +2,11 @@
 //!
 //! Every node works out from the ledger who should make each one, and makes its own.
 
+use std::future::ready;
 use std::time::Duration;
 
 use futures_util::StreamExt;
+use futures_util::future::join;
 use futures_util::stream;
 
 use super::propose;
@@ -17,7 +19,10 @@ use crate::{Ledger, Name, shelf};
 
 /// Copies made at once, and copies made before they are claimed.
 const AT_ONCE: usize = 2;
-const IN_A_ROUND: usize = 256;
+const IN_A_ROUND: usize = 1024;
+/// A parcel of fewer rows costs a round trip and hardly any traffic, so many go at once.
+const FEW_ROWS: u64 = 2048;
+const SMALL_AT_ONCE: usize = 32;
 const REST_PER_WORK: u32 = 4;
 const ROUND: Duration = Duration::from_secs(5);
 /// The pause between looks at the ledger. Each looks at every block that has to last.
@@ -33,8 +38,12 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
         } else {
             // A round starts nothing after its time, so that what it has made is soon claimed.
             let end = cx.rt.now() + ROUND;
-            let names = stream::iter(&mine).take_while(|_| std::future::ready(cx.rt.now() < end));
-            let round = names.for_each_concurrent(AT_ONCE, |&name| gently(cx, name));
+            let in_time = |names| stream::iter(names).take_while(|_| ready(cx.rt.now() < end));
+            let (small, large): (Vec<Name>, _) = mine.iter().partition(|&&name| is_small(cx, name));
+            let round = join(
+                in_time(small).for_each_concurrent(SMALL_AT_ONCE, |name| copy(cx, name)),
+                in_time(large).for_each_concurrent(AT_ONCE, |name| gently(cx, name)),
+            );
             cx.rt.within(ROUND * 12, round).await;
             let holdings = cx.shelf.catalog.borrow().holdings(&cx.ledger(), mine.into_iter());
             if !holdings.blocks.is_empty() || !holdings.parcels.is_empty() {
@@ -57,6 +66,11 @@ fn my_part(cx: &Cx, (me, _): Witness) -> Vec<Name> {
                 || can_write && has_source && ledger.repairers(need).contains(&me))
     };
     ledger.needs().filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
+}
+
+fn is_small(cx: &Cx, name: Name) -> bool {
+    let Name::Parcel(id) = name else { return false };
+    cx.ledger().parcels.get(&id).is_some_and(|parcel| parcel.rows < FEW_ROWS)
 }
 
 /// While iterations are under way, rests for longer than it works, to leave them the link.
