@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::budget::Budget;
-use crate::ledger::{Decision, Simulation};
+use crate::ledger::{Cause, Decision, Presence, Simulation};
 use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
 
 /// Every kept block is looked at this often.
@@ -36,7 +36,7 @@ impl Course {
         }
         let blocks: usize = ledger.checkpoints.values().map(|c| c.plan().assignments.len()).sum();
         self.next_look = now + PERIOD + Duration::from_micros(blocks as u64);
-        let unreadable = ledger.checkpoints.keys().filter(|&&state| !ledger.is_readable(state));
+        let unreadable = ledger.checkpoints.keys().filter(|&&state| !is_in_reach(ledger, state));
         let since = |&state| (state, self.unreadable.get(&state).copied().unwrap_or(now));
         self.unreadable = unreadable.map(since).collect();
         self.leases.retain(|(sim, k), (renewal, _)| {
@@ -143,4 +143,13 @@ impl Course {
         });
         readable.map(|state| state.iteration).filter(|&k| sim.oldest() <= k && k <= last).max()
     }
+}
+
+/// A block whose only holders are cut off may be out of reach of just the node that needs it, for
+/// good. So such a commit is given up too, unless it is an anchor, which may be all there is.
+fn is_in_reach(ledger: &Ledger, state: StateId) -> bool {
+    let is_anchor = |sim: &Simulation| sim.anchors.iter().any(|&k| sim.state(k) == state);
+    let serves_all = |&node: &_| ledger.member(node).presence < Presence::Late(Cause::Cut);
+    ledger.checkpoints[&state].all_holders().all(|holders| holders.iter().any(serves_all))
+        || ledger.simulations.values().any(is_anchor) && ledger.is_readable(state)
 }
