@@ -7,6 +7,7 @@ import base64
 import contextlib
 import copy
 import json
+import math
 import os
 import random
 import socket
@@ -27,12 +28,13 @@ NUMBERS = [0, 1, 2, 3, -1, 49, 50, 128, 1 << 16, 1 << 30, (1 << 32) - 1, 1 << 48
 ODDITIES = [None, True, "", "*", "..", "\0", "é" * 300, "newest", "~1", "t", 0.5, 1e308, [], {}]
 #: More than this and the cluster spends its time on the fuzzer's simulations.
 MOST_ITERATIONS = 200
+MOST_CELLS = 1 << 22
 
 
 class Fuzzer:
     def __init__(self, clients, seed):
         self.clients, self.random = clients, random.Random(seed)
-        self.tables, self.answers, self.runs = seeds.tables(), Counter(), 0
+        self.tables, self.answers, self.runs = seeds.tables(), Counter(), Counter()
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
@@ -120,17 +122,20 @@ class Fuzzer:
             return
         name = f"~{made.json['id']}"
         self.load(name, made.json)
+        self.send("POST", f"/v1/simulations/{name}/batches/0", self.tables[0])
+        self.send("POST", f"/v1/simulations/{name}/run", {"until": 3})
+        self.send("GET", f"/v1/simulations/{name}/wait?until=3&timeout_s=1")
         for _ in range(60):
             self.send(*self.request(self.random.choice([name] * 8 + ["odd", "bystander"])))
         self.garble()
         for sim in self.clients[0].ok("GET", "/v1/simulations")["simulations"]:
-            self.runs += sim["owner"] == "mallory" and bool(sim["committed"] or sim["failure"])
+            self.runs[sim["status"]] += sim["name"] == "odd"
             self.send("DELETE", f"/v1/simulations/~{sim['id']}")
 
     def load(self, name, sim):
         cell_bytes = sum(int(field["dtype"][1]) for field in sim["model"]["state"])
         pieces = self.clients[0].ok("GET", f"/v1/simulations/{name}/pieces")["pieces"]
-        for piece in pieces[:16]:
+        for piece in pieces if math.prod(sim["shape"]) < MOST_CELLS else pieces[:1]:
             size = cell_bytes
             for low, high in zip(piece["low"], piece["high"], strict=True):
                 size *= high - low
@@ -152,9 +157,9 @@ def test_no_request_crashes_a_node_or_changes_anothers_commit():
             while time.monotonic() < end:
                 fuzzer.episode()
         finally:
-            print("http", fuzzer.runs, "simulations ran", dict(sorted(fuzzer.answers.items())))
+            print("http", dict(fuzzer.runs), dict(sorted(fuzzer.answers.items())))
             dead = [node.log.read_text()[-2000:] for node in cluster.nodes if not node.running]
             assert not dead, dead[0]
-        assert fuzzer.runs > 0, "none of the fuzzer's simulations got beyond its initial state"
+        assert fuzzer.runs["loading"] < fuzzer.runs.total() / 2, "few models got to run"
         assert [admin.send("GET", bystander + path).body for path in paths] == before
         admin.run(bystander, 6)
