@@ -10,7 +10,7 @@ from argparse import Namespace
 from contextlib import closing
 from pathlib import Path
 
-from bench import arguments, check, figures, job, limit, site
+from bench import arguments, check, figures, job, limit, site, users
 from bench.crew import Crew
 from bench.cycles import Day, Record
 from bench.scenarios import SCENARIOS
@@ -56,6 +56,8 @@ def run(args: Namespace, crew: Crew) -> dict | None:
 def _verdict(args: Namespace, storm: SyntheticStorm, record: Record) -> dict:
     job.say("checking the answer")
     checks = {"batches_on_time": all(cycle["batches_on_time"] for cycle in record.cycles)}
+    if SCENARIOS[args.scenario].users:
+        checks["experiments"] = users.are_right(record.experiments)
     if args.check == "whole":
         right = list(check.whole_digests(storm, len(record.cycles)))
         checks["whole_state"] = record.digests == right
@@ -77,8 +79,11 @@ def _summary(args: Namespace, storm: SyntheticStorm, record: Record, bound: dict
         summary["each_cycle"] = {name: [cycle[name] for cycle in cycles] for name in _EACH_CYCLE}
     if scenario.readers:
         summary["reads"] = figures.reads(record.reads)
+    if scenario.users:
+        summary["experiments"] = figures.experiments(record.experiments)
     if scenario.calm_first:
         summary["calm_cycle_s"] = record.cycles[0]["cycle_s"]
+        summary["cycle_over_calm"] = slowest["cycle_s"] / summary["calm_cycle_s"]
     if bound["limit_s"]:
         summary["cycle_over_limit"] = slowest["cycle_s"] / bound["limit_s"]
     return summary

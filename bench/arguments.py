@@ -28,13 +28,15 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
     scenario = SCENARIOS[args.scenario]
     args.even = scenario.even
     args.cycles = args.cycles or scenario.cycles
-    args.nodes = len(args.hosts) or args.nodes
+    args.nodes = len(args.hosts) - args.spare if args.hosts else args.nodes
     small = args.size in ("tiny", "stand-in")
     args.check = args.check or ("whole" if small and not args.hosts else "windows")
     if args.nodes < (3 if scenario.fault or scenario.small_batches else 2):
         parser.error("a commit needs two nodes, and a fault needs one to spare")
     if args.hosts and (args.cluster is None or not 0 <= args.rank < len(args.hosts)):
         parser.error("--hosts needs --cluster, and this machine's --rank among them")
+    if args.spare and not (args.hosts and args.limit == "skip"):
+        parser.error("--spare needs --hosts, and --limit skip")
     if args.peers and (args.hosts or args.check != "whole"):
         parser.error("the peers run on one box, and need --check whole")
     return args
@@ -74,5 +76,6 @@ def _describe_measuring(add) -> None:
 def _describe_machines(add) -> None:
     add("--hosts", type=lambda text: text.split(","), default=[], help="a,b,c: the same on each")
     add("--rank", type=int, default=-1, help="this machine's place in --hosts, from 0")
+    add("--spare", type=int, default=0, help="this many of the last hosts run users and no node")
     add("--cluster", type=Path, help="a copy of one folder made by `stratus-node init`")
     add("--port", type=int, default=7900, help="the first of four")

@@ -21,6 +21,7 @@ from bench.readers import Readers
 from bench.scenarios import SCENARIOS, Scenario
 from bench.senders import Senders
 from bench.site import Site
+from bench.users import Experiment, Users
 from stratus.synthetic import SyntheticStorm
 
 _NAME = "storm"
@@ -34,6 +35,7 @@ class Record:
     start_up: dict = field(default_factory=dict)
     cycles: list[dict] = field(default_factory=list)
     reads: list = field(default_factory=list)
+    experiments: list[Experiment] = field(default_factory=list)
     #: For the check: the whole state after each cycle, or else windows.
     digests: list[str] = field(default_factory=list)
     steps: list[check.Step] = field(default_factory=list)
@@ -61,14 +63,26 @@ class Day:
         if self._crew.leads:
             self.record.start_up = figures.start_up(idle, time.monotonic() - start)
         readers = Readers(self._sim, len(self._crew.share(scenario.readers)))
-        plan = [SCENARIOS["calm"]] * scenario.calm_first + [scenario] * self._args.cycles
         try:
-            for cycle, conditions in enumerate(plan):
-                self._cycle(cycle, conditions)
+            if scenario.calm_first:
+                self._cycle(0, SCENARIOS["calm"])
+            users = Users(self._site.cluster, self._user_seeds(scenario.users))
+            for cycle in range(self._args.cycles):
+                self._cycle(scenario.calm_first + cycle, scenario)
+            experiments = self._crew.gather_lists(users.stop(self._clocks))
+            self.record.experiments = [Experiment(*each) for each in experiments]
             self.record.reads = self._crew.gather_lists(readers.stop(self._clocks))
         finally:
             self._saboteur.close()
         return self.record
+
+    def _user_seeds(self, count: int) -> list[int]:
+        """This machine's users. If some machines have no node, the users are all on those."""
+        crew, spare = self._crew, self._args.spare
+        ours = crew.share(count)
+        if spare:
+            ours = [n for n in range(count) if self._args.nodes + n % spare == crew.rank]
+        return [self._storm.seed + 1 + n for n in ours]
 
     def _load(self) -> stratus.Simulation:
         job.say("loading the initial state")
@@ -80,6 +94,7 @@ class Day:
                 initial=self._storm.initial,
                 shape=self._storm.shape,
                 retention=self._args.retention,
+                priority=1,
                 part=(part, loaders),
             )
         self._crew.barrier()

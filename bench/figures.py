@@ -9,6 +9,7 @@ import numpy as np
 
 from bench import job
 from bench.counters import Tally
+from bench.users import Experiment
 from stratus.synthetic import SyntheticStorm
 
 # It says how much is there now, so its growth is not a flow.
@@ -61,6 +62,13 @@ def reads(seen: Sequence[Sequence]) -> dict:
     errors = [error for _, error in seen if error]
     latency = _latency([taken_s for taken_s, _ in seen])
     return {"count": len(seen), "failed": len(errors), "errors": errors[:3], **latency}
+
+
+def experiments(seen: Sequence[Experiment]) -> dict:
+    errors = [each.error for each in seen if each.error]
+    counts = {"count": len(seen), "during_cycle": sum(each.timed for each in seen)}
+    latency = _latency([each.taken_s for each in seen])
+    return {**counts, "failed": len(errors), "errors": errors[:3], **latency}
 
 
 def rounded(value):

@@ -6,6 +6,7 @@ from typing import Literal
 FAULT_ITERATION = 25
 LONG_PAUSE_S = 60
 READERS = 40
+USERS = 40
 
 
 @dataclass(frozen=True)
@@ -17,6 +18,7 @@ class Scenario:
     even: bool = False
     slow_node: bool = False
     readers: int = 0
+    users: int = 0
     small_batches: bool = False
     fault: Literal["kill-busiest", "kill-leader", "pause-busiest", "pause-each"] | None = None
 
@@ -47,5 +49,8 @@ SCENARIOS = {
     ),
     "small-batches": Scenario(
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True
+    ),
+    "shared": Scenario(
+        "40 users run small experiments beside the storm", calm_first=True, users=USERS
     ),
 }

@@ -30,16 +30,15 @@ class HostNode:
 
     def __init__(self, args: Namespace, ips: Sequence[str], group: int) -> None:
         ip, self.dir = ips[args.rank], args.dir / "node"
-        scheme = "http" if ipaddress.ip_address(ip).is_loopback else "https"
-        self.url = f"{scheme}://{ip}:{args.port + 1}"
-        seeds = [f"{seed}:{args.port}" for seed in ips[:_SEEDS] if seed != ip]
+        self.url = _url(ip, args.port)
+        seeds = [f"{seed}:{args.port}" for seed in ips[: min(_SEEDS, args.nodes)] if seed != ip]
         self._command = [
             *(binary.path(), "run", "--dir", self.dir, "--cluster", args.cluster),
             *("--listen", f"{ip}:{args.port}", "--http", f"{ip}:{args.port + 1}"),
             *("--machine", args.hosts[args.rank], "--join", ",".join(seeds)),
         ]
         self._log = args.logs / f"{args.rank}.log"
-        self._folder, self._group = ClusterFolder(args.cluster), group
+        self._folder, self._group = args.cluster, group
 
     @property
     def pid(self) -> int:
@@ -62,12 +61,9 @@ class HostNode:
         deadline = time.monotonic() + _JOIN_TIMEOUT_S
         while self.running and time.monotonic() < deadline:
             with contextlib.suppress(stratus.UnavailableError):
-                if self.connect(timeout_s=2, discover=False).url:
+                if _connect(self.url, self._folder, timeout_s=2, discover=False).url:
                     return
         raise stratus.LaunchError(f"The node did not join. See {self._log}.")
-
-    def connect(self, **options) -> stratus.Cluster:
-        return stratus.connect(self.url, self._folder.token(), ca=self._folder.ca, **options)
 
     def pause(self) -> None:
         self._process.send_signal(signal.SIGSTOP)
@@ -123,18 +119,30 @@ def on_this_host(args: Namespace, crew: Crew, ips: Sequence[str]) -> Iterator[Si
         warden = Warden()
         stack.callback(warden.end)
         node = HostNode(args, ips, warden.group)
+        nodes = {crew.rank: node} if crew.rank < args.nodes else {}
         for turn in (crew.leads, not crew.leads):
-            if turn:
+            if turn and nodes:
                 node.start(found=crew.leads)
                 stack.callback(node.kill)
                 node.wait()
             crew.barrier()
-        cluster = stack.enter_context(node.connect(timeout_s=args.timeout_s))
-        while crew.leads and not _has_its_voters(cluster, crew.size):
+        url = _url(ips[crew.rank % args.nodes], args.port)
+        cluster = stack.enter_context(_connect(url, args.cluster, timeout_s=args.timeout_s))
+        while crew.leads and not _has_its_voters(cluster, args.nodes):
             time.sleep(0.1)
         crew.barrier()
-        yield Site(cluster, {crew.rank: node}, [f"{ip}:{args.port}" for ip in ips])
+        yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]])
         crew.barrier()
+
+
+def _url(ip: str, port: int) -> str:
+    scheme = "http" if ipaddress.ip_address(ip).is_loopback else "https"
+    return f"{scheme}://{ip}:{port + 1}"
+
+
+def _connect(url: str, path: Path, **options) -> stratus.Cluster:
+    folder = ClusterFolder(path)
+    return stratus.connect(url, folder.token(), ca=folder.ca, **options)
 
 
 def _has_its_voters(cluster: stratus.Cluster, machines: int) -> bool:

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 import stratus
-from bench import check, cone, job
+from bench import check, cone, job, users
 from bench.job import Box
 from stratus.folder import ClusterFolder
 from stratus.local import ports
@@ -41,6 +41,22 @@ def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
     assert result["correct"]
     assert result["faults"] == 1
     assert result["reads"]["failed"] == 0
+
+
+def test_forty_users_get_right_answers_beside_the_storm(tmp_path):
+    options = ("--scenario", "shared", "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
+    assert result["correct"]
+    assert result["checks"]["experiments"]
+    assert result["experiments"]["count"] >= 40
+
+
+def test_an_experiment_that_failed_or_got_another_users_answer_is_not_right():
+    digest = next(check.whole_digests(job.workload("tiny", 1, seed=5), 1))
+    right = users.Experiment(seed=5, taken_s=1, timed=True, digest=digest, error=None)
+    assert users.are_right([right])
+    assert not users.are_right([right, right._replace(seed=6)])
+    assert not users.are_right([right, right._replace(digest=None, error="refused")])
 
 
 def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):

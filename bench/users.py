@@ -1,0 +1,131 @@
+"""Scientists who run small experiments beside the forecast, each with a token of their own.
+
+A user creates a `tiny` storm, sends its batches, runs it, reads all of it and deletes it, thinks,
+and starts again. Their data is made once and their answers are judged afterwards, so that the
+clients take little of the processors.
+"""
+
+import multiprocessing
+import random
+import threading
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from multiprocessing.connection import Connection
+from typing import NamedTuple
+
+import pyarrow as pa
+
+import stratus
+from bench import check, job
+from bench.job import Box
+
+MEAN_THINK_S = 1.0
+# Few enough that they do not wait for each other's turn at the interpreter.
+_USERS_A_PROCESS = 5
+_ALL = slice(None)
+
+
+class Experiment(NamedTuple):
+    seed: int
+    taken_s: float
+    #: Whether it ended while the forecast's clock ran.
+    timed: bool
+    digest: str | None
+    error: str | None
+
+
+class Users:
+    """This machine's users. They are at work, with one experiment behind each, on return."""
+
+    def __init__(self, cluster: stratus.Cluster, seeds: Sequence[int]) -> None:
+        context = multiprocessing.get_context("spawn")
+        self._pipes: list[Connection] = []
+        for first in range(0, len(seeds), _USERS_A_PROCESS):
+            group = seeds[first : first + _USERS_A_PROCESS]
+            logins = {seed: _login(cluster, f"user-{seed}") for seed in group}
+            ours, theirs = context.Pipe()
+            context.Process(target=_work, args=(theirs, logins), daemon=True).start()
+            theirs.close()
+            self._pipes.append(ours)
+        for pipe in self._pipes:
+            pipe.recv()
+
+    def stop(self, clocks: Sequence[tuple[float, float]]) -> list[Experiment]:
+        """Lets the experiments in hand finish, and gives every one that was ever begun."""
+        for pipe in self._pipes:
+            pipe.send(clocks)
+        return [experiment for pipe in self._pipes for experiment in pipe.recv()]
+
+
+def are_right(experiments: Sequence[Experiment]) -> bool:
+    seeds = {experiment.seed for experiment in experiments}
+    with ThreadPoolExecutor(min(job.cores(), 4)) as pool:
+        right = dict(zip(seeds, pool.map(_reference_digest, seeds), strict=True))
+    return bool(seeds) and all(each.digest == right[each.seed] for each in experiments)
+
+
+def _reference_digest(seed: int) -> str:
+    storm = job.workload("tiny", 1, seed)
+    initial = storm.initial(_ALL, _ALL, _ALL)
+    batches = [(1, storm.batch(0, index)) for index in range(storm.batches)]
+    right = stratus.reference(
+        stratus.models.storm, initial, batches, job.ITERATIONS, progress=False
+    )
+    return job.digest(check.read(right, Box.whole(storm.shape)))
+
+
+def _login(cluster: stratus.Cluster, name: str) -> stratus.Cluster:
+    secret = cluster.create_token(name, "write")
+    return stratus.connect(cluster.url, secret, ca=cluster._transport._ca)
+
+
+class _User:
+    def __init__(self, cluster: stratus.Cluster, seed: int) -> None:
+        self._cluster, self._seed = cluster, seed
+        storm = job.workload("tiny", 1, seed)
+        self._initial, self._box = storm.initial(_ALL, _ALL, _ALL), Box.whole(storm.shape)
+        self._batches = [pa.table(storm.batch(0, index)) for index in range(storm.batches)]
+        self._ended: list[tuple[float, Experiment]] = []
+        self.has_begun = threading.Event()
+
+    def work(self, stopped: threading.Event) -> None:
+        while not stopped.wait(random.uniform(0, 2 * MEAN_THINK_S)):
+            start, digest, error = time.monotonic(), None, None
+            try:
+                digest = self._experiment(f"trial-{self._seed}-{len(self._ended)}")
+            except Exception as failure:
+                error = repr(failure)
+            end = time.monotonic()
+            self._ended.append((end, Experiment(self._seed, end - start, False, digest, error)))
+            self.has_begun.set()
+
+    def experiments(self, clocks: Sequence[tuple[float, float]]) -> list[Experiment]:
+        return [
+            experiment._replace(timed=any(start <= ended <= end for start, end in clocks))
+            for ended, experiment in self._ended
+        ]
+
+    def _experiment(self, name: str) -> str:
+        sim = self._cluster.simulation(name, stratus.models.storm, self._initial, progress=False)
+        for index, batch in enumerate(self._batches):
+            sim.observe(batch, id=str(index))
+        sim.run(job.ITERATIONS, progress=False)
+        digest = job.digest(check.read(sim.read(job.ITERATIONS), self._box))
+        sim.delete()
+        return digest
+
+
+def _work(pipe: Connection, logins: dict[int, stratus.Cluster]) -> None:
+    users, stopped = [_User(cluster, seed) for seed, cluster in logins.items()], threading.Event()
+    with ThreadPoolExecutor(len(users)) as pool:
+        try:
+            for user in users:
+                pool.submit(user.work, stopped)
+            for user in users:
+                user.has_begun.wait()
+            pipe.send("ready")
+            clocks = pipe.recv()
+        finally:
+            stopped.set()
+    pipe.send([experiment for user in users for experiment in user.experiments(clocks)])
