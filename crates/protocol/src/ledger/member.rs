@@ -97,6 +97,7 @@ pub(crate) struct Join {
     pub machine: String,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
+    pub disk_works: bool,
     pub holdings: Holdings,
 }
 
@@ -230,6 +231,9 @@ impl Ledger {
         }
         self.void(id);
         self.claim(id, join.holdings);
+        if !join.disk_works {
+            self.set_presence(id, Presence::Late(Cause::Disk));
+        }
     }
 
     pub(super) fn set_presence(&mut self, node: NodeId, presence: Presence) {

@@ -83,6 +83,7 @@ async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
                 machine: config.machine.clone(),
                 memory_bytes: config.memory_bytes,
                 disk_bytes: config.disk_bytes,
+                disk_works: cx.shelf.failed_write.get().is_none(),
                 holdings: catalog.holdings(&ledger, catalog.names()),
             }
         };

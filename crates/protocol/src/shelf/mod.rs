@@ -26,6 +26,8 @@ use crate::{BlockId, Name};
 
 /// Memory for values that may be asked for again, on a node of ordinary size.
 const SPARE_BYTES: usize = 192 << 20;
+/// The least and the most time between tries of a disk that has failed.
+const PROBE_PAUSE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 
 #[derive(Default)]
 pub(crate) struct Shelf {
@@ -91,14 +93,21 @@ fn holds_open_blocks_idly(cx: &Cx) -> bool {
 pub(crate) async fn nurse(cx: &Cx) {
     const LEAST_PROBE_BYTES: usize = 4 << 10;
     const NAME: &[u8] = b"\xffprobe";
+    let (mut pause, mut mended_at) = (PROBE_PAUSE[0], None);
     loop {
         let failed = cx.shelf.trouble.until(|| cx.shelf.failed_write.get()).await;
-        cx.rt.sleep(Duration::from_millis(500)).await;
+        // A disk with room for one write and not for its work would otherwise come and go.
+        if let Some(mended_at) = mended_at.take() {
+            let relapsed = cx.rt.now() < mended_at + PROBE_PAUSE[1];
+            pause = if relapsed { (pause * 2).min(PROBE_PAUSE[1]) } else { PROBE_PAUSE[0] };
+        }
+        cx.rt.sleep(pause).await;
         let payload = vec![0; failed.max(LEAST_PROBE_BYTES)].into();
         let probe = crate::Record { name: NAME.into(), label: Vec::new(), payload };
         if cx.rt.write(probe).await.is_ok() {
             tracing::info!("the disk works again");
             cx.shelf.failed_write.set(None);
+            mended_at = Some(cx.rt.now());
         } else if holds_open_blocks_idly(cx) {
             // If disks are full of iterations that cannot commit, nothing else will free them.
             cx.shelf.broken_promise.set(true);
