@@ -90,3 +90,4 @@ not depend on its size, and clusters have at most 24 nodes.
 
 `cargo run --profile soak -p stratus-simulator -- --from 100000 --seeds 10000` took 96
 minutes of processor time, at commit 47f567c. One seed failed, 102755, and passes with its fix.
+After that fix, at commit 0b73fcb, 3,000 more from 200000 all passed.
