@@ -26,10 +26,10 @@ const FIRST_GRACE_PER_MEMBER: Duration = Duration::from_millis(3);
 const DOWN_AFTER: Duration = Duration::from_secs(10);
 const DOWN_AFTER_PER_MEMBER: Duration = Duration::from_millis(10);
 /// A silent node keeps its place in the plan for this many graces.
-const GRACES_TO_REPLAN: u32 = 15;
+const GRACES_TO_REPLAN: u32 = 3;
 /// Whether a link or a disk is well again only shows under work. So a node is tried again after
 /// this many graces, and twice as long each time that it fails soon afterwards.
-const GRACES_OF_PROBATION: u32 = 40;
+const GRACES_OF_PROBATION: u32 = 8;
 /// A node that has been up for this long can be blamed for a link that has failed for longer.
 const SETTLED: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(120);
@@ -197,7 +197,7 @@ impl Watch {
     }
 
     fn grace(&self) -> Duration {
-        ((self.iteration / 5).max(LEAST_GRACE / 3) + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS)
+        (self.iteration.max(LEAST_GRACE) + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS)
             .min(MOST_GRACE)
     }
 
