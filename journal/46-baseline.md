@@ -30,3 +30,13 @@ git checkout baseline && make bench ARGS="--nodes 16 --size stand-in --scenario 
 the mean node had a write under way for 2.8 s of the 37, and waited for 25, while the node under the
 storm used 46 s of processor time on its two threads. That is also why 200 nodes beat 16: the storm
 falls on more of them. Balance had to come first.
+
+## On an idle machine
+
+The same commit on an idle 32-core AMD EPYC VM, three runs each, with the window checks. The floor for 16
+processes was 9.7 s, and `single.py` took 123 s.
+
+| | cycle | over the limit | busiest node's arithmetic, over the mean | halo bytes an iteration |
+|---|---|---|---|---|
+| 16 nodes | 22.5, 31.7, 27.7 s | 2.3 to 3.3 | 4.6 to 7.4 | 27 MB |
+| 200 nodes | 20.0, 20.7, 18.2 s | | 19 to 21 | 137 MB |

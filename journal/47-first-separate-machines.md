@@ -43,3 +43,5 @@ The good news is that a calm cycle costs the same on 24 machines as on 8. The re
 
 Each is a policy that is cheap where bytes are free. Any decision to move or recompute has to be
 weighed against what it costs on the links that the cluster really has.
+
+[Journal 4](04-when-to-take-over.md) has what was changed, and the figures afterwards.
