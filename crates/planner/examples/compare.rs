@@ -150,7 +150,12 @@ fn by_volume(problem: &Problem<'_>) -> Option<Plan> {
     let assign = |(index, &block): (usize, _)| {
         let ranked =
             (0..2).map(|rank| problem.nodes[(index * count / blocks.len() + rank) % count]);
-        Assignment { block, nodes: ranked.map(|c: Capacity| c.node).collect(), shards: Vec::new() }
+        Assignment {
+            block,
+            nodes: ranked.map(|c: Capacity| c.node).collect(),
+            shards: Vec::new(),
+            calm: false,
+        }
     };
     Some(Plan { assignments: blocks.iter().enumerate().map(assign).collect() })
 }

@@ -38,6 +38,7 @@ mod request;
 mod runtime;
 mod shelf;
 mod status;
+mod variant;
 mod worker;
 
 pub use event::{
