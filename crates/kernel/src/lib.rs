@@ -14,6 +14,6 @@ mod wasm;
 
 pub use check::check;
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
-pub use step::{Failure, Input, Kernel, Outcome, Spilled, Totals};
+pub use step::{Failure, Input, Kernel, Outcome, Totals};
 #[cfg(feature = "wasm")]
 pub use wasm::load;

@@ -37,9 +37,6 @@ pub struct Outcome {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals(pub Bytes);
 
-/// Boxes of totals, and statistics.
-pub type Spilled = (Vec<Bytes>, Vec<i128>);
-
 /// A model's failure: an outcome of the step, not a fault of the node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
@@ -69,15 +66,4 @@ pub trait Kernel: Send + Sync {
 
     /// Triggers a share of a region's observations, for a model that is not ordered.
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure>;
-
-    /// Triggers the input's observations. Gives the totals of each box, packed or not, and the
-    /// statistics. The boxes are disjoint, and hold every cell that is emitted to.
-    fn spill(&self, _: &Input<'_>, _: &[(Region, bool)]) -> Result<Spilled, Failure> {
-        Err(Failure::certain("this kernel cannot scatter"))
-    }
-
-    /// A step that also adds boxes of totals from [`Kernel::spill`].
-    fn step_with(&self, _: &Input<'_>, _: &[(Region, Bytes)]) -> Result<Outcome, Failure> {
-        Err(Failure::certain("this kernel cannot scatter"))
-    }
 }

@@ -150,12 +150,7 @@ fn by_volume(problem: &Problem<'_>) -> Option<Plan> {
     let assign = |(index, &block): (usize, _)| {
         let ranked =
             (0..2).map(|rank| problem.nodes[(index * count / blocks.len() + rank) % count]);
-        Assignment {
-            block,
-            nodes: ranked.map(|c: Capacity| c.node).collect(),
-            shards: Vec::new(),
-            calm: false,
-        }
+        Assignment { block, nodes: ranked.map(|c: Capacity| c.node).collect(), shards: Vec::new() }
     };
     Some(Plan { assignments: blocks.iter().enumerate().map(assign).collect() })
 }

@@ -24,8 +24,6 @@ pub struct Assignment {
     /// Empty, unless the block's observations are divided: then the node that triggers each equal
     /// share. The first is the block's first node, and a node may have several shares.
     pub shards: Vec<NodeId>,
-    /// Whether it has so few observations that they cost little more than its cells.
-    pub calm: bool,
 }
 
 /// Blocks that cover the grid once, in key order, and who works on each.

@@ -38,7 +38,6 @@ pub fn rank(tiler: &Tiler<'_>, pieces: &[Piece], partners: &[Vec<usize>]) -> Vec
             block: group[0].block,
             nodes: seats.into_iter().map(|seat| crew.node(seat)).collect(),
             shards: shards.map(|seat| crew.node(seat)).collect(),
-            calm: group[0].cost.observations_ns < 3.0 * group[0].cost.cells_ns,
         }
     };
     groups.into_iter().zip(copies).map(assign).collect()

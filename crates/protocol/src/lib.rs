@@ -38,7 +38,6 @@ mod request;
 mod runtime;
 mod shelf;
 mod status;
-mod variant;
 mod worker;
 
 pub use event::{

@@ -51,8 +51,6 @@ pub(crate) enum Want {
         field: Option<usize>,
     },
     Totals(BlockId, Share),
-    /// For each pair, the totals that the first block emits to the second.
-    Spills(StateId, Vec<(Block, Block)>),
     /// A record to keep, coded against at most this many earlier iterations.
     Copy(Name, u8),
     /// For each area, its rows from some parcels of the batches that begin at `first`.

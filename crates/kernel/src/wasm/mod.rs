@@ -16,12 +16,9 @@ mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use bytes::Bytes;
-use stratus_grid::Region;
-
 pub(crate) use abi::check_module;
 
-use crate::{Failure, Input, Kernel, Model, Outcome, Spilled, Totals};
+use crate::{Failure, Input, Kernel, Model, Outcome, Totals};
 use sweep::Workspace;
 
 /// A workspace that an unusual step made larger than this is not kept.
@@ -74,13 +71,5 @@ impl Kernel for WasmKernel {
 
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
         self.with_workspace(input.iteration, |workspace| workspace.totals(input))
-    }
-
-    fn spill(&self, input: &Input<'_>, boxes: &[(Region, bool)]) -> Result<Spilled, Failure> {
-        self.with_workspace(input.iteration, |workspace| workspace.spill(input, boxes))
-    }
-
-    fn step_with(&self, input: &Input<'_>, boxes: &[(Region, Bytes)]) -> Result<Outcome, Failure> {
-        self.with_workspace(input.iteration, |workspace| workspace.step_with(input, boxes))
     }
 }

@@ -6,16 +6,14 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use stratus_grid::{Cells, Dtype, Origin, Region};
 
 use super::abi::slot;
 use super::arrivals::{Arrival, Arrivals};
 use super::fold::{Item, MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
-use super::fold::{SpillReader, SpillWriter};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
-use crate::{Failure, Input, Model, Outcome, Spilled, Totals};
+use crate::{Failure, Input, Model, Outcome, Totals};
 
 const MOST_ITEMS: usize = 64;
 
@@ -64,36 +62,6 @@ impl Workspace {
             Ok(())
         })?;
         Ok(writer.finish(&self.sandbox.parts().1.statistics(&[])))
-    }
-
-    pub fn spill(
-        &mut self,
-        input: &Input<'_>,
-        boxes: &[(Region, bool)],
-    ) -> Result<Spilled, Failure> {
-        let fields = self.model.transition.len();
-        let writer = |&(part, packed): &(Region, bool)| SpillWriter::new(part, packed, fields);
-        let mut writers: Vec<_> = boxes.iter().map(writer).collect();
-        self.sweep(input, |sweep, z| sweep.sandbox.parts().1.spill(z, &mut writers))?;
-        let spilled = writers.into_iter().map(|writer| writer.finish().into()).collect();
-        Ok((spilled, self.sandbox.parts().1.statistics(&[])))
-    }
-
-    pub fn step_with(
-        &mut self,
-        input: &Input<'_>,
-        boxes: &[(Region, Bytes)],
-    ) -> Result<Outcome, Failure> {
-        let mut readers: Vec<_> =
-            boxes.iter().map(|(part, bytes)| SpillReader::new(*part, bytes)).collect();
-        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
-        self.sweep(input, |sweep, z| {
-            sweep.sandbox.parts().1.absorb(z, &mut readers)?;
-            sweep.sandbox.parts().1.complete(z, &[])?;
-            sweep.aggregate_plane(z, &mut cells)
-        })?;
-        let statistics = self.sandbox.parts().1.statistics(&[]);
-        Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
     }
 
     /// Calls `finish` for each plane of the region, in order, once all its transitions are in.

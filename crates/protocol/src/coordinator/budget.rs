@@ -35,7 +35,7 @@ impl Budget {
         let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, WIDEST_WINDOW);
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
-        let chain = if memory >= 6 && !crate::variant::VARIANT.raw { chain } else { 0 };
+        let chain = if memory >= 6 { chain } else { 0 };
         let pins = (spare_pairs.saturating_sub(window + 2 + chain) / 2).clamp(2, MOST_PINS);
         Budget { window, chain_blocks: chain as u8, pins: pins as usize }
     }

@@ -143,15 +143,7 @@ impl Errand for Gather<'_> {
             Purpose::Read(_) => None,
         };
         match open {
-            Some(placement) => {
-                let own = self.cx.me.get().map(|(me, _)| me).filter(|&me| {
-                    placement.position(block).is_some_and(|at| {
-                        crate::variant::VARIANT.recomputes(&placement.plan.assignments[at])
-                            && placement.acting(at).any(|node| node == me)
-                    })
-                });
-                own.or_else(|| placement.runner(block)).into_iter().collect()
-            }
+            Some(placement) => placement.runner(block).into_iter().collect(),
             None => ledger.holders(Name::Block(self.state.block(block))),
         }
     }

@@ -27,11 +27,6 @@ pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (An
                 let look = || async move { attempt(cx, id, share) };
                 await_value(cx, index, Name::Block(id), look).await
             }
-            Want::Spills(state, pairs) => {
-                let each = pairs.iter().map(|&(from, to)| spill(cx, index, state.block(from), to));
-                let parts: Vec<Bytes> = join_all(each).await.into_iter().collect::<Option<_>>()?;
-                Some((Answer::Rows(parts.iter().map(Bytes::len).collect()), parts.concat().into()))
-            }
             Want::Copy(name, most_history) => copy(cx, index, name, most_history).await,
             Want::Rows { sim, first, parcels, areas } => {
                 cx.when(|ledger| ledger.index >= index || opened(ledger, sim) >= first).await;
@@ -119,12 +114,6 @@ async fn cells(
     Some((Answer::Cells, body.into()))
 }
 
-/// The totals that the block `from` emits to the block `to`.
-pub(crate) async fn spill(cx: &Cx, index: Index, from: BlockId, to: Block) -> Option<Bytes> {
-    let look = || async move { cx.shelf.spills.borrow().get(&(from, to)).cloned() };
-    await_value(cx, index, Name::Block(from), look).await
-}
-
 fn attempt(cx: &Cx, id: BlockId, share: Share) -> Served {
     let attempt = cx.shelf.attempts.borrow().get(&(id, share))?.clone();
     Some((attempt.map_or_else(Answer::Failed, Answer::Totals), Bytes::new()))
@@ -166,9 +155,7 @@ async fn rows(
         let (grid, mut sizes, mut body) = (definition.grid, Vec::new(), Vec::new());
         for Area { block, share } in areas {
             let before = body.len();
-            let emit =
-                if crate::variant::VARIANT.scatter { [0; 3] } else { definition.model.reach.emit };
-            for region in grid.surroundings(&grid.region(block), emit) {
+            for region in grid.surroundings(&grid.region(block), definition.model.reach.emit) {
                 for (rows, portion) in loaded.iter().zip(&portions) {
                     rows.select(&region, share, &portion.sequences, &mut body);
                 }

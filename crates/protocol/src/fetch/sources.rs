@@ -117,7 +117,6 @@ pub(crate) async fn call(
             cx.meter.transferred(node, body.len(), took);
             cx.meter.count(|counters| match (&want, &reply.answer) {
                 (_, Answer::Totals(totals)) => counters.halo_bytes += totals.0.len() as u64,
-                (Want::Spills(..), _) => counters.halo_bytes += body.len() as u64,
                 (Want::Copy(..), _) => counters.copy_bytes += body.len() as u64,
                 (Want::Rows { .. }, _) => counters.observation_bytes += body.len() as u64,
                 _ => {}

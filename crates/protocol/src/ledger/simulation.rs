@@ -111,7 +111,7 @@ impl Definition {
             cell_bytes: self.model.state.bytes(),
             reach: self.model.reach.emit,
             halo: self.model.reach.halo(),
-            divisible: !self.model.ordered && !crate::variant::VARIANT.scatter,
+            divisible: !self.model.ordered,
             nodes,
             samples: &[],
             measurements: &[],

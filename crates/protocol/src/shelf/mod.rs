@@ -33,8 +33,6 @@ pub(crate) struct Shelf {
     pub memory: RefCell<Memory>,
     /// What open iterations made besides cells: shards' totals, and failures.
     pub attempts: RefCell<BTreeMap<(BlockId, Share), Result<Totals, Failure>>>,
-    /// The totals that open iterations' blocks emit to their neighbours.
-    pub spills: RefCell<BTreeMap<(BlockId, stratus_grid::Block), bytes::Bytes>>,
     /// Set when a record that may have been promised is lost. Only joining again clears it.
     pub broken_promise: Cell<bool>,
     /// The size of the write that failed, until one as large has worked.
@@ -69,7 +67,6 @@ pub(crate) async fn tidy(cx: &Cx) {
         cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), spare_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
         cx.shelf.attempts.borrow_mut().retain(|(id, _), _| is_open(id));
-        cx.shelf.spills.borrow_mut().retain(|(id, _), _| is_open(id));
         cx.shelf.signals.borrow_mut().retain(|_, signal| signal.is_awaited());
         // A pass looks at every record, so a long catalog is passed over less often.
         let records = cx.shelf.catalog.borrow().len() as u32;

@@ -7,7 +7,6 @@
 mod copy;
 mod kernels;
 mod observations;
-mod scatter;
 mod step;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,9 +136,6 @@ fn duties(placement: &Placement, me: NodeId) -> Vec<Duty> {
         let (block, of) = (assignment.block, assignment.shards.len() as u32);
         match placement.acting(position).position(|node| node == me) {
             Some(0) => duties.push(Duty::Step(block, of)),
-            Some(_) if crate::variant::VARIANT.recomputes(assignment) => {
-                duties.push(Duty::Step(block, of))
-            }
             Some(_) => duties.push(Duty::Copy(block)),
             None => {}
         }

@@ -116,17 +116,7 @@ impl Collection {
         fetch_all(&self.cx, &self, parcels).await;
         let (cx, first) = (&self.cx, self.first);
         let merge = async |(&area, runs): (&Area, Vec<Bytes>)| {
-            let emit =
-                cx.ledger().simulations.get(&self.sim).map(|sim| sim.definition.model.reach.emit);
             let rows = match runs.is_empty() {
-                false if crate::variant::VARIANT.scatter => {
-                    let (emit, rows) =
-                        (emit.unwrap_or_default(), move || SortedRows::merge(format, &runs));
-                    cx.urgently(move || {
-                        super::scatter::outer_first(format, area.block, emit, &rows())
-                    })
-                    .await
-                }
                 true => Bytes::new(),
                 false => cx.urgently(move || SortedRows::merge(format, &runs)).await,
             };

@@ -21,11 +21,11 @@ use crate::{Ledger, Name, Priority};
 const RETRY: Duration = Duration::from_millis(500);
 
 /// All that a kernel is given.
-pub(super) struct Inputs {
-    pub kernel: Arc<dyn Kernel>,
-    pub state: Vec<Cells>,
-    pub observations: Vec<Bytes>,
-    pub interior: bool,
+struct Inputs {
+    kernel: Arc<dyn Kernel>,
+    state: Vec<Cells>,
+    observations: Vec<Bytes>,
+    interior: bool,
 }
 
 impl Stage {
@@ -51,10 +51,6 @@ impl Stage {
 
     /// Tries each duty, with one question to each neighbouring node for all their halos.
     async fn try_once(&self, duties: &[Duty]) -> Vec<bool> {
-        if crate::variant::VARIANT.scatter {
-            let blocks: Vec<_> = duties.iter().map(|duty| duty.block()).collect();
-            return Box::pin(self.scatter(&blocks)).await;
-        }
         let (before, grid) = ((self.before.0, &self.before.1), self.definition.grid);
         let mut gather = Gather::new(&self.cx, &self.definition, before, Purpose::Step(self.run));
         let (mut sources, mut areas) = (Vec::new(), Vec::new());
@@ -179,7 +175,7 @@ impl Stage {
     }
 
     /// Runs `work` on a block's inputs as a job, and accounts for it.
-    pub(super) async fn call<T: Send + 'static>(
+    async fn call<T: Send + 'static>(
         &self,
         block: Block,
         inputs: Inputs,

@@ -12,7 +12,6 @@ use stratus_grid::{Cell, Region};
 use super::sums::{Sums, Target};
 use super::vectors::{LINE_LANES, SMALL, round_small};
 use super::{MOST_PATCH_CELLS, MOST_TOTALS_BYTES, Refusal, Shard, ShardWriter, Word};
-use super::{SpillReader, SpillWriter};
 use crate::wasm::abi::record::ABSENT;
 use crate::{Failure, Fold, Model};
 
@@ -168,35 +167,6 @@ impl Lanes {
         }
         let carries = self.carries.range(([z, 0, 0], 0)..([z + 1, 0, 0], 0));
         carries.for_each(|(&place, &carry)| writer.add_carry(place, carry));
-    }
-
-    pub fn spill(&mut self, z: u32, writers: &mut [SpillWriter]) -> Option<()> {
-        let (plane, fields) = (self.plane(z), self.folds.len());
-        for writer in writers {
-            let Some(part) = writer.region.intersect(&plane) else { continue };
-            let first = self.first_lane(part.low);
-            for row in self.ring[first..].chunks_mut(self.row_lanes).take(part.extent()[1] as usize)
-            {
-                let lanes = &mut row[..part.extent()[2] as usize * fields];
-                writer.add_row(lanes, fields);
-                lanes.fill(0);
-            }
-        }
-        (self.patch_quanta.is_some() && self.carries.is_empty()).then_some(())
-    }
-
-    pub fn absorb(&mut self, z: u32, readers: &mut [SpillReader<'_>]) -> Option<()> {
-        let (plane, fields, mut wrapped) = (self.plane(z), self.folds.len(), false);
-        for reader in readers {
-            let Some(part) = reader.region.intersect(&plane) else { continue };
-            let first = self.first_lane(part.low);
-            for row in self.ring[first..].chunks_mut(self.row_lanes).take(part.extent()[1] as usize)
-            {
-                wrapped |=
-                    reader.add_row_to(&mut row[..part.extent()[2] as usize * fields], fields);
-            }
-        }
-        (!wrapped).then_some(())
     }
 
     /// Writes the totals of `patch` as f64, and clears them.

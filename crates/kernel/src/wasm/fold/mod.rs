@@ -4,7 +4,6 @@ mod lanes;
 mod lists;
 mod log;
 mod shard;
-mod spill;
 mod sums;
 mod vectors;
 
@@ -20,7 +19,6 @@ use lists::Lists;
 pub(super) use log::most_record_bytes;
 use log::{Record, record_words, unpack_offset};
 pub(super) use shard::{Shard, ShardWriter};
-pub(super) use spill::{SpillReader, SpillWriter};
 use vectors::{Portable, Vectors};
 
 /// Cells are aggregated in patches whose totals fit the first-level cache.
@@ -293,18 +291,6 @@ impl Collector {
         }
     }
 
-    /// Moves plane `z` into the boxes that cross it.
-    pub fn spill(&mut self, z: u32, writers: &mut [SpillWriter]) -> Result<(), Failure> {
-        let Keep::Combined(lanes) = &mut self.keep else { return Err(cannot_scatter()) };
-        lanes.spill(z, writers).ok_or_else(cannot_scatter)
-    }
-
-    /// Adds plane `z` of the boxes that cross it.
-    pub fn absorb(&mut self, z: u32, readers: &mut [SpillReader<'_>]) -> Result<(), Failure> {
-        let Keep::Combined(lanes) = &mut self.keep else { return Err(cannot_scatter()) };
-        lanes.absorb(z, readers).ok_or_else(cannot_scatter)
-    }
-
     /// How much space `deliver` needs at `lists`.
     pub fn list_bytes(&self, patch: &Region) -> usize {
         match &self.keep {
@@ -347,10 +333,6 @@ pub(super) fn name_observation(origin: Origin) -> String {
 
 pub(super) fn name_cell([z, y, x]: Cell) -> String {
     format!("cell (z={z}, y={y}, x={x})")
-}
-
-fn cannot_scatter() -> Failure {
-    Failure::certain("only sums that never overflow can be scattered")
 }
 
 fn malformed() -> Failure {
