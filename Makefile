@@ -3,12 +3,12 @@
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 export PATH := $(BIN):$(PATH)
-SYNC = $(BIN)/uv sync --frozen --inexact $(EXTRA_GROUPS)
+INSTALL = $(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt
 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: audit browser fuzz test lint demo bench soak planted launchers setup
+.PHONY: audit browser fuzz test lint demo bench soak planted launchers setup dependencies lock
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -67,10 +67,22 @@ fuzz: setup
 	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
+setup: dependencies .venv/built
+
+dependencies: $(BIN)/uv
+	$(INSTALL) -r pyproject.toml --extra netcdf --extra radar --group dev $(EXTRA_GROUPS)
+
 # uv's cache would keep every build of the node, so only the dependencies go through it.
-setup: $(BIN)/uv
-	$(SYNC) --no-install-project
-	MATURIN_PEP517_ARGS="--compression-method stored" $(SYNC) --no-cache --no-build-isolation
+.venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies
+	@echo "Building the node. The first time, this takes a few minutes."
+	MATURIN_PEP517_ARGS="--compression-method stored" \
+		$(INSTALL) --no-deps --no-cache --no-build-isolation --reinstall --editable .
+	@touch $@
+
+## Choose versions for what pyproject.toml asks for. A uv.lock would also pin download addresses.
+lock: $(BIN)/uv
+	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev --group peers \
+		--group browser --no-annotate --custom-compile-command "make lock" -o constraints.txt
 
 $(BIN)/uv:
 	$(PYTHON) -m venv .venv

@@ -4,7 +4,7 @@
 entry in the log. So the first policy was eager: 150 ms of silence, or two windows at under 0.3 of the
 usual speed. On one box that looked fine. On separate machines
 ([journal 47](47-first-separate-machines.md)) it was the largest cost of the cycle, and under
-`forecast-day` it ran away: a takeover made its helpers look slow, and they were taken over in turn.
+`forecast-day` it ran away: a takeover made the nodes that took over look slow, and they were taken over in turn.
 
 **The wrong guess** was that a takeover is cheap because the data is already there. The state is, but it
 has to be decoded; the observations have to be fetched; the chain of differences starts again with a
@@ -35,6 +35,9 @@ check passed: `python -m bench --hosts ... --size real-load --scenario ...`.
 | state moved in that cycle, in whole states | 10.2 | 0.57 |
 | slowest 1% of reads | 1.9 s | 0.44 s |
 | largest node's peak memory | 2.4 GB | 0.98 GB |
+
+A whole day of five cycles on 16 machines (44d660c) then took 80.2, 73.3, 67.3, 69.7 and 67.3 s, where a
+calm cycle takes about 50. None of its 14,315 reads failed.
 
 One of these fixes made a worse fault. A new leader started a probation for every node that it found
 late, itself included, and so handed over; the next did the same. When every disk had been full for a

@@ -12,8 +12,8 @@ command has to be Python: it compiles models and reads radar files.
 | **a script in the wheel's `.data/scripts`** | the wheel format's own mechanism: installers rewrite `#!python` to their interpreter |
 
 The wheel is `py3-none`, with both programs on the path. `make setup` installs that same wheel in
-editable form, so the tests use the packaging that users get. uv's `cache-keys` rebuild it when any
-Rust changes; otherwise `make setup` takes 0.4 s.
+editable form, so the tests use the packaging that users get. `make` rebuilds it when any
+Rust changes. Versions are pinned in `constraints.txt`, since a `uv.lock` also pins download addresses.
 
 `stratus/__init__.py` imports each name when it is first used. `stratus --help` takes 0.2 s on a
 busy 32-core Xeon VM, and a test keeps NumPy, Numba, Arrow and xarray out of it.
