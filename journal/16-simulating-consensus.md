@@ -21,8 +21,9 @@ them the network's random draws. The world now sorts each step's packets before 
 own random timeouts are off, and the random ids are only ever compared for equality.
 
 That is nearly enough, but not quite: of 834 seeds run twice, 831 gave the same history and 3 did not
-(25508, 26300 and 27572; the test `a_seed_replays_its_history`, which takes every twelfth seed). The
-wake order is still random, and is the suspect. Every failure below replayed at the first attempt.
+(25508, 26300 and 27572; the test `a_seed_replays_its_history`, which takes the first eight seeds
+and every twelfth). The wake order is still random, and is the suspect.
+Every failure below replayed at the first attempt.
 
 A seed names a run of one version of the code, so the kept seeds drift as the code changes. The
 lasting check is a scripted scenario.
@@ -34,12 +35,14 @@ lasting check is a scripted scenario.
 | 67, 738, 797 | commits lost | openraft changed voters in one step; see [15](15-disks-that-forget.md) |
 | 1923 | no leader, for good | a removed voter with an uncommitted tail vetoed elections that it could not win |
 | 10520, 13387, 13734, 17812, 18425 | an assertion in openraft | before installing a snapshot it cuts the log back to the commit it knows of, which after a restart is far back |
-| 29525 | no leader | the test was wrong: it paused the leader of four voters while a wiped one was still among them |
+| 29525 | no leader | the leader reported three sound voters while a wiped fourth was still in force, so the test paused a leader that could not be spared |
 | a scenario | commits lost | a sole voter's old disk waited 1.2 s for others, no longer than they may wait for a leader |
 | a scenario | a replaced voter never retired | it could not find a leader that joined after it left |
 
-A run of 10,000 new seeds (from 20,000) had 29525 as its only failure. With that test mended, 3,000
-more (from 30,000) passed.
+A run of 10,000 new seeds (from 20,000) had 29525 as its only failure. We first blamed the test, and gave
+it a pause of two seconds; 3,000 more (from 30,000) passed. That was wrong: the protocol trusted the
+same report when it let a drained voter leave, and covered the gap with a timer of its own. The leader
+now reports every seat as well (`Event::Seats`), and both the pause and the timer are gone.
 
 The assertion is only in debug builds, but it pointed at something worse. That cut was flushed before
 the snapshot, so a power cut between the two would have made a good disk forget commits. No seed hit

@@ -36,7 +36,7 @@ keeping too few copies of something that cannot be recomputed.
 | 245 | Such a commit lost both copies, and its readers waited for ever | It has then expired |
 | 2032 | One machine ran out of time on every step. A second computed the block, but one receipt is no commit. Reading that code showed that it could also pass, through a shard, for the two machines that halt a simulation | It is marked late; a shard's failure is not the runner's |
 | 5765 | An iteration was placed again with other nodes absent, but as many. A node compared the counts, missed its new steps, and waited for itself | It compares the sets |
-| 5579 | A drained voter left on the word of an earlier leader's list, and **took the majority with it** | The present leader has to be able to spare it |
+| 5579 | A drained voter left on the word of an earlier leader's list, and **took the majority with it** | The present leader has to be able to spare it, by the [full list of seats](16-simulating-consensus.md) |
 | 3303 | Two flipped bits took both superblocks, and at the next start the whole disk | Sixteen copies |
 | 20 | Nodes that the leader heard, but that could not hear it, were given work again and again | A report shows that its sender knows that it was late |
 | 3009 | Every voter that a node knew was replaced while it was cut off. It never found the cluster | The leader calls nodes that are down |

@@ -8,7 +8,7 @@ use tokio::sync::{Mutex, mpsc};
 /// Applying waits for a node that falls this far behind.
 const QUEUED_EVENTS: usize = 64;
 
-/// News from consensus. `Applied` and `Voters` come only between `Leading` and `Deposed`.
+/// News from consensus. `Applied`, `Voters` and `Seats` come only while it is `Leading`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// This node leads, and has applied everything from earlier terms.
@@ -32,7 +32,12 @@ pub enum Event {
     /// A hint, on any voter, of who leads.
     LeaderIs(Option<SocketAddr>),
     /// The voters in force that answer and have caught up, in order, the leader among them.
+    /// Others may be in force too, so this does not show whose vote can be done without.
     Voters(Vec<SocketAddr>),
+    /// The address of every seat in the committed membership, in order, whether or not it answers:
+    /// the voters, of both halves during a change, and the recruits who may become voters. An
+    /// address comes twice while a lost disk and its successor both have a seat.
+    Seats(Vec<SocketAddr>),
 }
 
 /// Keeps the stream well formed, though several tasks write to it.
@@ -48,6 +53,7 @@ struct Told {
     ended: u64,
     leader: Option<SocketAddr>,
     voters: Vec<SocketAddr>,
+    seats: Vec<SocketAddr>,
 }
 
 impl Herald {
@@ -66,6 +72,7 @@ impl Herald {
             self.send(Event::Leading { term, index, snapshot }).await;
             told.leading = Some(term);
             told.voters.clear();
+            told.seats.clear();
         }
     }
 
@@ -106,6 +113,15 @@ impl Herald {
         if told.leading == Some(term) && told.voters != voters {
             self.send(Event::Voters(voters.clone())).await;
             told.voters = voters;
+        }
+    }
+
+    pub async fn seats(&self, term: u64, mut seats: Vec<SocketAddr>) {
+        seats.sort_unstable();
+        let mut told = self.told.lock().await;
+        if told.leading == Some(term) && told.seats != seats {
+            self.send(Event::Seats(seats.clone())).await;
+            told.seats = seats;
         }
     }
 

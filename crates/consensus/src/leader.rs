@@ -170,8 +170,12 @@ impl<'a> Leader<'a> {
 
         let ready = voters.filter(|voter| voter.health == Health::Ready);
         let addresses = BTreeSet::from_iter(ready.clone().map(|voter| voter.address));
-        if committed >= *stored.log_id() && stored.membership().get_joint_config().len() == 1 {
-            self.voter.herald.voters(self.term, addresses.into_iter().collect()).await;
+        if committed >= *stored.log_id() {
+            // The next change starts only after this, so no seat votes before it is reported.
+            self.voter.herald.seats(self.term, members.iter().map(|m| m.address).collect()).await;
+            if stored.membership().get_joint_config().len() == 1 {
+                self.voter.herald.voters(self.term, addresses.into_iter().collect()).await;
+            }
         }
         let heirs = ready.filter(|voter| voter.id != self.voter.me.peers.id);
         let heirs = heirs.filter(|heir| hand_over || (unwanted && wanted.contains(&heir.address)));

@@ -94,5 +94,6 @@ pub(crate) fn event(news: News) -> Event {
         News::Deposed => Event::Deposed,
         News::LeaderIs(leader) => Event::LeaderIs(leader),
         News::Voters(voters) => Event::Voters(voters),
+        News::Seats(seats) => Event::Seats(seats),
     }
 }

@@ -79,6 +79,8 @@ pub enum Event {
     Applied(Bytes),
     /// While leading: the voters in force that have caught up.
     Voters(Vec<SocketAddr>),
+    /// While leading: every seat whose vote counts or is about to, whether or not it answers.
+    Seats(Vec<SocketAddr>),
     /// This node no longer leads.
     Deposed,
     /// Who leads, as far as this voter knows.

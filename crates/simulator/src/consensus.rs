@@ -36,6 +36,7 @@ struct Reign {
     /// When it will find out that it no longer leads, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
+    told_seats: Vec<SocketAddr>,
 }
 
 impl Consensus {
@@ -56,6 +57,11 @@ impl Consensus {
     /// Whether the voters are those that the leader wants, each with its disk.
     pub fn is_whole(&self) -> bool {
         self.voters.keys().eq(&self.wanted) && self.seated().count() == self.voters.len()
+    }
+
+    /// Whether it counts towards the size of a majority, with its disk or without.
+    pub fn counts(&self, host: HostId) -> bool {
+        self.voters.contains_key(&host)
     }
 
     pub fn want(&mut self, term: Term, voters: &[SocketAddr]) {
@@ -180,7 +186,8 @@ impl World {
         self.consensus.wanted.clear();
         self.consensus.election_at = self.now + ELECTION_TIMEOUT;
         let (term, ends_at) = (self.consensus.term, self.now + ELECTION_TIMEOUT);
-        self.consensus.reigns.insert(term, Reign { leader, ends_at, told_voters: Vec::new() });
+        let (told_voters, told_seats) = Default::default();
+        self.consensus.reigns.insert(term, Reign { leader, ends_at, told_voters, told_seats });
         self.tell(leader, Event::Leading { term, snapshot: self.consensus.log.snapshot() });
     }
 
@@ -215,9 +222,13 @@ impl World {
         }
         let answering = self.consensus.seated().filter(|&voter| self.linked(leader.host, voter));
         let voters: Vec<_> = answering.map(HostId::address).collect();
+        let seats: Vec<_> = self.consensus.voters.keys().copied().map(HostId::address).collect();
         let reign = self.consensus.reigns.get_mut(&self.consensus.term).expect("it leads");
-        if reign.told_voters != voters {
-            reign.told_voters = voters.clone();
+        let told_voters = std::mem::replace(&mut reign.told_voters, voters.clone());
+        if std::mem::replace(&mut reign.told_seats, seats.clone()) != seats {
+            self.tell(leader, Event::Seats(seats));
+        }
+        if told_voters != voters {
             self.tell(leader, Event::Voters(voters));
         }
     }

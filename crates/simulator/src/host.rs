@@ -299,6 +299,8 @@ impl World {
         if members.any(|member| member.presence != Presence::Gone) {
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
+        let is_spared = !self.consensus.counts(id.host);
+        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;
         self.consensus.unseat(id.host);

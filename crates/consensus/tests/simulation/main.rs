@@ -60,8 +60,7 @@ fn seeds_that_once_failed_pass() {
 
 #[test]
 fn a_seed_replays_its_history() {
-    let differing = Vec::from_iter(
-        seeds().step_by(12).filter(|&seed| nemesis::run(seed) != nemesis::run(seed)),
-    );
+    let sample = seeds().take(8).chain(seeds().step_by(12).skip(1));
+    let differing = Vec::from_iter(sample.filter(|&seed| nemesis::run(seed) != nemesis::run(seed)));
     assert!(differing.is_empty(), "{differing:?}");
 }

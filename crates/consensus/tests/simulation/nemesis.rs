@@ -241,8 +241,6 @@ impl Nemesis {
 
     /// Offers a leader that slept through its successor's commits an old disk that never knew.
     fn wake_deposed_leader(&mut self) {
-        // Until a lost voter that is not wanted has been removed, the leader cannot be spared.
-        self.world.run_for(2000);
         self.world.settle();
         let (world, mut side) = (&mut self.world, Vec::new());
         let (Some(sleeper), 3..) = (world.leader(), world.wanted.len()) else { return };

@@ -18,6 +18,7 @@ use crate::network::{Body, Caller, Port};
 pub struct Reign {
     pub term: u64,
     pub voters: Vec<SocketAddr>,
+    pub seats: Vec<SocketAddr>,
     replica: Chain,
     proposed: u64,
 }
@@ -78,12 +79,14 @@ impl Process {
             (Event::Leading { term, snapshot, .. }, None) => {
                 let replica = Chain::restore(&snapshot).expect("a snapshot");
                 checker::leading(term, &replica);
-                self.reign = Some(Reign { term, voters: Vec::new(), replica, proposed: 0 });
+                let (voters, seats) = Default::default();
+                self.reign = Some(Reign { term, voters, seats, replica, proposed: 0 });
             }
             (Event::Applied { index, command }, Some(reign)) => {
                 reign.replica.apply(index, &command)
             }
             (Event::Voters(voters), Some(reign)) => reign.voters = voters,
+            (Event::Seats(seats), Some(reign)) => reign.seats = seats,
             (Event::Deposed, Some(_)) => self.reign = None,
             (Event::LeaderIs(_), _) => {}
             (event, _) => checker::violation(format!("out of place: {event:?}")),

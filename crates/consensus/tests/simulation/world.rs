@@ -182,8 +182,9 @@ impl World {
         let reign = self.leader().and_then(|n| self.nodes[n].process.as_ref()?.reign.as_ref());
         let proven =
             |&n: &usize| matches!(self.status(n), Some(Status::Following | Status::Leading));
-        reign.is_some_and(|reign| reign.voters == self.wanted_addresses())
-            && self.wanted.iter().all(proven)
+        reign.is_some_and(|reign| {
+            reign.voters == self.wanted_addresses() && reign.seats == reign.voters
+        }) && self.wanted.iter().all(proven)
     }
 
     pub fn settle(&mut self) {

@@ -117,8 +117,12 @@ impl Coordinator {
         self.grown.notify();
     }
 
-    pub fn seated(&self, voters: Vec<SocketAddr>) {
-        self.voters.borrow_mut().seated(voters);
+    pub fn ready(&self, voters: Vec<SocketAddr>) {
+        self.voters.borrow_mut().ready(voters);
+    }
+
+    pub fn seated(&self, seats: Vec<SocketAddr>) {
+        self.voters.borrow_mut().seated(seats);
     }
 
     /// Answers a petition, or gives `None` if this node stops leading first.
@@ -130,7 +134,7 @@ impl Coordinator {
                     cx.rt.within(FOLLOW_PATIENCE, self.grown.until(news)).await;
                     Answer::Feed(self.feed(after))
                 }
-                Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(cx, node) => {
+                Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(node) => {
                     Answer::Later
                 }
                 Petition::Propose(after, command) => match self.submit(command).await {
@@ -144,9 +148,9 @@ impl Coordinator {
         unless(self.deposed.next(), answer).await
     }
 
-    fn can_spare(&self, cx: &Cx, node: NodeId) -> bool {
+    fn can_spare(&self, node: NodeId) -> bool {
         let address = self.log.borrow().ledger().members.get(node.0 as usize).map(|m| m.address);
-        address.is_some_and(|address| self.voters.borrow().can_spare(address, cx.rt.now()))
+        address.is_some_and(|address| self.voters.borrow().can_spare(address))
     }
 
     async fn submit(&self, command: Command) -> Option<Outcome> {

@@ -11,35 +11,38 @@ use crate::{Effect, Ledger, Term, Time};
 const PERIOD: Duration = Duration::from_millis(100);
 /// A voter that has been late for this long gives way to a node that is not.
 const PATIENCE: Duration = Duration::from_secs(3);
-/// A voter that has just restarted is in force before it is reported, but not for this long.
-const SETTLING: Duration = Duration::from_millis(500);
 const LEAST_TENURE: Duration = Duration::from_secs(1);
 /// For each member, how long a slow leader stays in office.
 const SLOW_TENURE_PER_MEMBER: Duration = Duration::from_millis(40);
 
 #[derive(Default)]
 pub(super) struct Voters {
-    /// The voters in force, as the consensus layer last said.
-    seated: Option<Vec<SocketAddr>>,
+    /// The voters that answer and have caught up, as the consensus layer last said.
+    ready: Option<Vec<SocketAddr>>,
+    /// Every seat, answering or not, as the consensus layer last said.
+    seats: Vec<SocketAddr>,
     /// What was last asked for, and when.
     asked: Option<(Vec<SocketAddr>, Time)>,
-    /// Since when the voters in force have been just those that were asked for.
-    settled_since: Option<Time>,
     next_review: Time,
     next_hand_over: Option<Time>,
 }
 
 impl Voters {
-    pub fn seated(&mut self, mut voters: Vec<SocketAddr>) {
+    pub fn ready(&mut self, mut voters: Vec<SocketAddr>) {
         voters.sort_unstable();
-        self.seated = Some(voters);
+        self.ready = Some(voters);
+    }
+
+    pub fn seated(&mut self, mut seats: Vec<SocketAddr>) {
+        seats.sort_unstable();
+        self.seats = seats;
     }
 
     /// Whether the node at `address` can leave without taking a vote with it. The ledger's list
     /// does not show that: it may be an earlier leader's, and omits voters that were not answering.
-    pub fn can_spare(&self, address: SocketAddr, now: Time) -> bool {
-        self.settled_since.is_some_and(|since| now >= since + SETTLING)
-            && self.seated.as_ref().is_some_and(|seated| !seated.contains(&address))
+    pub fn can_spare(&self, address: SocketAddr) -> bool {
+        let is_at_rest = self.asked.as_ref().is_some_and(|(asked, _)| *asked == self.seats);
+        is_at_rest && self.ready.as_ref() == Some(&self.seats) && !self.seats.contains(&address)
     }
 
     pub fn review(
@@ -54,10 +57,7 @@ impl Voters {
             self.next_review = now + PERIOD;
             self.choose(cx, term, ledger, watch);
         }
-        let is_settled =
-            self.asked.as_ref().is_some_and(|(it, _)| Some(it) == self.seated.as_ref());
-        self.settled_since = is_settled.then(|| self.settled_since.unwrap_or(now));
-        self.seated.clone().filter(|seated| *seated != ledger.voters).map(Decision::Voters)
+        self.ready.clone().filter(|ready| *ready != ledger.voters).map(Decision::Voters)
     }
 
     fn choose(&mut self, cx: &Cx, term: Term, ledger: &Ledger, watch: &Watch) {
