@@ -60,7 +60,9 @@ About half of the failing seeds were its own mistakes. The ones that changed wha
 - It began the lasting fault before lost voters had been replaced. Their replacement is now required.
 - It did not count the disk of a node that joined in the very entry that committed.
 - It took a node that had stopped with nobody to hand over to as gone for good, and gave some new
-  nodes only seeds that then left.
+  nodes only seeds that then left. The first was a fault of the system too: such a node exited just
+  as a drained one does, so an operator could have made the same mistake. It now exits with status 3,
+  and the simulation requires that a node which reports success is gone.
 
 ## The checkers can fail
 

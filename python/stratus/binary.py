@@ -8,6 +8,8 @@ from pathlib import Path
 from stratus.errors import LaunchError
 
 NAME = "stratus-node"
+# The exit status of a node that was asked to drain and could not: its folder is still needed.
+NOT_DRAINED = 3
 
 
 def path() -> Path:

@@ -8,6 +8,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from stratus import binary
 
 CASE = Case((10, 90, 110))
 
@@ -142,6 +143,31 @@ def test_most_of_the_voters_can_drain_at_once_the_leader_among_them(attempt):
         simulation = cluster.open("cycle")
         simulation.run(55)
         assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 55))
+
+
+def test_a_node_with_nobody_to_hand_over_to_says_to_keep_its_folder():
+    with stratus.LocalCluster(2) as cluster:
+        _, sent = script(cluster)
+        node = cluster.nodes[1]
+        with pytest.warns(UserWarning, match="without draining"):
+            node.stop(drain=True)
+        assert node.returncode == binary.NOT_DRAINED
+        assert "Keep this node's folder" in node.log.read_text()
+        node.start()
+        cluster.wait()
+        simulation = cluster.open("cycle")
+        simulation.run(55)
+        assert_same_bits(simulation.read(), CASE.expected(nudging(lifetime=50), sent, 55))
+
+
+def test_a_node_that_has_not_joined_does_not_claim_to_be_drained():
+    with stratus.LocalCluster(3) as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        node.start()
+        with pytest.warns(UserWarning, match="without draining"):
+            node.stop(drain=True)
+        assert node.returncode == binary.NOT_DRAINED
 
 
 def leading(cluster):

@@ -41,7 +41,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("stratus-node: {error:#}");
-            ExitCode::FAILURE
+            run::exit_code(&error)
         }
     }
 }

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::process::ExitCode;
 
 use anyhow::Result;
-use stratus_node::Handle;
+use stratus_node::{Handle, Quit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{clients, cluster_folder, logs};
@@ -53,6 +54,19 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 
+/// The exit status of a node that was asked to drain and could not. It is not a crash, so whatever
+/// restarts nodes has to tell it from one.
+const NOT_DRAINED: u8 = 3;
+
+#[derive(Debug, thiserror::Error)]
+#[error("not drained: it had not joined. Keep this node's folder, because the cluster may need it")]
+struct NotJoined;
+
+pub fn exit_code(error: &anyhow::Error) -> ExitCode {
+    let is_undrained = error.is::<NotJoined>() || error.downcast_ref() == Some(&Quit::Stranded);
+    if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
+}
+
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
     logs::init(options.log_format);
@@ -83,9 +97,9 @@ async fn serve(options: Options) -> Result<()> {
     })
     .await?;
     tokio::select! {
-        outcome = driver.run() => outcome.map_err(anyhow::Error::msg)?,
+        outcome = driver.run() => outcome?,
         never = stratus_http::serve(door.listener, handle.clone(), door.config) => match never {},
-        () = signals.obey(&handle) => {}
+        outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");
     Ok(())
@@ -103,15 +117,15 @@ impl Signals {
     }
 
     /// Starts a drain on SIGTERM, and returns when the node should stop at once.
-    async fn obey(mut self, handle: &Handle) {
+    async fn obey(mut self, handle: &Handle) -> Result<(), NotJoined> {
         loop {
             tokio::select! {
-                _ = self.interrupt.recv() => return,
+                _ = self.interrupt.recv() => return Ok(()),
                 _ = self.terminate.recv() => {}
             }
-            // A node that has not joined has nothing to hand over.
+            // It cannot hand over what its folder holds from earlier runs, and may never join.
             if !handle.ready() {
-                return;
+                return Err(NotJoined);
             }
             tracing::info!("draining; SIGINT stops the node at once");
             handle.drain();

@@ -6,7 +6,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
 
 use stratus_consensus::Consensus;
-use stratus_protocol::{Effect, Event, Node, Ticket};
+use stratus_protocol::{Effect, Event, Node, Quit, Ticket};
 use tokio::sync::mpsc;
 use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, Sleep, sleep_until};
@@ -53,7 +53,7 @@ impl Driver {
     /// Runs until the node has been drained, or else says why it cannot go on.
     ///
     /// Dropping the future, like a crash, is safe at any moment.
-    pub async fn run(mut self) -> Result<(), String> {
+    pub async fn run(mut self) -> Result<(), Quit> {
         let mut alarm = pin!(sleep_until(self.started));
         loop {
             // tokio's own rationing would let the first source use up the turn of the others.
@@ -124,7 +124,7 @@ impl Driver {
     }
 
     /// Returns how the node ended, if it has.
-    fn advance(&mut self) -> Option<Result<(), String>> {
+    fn advance(&mut self) -> Option<Result<(), Quit>> {
         let now = Instant::now();
         if now >= self.scrub_at {
             self.scrub_at = now + SCRUB_EVERY;
@@ -139,7 +139,7 @@ impl Driver {
         outcome
     }
 
-    fn perform(&mut self, effect: Effect) -> Option<Result<(), String>> {
+    fn perform(&mut self, effect: Effect) -> Option<Result<(), Quit>> {
         let Parts { peers, compute, disk, consensus, seeds, handle, .. } = &mut self.parts;
         match effect {
             Effect::Ask { op, to, lane, parts } => peers.ask(op, to, lane, parts),

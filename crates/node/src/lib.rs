@@ -32,3 +32,4 @@ pub use handle::{Handle, View};
 pub use machine::host_name;
 pub use start::{Config, StartError, runtime, start};
 pub use stratus_link::Traffic;
+pub use stratus_protocol::Quit;

@@ -17,7 +17,7 @@ struct Node {
     config: Config,
     handle: Handle,
     crash: oneshot::Sender<()>,
-    thread: JoinHandle<Option<Result<(), String>>>,
+    thread: JoinHandle<Option<Result<(), stratus_node::Quit>>>,
 }
 
 fn config(dir: &Path, name: &str, authority: &Authority) -> Config {

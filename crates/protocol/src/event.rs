@@ -121,8 +121,23 @@ pub enum Effect {
     Remember(Vec<SocketAddr>),
     /// The node has joined and caught up.
     Ready,
-    /// The process should end: `Ok` if it was drained, or else why it cannot go on.
-    Stop(Result<(), String>),
+    /// The process should end: `Ok` only if it was drained and has left, so that nothing needs its
+    /// disk.
+    Stop(Result<(), Quit>),
+}
+
+/// Why a node stops without having left the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Quit {
+    /// It was draining, but too few machines stay to take over.
+    #[error(
+        "not drained: fewer than two other machines are there to take over. \
+         Keep this node's folder, because the cluster still needs it"
+    )]
+    Stranded,
+    /// Its place has been taken.
+    #[error("another process has joined with a copy of this node's folder")]
+    Supplanted,
 }
 
 /// Messages on one lane must not wait behind those on a later one.

@@ -42,7 +42,7 @@ mod worker;
 
 pub use event::{
     Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output, Priority,
-    Record, Ticket, Time,
+    Quit, Record, Ticket, Time,
 };
 pub use ids::{
     BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, RunId, SimId, StateId, Term,

@@ -6,7 +6,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use stratus_protocol::ledger::Presence;
-use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, inspect};
+use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, Quit, inspect};
 use stratus_store::{Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
@@ -290,13 +290,15 @@ impl World {
         Promise::CaughtUp.require(caught_up, format_args!("{id} is ready with an old ledger"));
     }
 
-    fn stop(&mut self, id: ProcessId, outcome: Result<(), String>) {
-        let was_asked = outcome.is_ok() && self[id.host].leaving;
+    fn stop(&mut self, id: ProcessId, outcome: Result<(), Quit>) {
+        let was_asked = outcome != Err(Quit::Supplanted) && self[id.host].leaving;
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
         self.kill(id.host);
-        // With nobody to hand over to, it stops and keeps its data. Its operator starts it again.
         let mut members = self.ledger().members.iter().filter(|it| it.address == id.host.address());
         if members.any(|member| member.presence != Presence::Gone) {
+            Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
+            // It had nobody to hand over to, and says so. Its operator starts it again.
+            self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
         let is_spared = !self.consensus.counts(id.host);

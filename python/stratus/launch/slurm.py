@@ -17,6 +17,7 @@ from pathlib import Path
 
 import psutil
 
+from stratus import binary
 from stratus.errors import LaunchError
 from stratus.launch.deployment import Deployment
 from stratus.launch.supervisor import Supervisor
@@ -105,7 +106,9 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     supervisor = Supervisor(arguments, found=machine == founder)
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
     signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
-    return supervisor.run()
+    status = supervisor.run()
+    # Cancelling a job sends every node SIGTERM. That is no failure, and each says to keep its data.
+    return 0 if status == binary.NOT_DRAINED else status
 
 
 def interface_ip(interface: str) -> str:

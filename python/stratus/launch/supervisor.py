@@ -24,14 +24,14 @@ class Supervisor:
         self._process = self._spawn(["--found"] if found else [])
 
     def run(self) -> int:
-        """Returns the node's exit status, once it has been stopped or has drained."""
+        """Returns the node's exit status, once it has been stopped or has ended a drain."""
         backoff_s = 0.1
         while True:
             started = time.monotonic()
             status = self._process.wait()
             if time.monotonic() - started > LONGEST_BACKOFF_S:
                 backoff_s = 0.1
-            if status == 0 or self._stopping.wait(backoff_s):
+            if status in (0, binary.NOT_DRAINED) or self._stopping.wait(backoff_s):
                 return status
             backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
             with self._lock:

@@ -7,6 +7,7 @@ import shutil
 import signal
 import subprocess
 import time
+import warnings
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -111,8 +112,14 @@ class LocalNode:
         self.end(signal.SIGKILL)
 
     def stop(self, *, drain: bool = False) -> None:
-        """An orderly stop. With `drain`, it first hands its work and data to the others."""
+        """An orderly stop. With `drain`, it first hands its work and data to the others.
+
+        If it cannot, it stops all the same, with a warning that its folder is still needed.
+        """
         self.end(signal.SIGTERM if drain else signal.SIGINT)
+        if drain and self.returncode != 0:
+            message = f"The node stopped without draining. Keep {self.dir}, and see {self.log}."
+            warnings.warn(message, stacklevel=2)
 
     def pause(self) -> None:
         """Freezes it, with its connections open: SIGSTOP."""

@@ -7,7 +7,7 @@ use super::{petition, propose};
 use crate::context::Cx;
 use crate::ledger::{Command, Presence, Witness};
 use crate::message::Petition;
-use crate::{Effect, Ledger};
+use crate::{Effect, Ledger, Quit};
 
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
 
@@ -22,9 +22,9 @@ pub(super) async fn leave(cx: &Cx) {
         let draining = |ledger: &Ledger| cx.me.get().filter(|&(me, _)| ledger.member(me).draining);
         let me = cx.until(draining).await;
         // With no one to take over, its data is better left where the next start will find it.
-        if cx.ledger().machines(|member| member.is_alive() && !member.draining) < 2 {
-            tracing::warn!("stopping with nobody to hand over to; keep this node's folder");
-            return cx.rt.emit(Effect::Stop(Ok(())));
+        let staying = cx.ledger().machines(|member| member.is_alive() && !member.draining);
+        if staying < 2 && !has_left(cx, me) {
+            return cx.rt.emit(Effect::Stop(Err(Quit::Stranded)));
         }
         if is_dispensable(&cx.ledger(), me) {
             // The leader may refuse for a while, and by then this node may be needed again.

@@ -17,7 +17,7 @@ pub(crate) use report::Outbox;
 use crate::context::Cx;
 use crate::ledger::{Command, Join, Witness};
 use crate::runtime::{beside, unless};
-use crate::{Effect, client, shelf, worker};
+use crate::{Effect, Quit, client, shelf, worker};
 
 /// All that a node does of its own accord.
 pub(crate) async fn live(cx: Cx) {
@@ -35,8 +35,7 @@ async fn incarnations(cx: &Cx) {
     let mut attempts = 0;
     loop {
         let Some(me) = join(cx, &mut attempts).await else {
-            let why = "another process has joined with a copy of this node's folder";
-            return cx.rt.emit(Effect::Stop(Err(why.into())));
+            return cx.rt.emit(Effect::Stop(Err(Quit::Supplanted)));
         };
         tracing::info!(node = me.0.0, incarnation = me.1.0, "joined");
         cx.outbox.clear();

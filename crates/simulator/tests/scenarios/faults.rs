@@ -108,6 +108,18 @@ fn drained_nodes_hand_over_and_exit_the_leader_too() {
 }
 
 #[test]
+fn a_node_with_nobody_to_hand_over_to_does_not_claim_to_be_drained() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.observe("batch");
+        let hosts = scene.world.hosts();
+        hosts.iter().for_each(|&host| scene.world.drain(host));
+        scene.world.until("one gives up", |it| hosts.iter().any(|&host| !it.is_ready(host)));
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn a_node_that_missed_more_entries_than_are_kept_catches_up() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
