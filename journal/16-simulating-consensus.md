@@ -59,7 +59,7 @@ None made redb panic (`STRATUS_SEEDS=4000`, the test `a_voter_starts_whatever_ha
 | patch in `tests/planted/` | of 96 random seeds | tests that fail, of 30 | seen as |
 |---|---|---|---|
 | `stale-disk-votes` | 66 fail | 12 | lost and forked commands |
-| `stale-disk-acknowledges` | 14 fail | 4 | forked commands |
+| `stale-disk-acknowledges` | 21 fail | 4 | forked commands |
 | `voters-change-in-one-step` | none | 2 | `lost: term 2 began with 39 of 67 commands` |
 | `forgotten-vote-counts` | none | 1 | openraft is asked to cut committed entries |
 
