@@ -10,6 +10,7 @@ mod flushes;
 mod outlines;
 mod pace;
 mod planning;
+mod precedence;
 mod status;
 mod tally;
 mod track;
@@ -232,8 +233,10 @@ impl Coordinator {
         let (log, mut tracks, now) = (self.log.borrow(), self.tracks.borrow_mut(), cx.rt.now());
         let (ledger, mut decisions) = (log.ledger(), Vec::new());
         tracks.retain(|id, _| ledger.runs.contains_key(id));
+        let precedence = precedence::Precedence::of(ledger);
         for (&id, run) in &ledger.runs {
-            let view = track::View { cx, coordinator: self, ledger, id, run };
+            let allowance = precedence.allowance(ledger, run);
+            let view = track::View { cx, coordinator: self, ledger, id, run, allowance };
             tracks.entry(id).or_default().advance(&view, is_tick, &mut decisions);
         }
         self.outlines.review(cx, self, ledger);

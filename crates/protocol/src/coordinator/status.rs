@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratus_planner::NodeId;
 
 use super::Coordinator;
+use super::precedence::Precedence;
 use super::track::Track;
 use super::watch::Watch;
 use crate::context::Cx;
@@ -75,7 +76,13 @@ fn holdup(
     if let Some(why) = impasse(ledger, run) {
         return (None, why);
     }
-    let Some(placement) = run.open.front() else { return (None, "it is being planned".into()) };
+    let Some(placement) = run.open.front() else {
+        let why = match Precedence::of(ledger).allowance(ledger, run).rest.is_zero() {
+            true => "it is being planned",
+            false => "it is making way for a simulation of higher priority",
+        };
+        return (None, why.into());
+    };
     let mut owing = BTreeSet::new();
     for (position, assignment) in placement.plan.assignments.iter().enumerate() {
         let tally = track.tallies.get(&(run.done + 1));

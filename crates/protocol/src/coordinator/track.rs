@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Coordinator;
 use super::budget::Budget;
 use super::planning::Planning;
+use super::precedence::Allowance;
 use super::tally::Tally;
 use crate::context::Cx;
 use crate::ledger::{Decision, Member, Run, Simulation};
@@ -22,6 +23,7 @@ pub(super) struct View<'a> {
     pub ledger: &'a Ledger,
     pub id: RunId,
     pub run: &'a Run,
+    pub allowance: Allowance,
 }
 
 /// What the leader knows of a run beyond the ledger.
@@ -32,6 +34,8 @@ pub(super) struct Track {
     /// Since when the next commit has been due.
     pub due_since: Option<Time>,
     pub iterations_s: VecDeque<(Iteration, f64)>,
+    /// When it last opened iterations, and how many.
+    last_opened: (Time, u32),
 }
 
 impl View<'_> {
@@ -75,8 +79,25 @@ impl Track {
             decisions.push(Decision::Replace(id));
         }
         let Budget { window, chain_blocks, .. } = Budget::of(ledger, view.sim());
+        let window = window.min(view.allowance.window);
         let last = ledger.goal(run).min(done + window).min(self.planning.holds_until(view));
-        decisions.extend((run.opened()..last).map(|_| Decision::Open { run: id, chain_blocks }));
+        let count = self.admit(view, done, last.saturating_sub(run.opened()) as u32);
+        decisions.extend((0..count).map(|_| Decision::Open { run: id, chain_blocks }));
+    }
+
+    /// How many iterations to open now, of those that there is room for: all or none, so that they
+    /// can share their flushes and entries.
+    fn admit(&mut self, view: &View, done: Iteration, room: u32) -> u32 {
+        let (now, (then, count)) = (view.cx.rt.now(), self.last_opened);
+        if room > 0 && now >= then + view.allowance.rest * count {
+            self.last_opened = (now, room);
+            return room;
+        }
+        if room > 0 && view.run.opened() == done {
+            // Patience with a silent node grows with the time of an iteration, so rests stay out.
+            self.due_since = Some(now);
+        }
+        0
     }
 
     /// Commits all that is ready, and gives the newest commit; or halts the run.

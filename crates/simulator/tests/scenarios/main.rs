@@ -6,3 +6,4 @@
 mod faults;
 mod rules;
 mod scene;
+mod sharing;

@@ -1,0 +1,58 @@
+//! How runs make room for each other.
+//!
+//! Nodes run the steps of the highest priority first. But most of what a small iteration costs is
+//! messages, flushes and log entries, and those wait for nothing. So while a run is under way, all
+//! those of lower priority share a fixed number of iterations a second. They never stop.
+
+use std::time::Duration;
+
+use crate::Ledger;
+use crate::ledger::Run;
+
+/// The runs that make way get one iteration between them in this time, for each working node.
+const GAP_PER_NODE: Duration = Duration::from_millis(1000);
+/// Runs divide this many open iterations. Each one that is open has tasks that look at every new
+/// entry, and a crowd of runs needs no windows to keep the nodes busy.
+const SHARED_WINDOW: usize = 12;
+
+/// The priorities of the runs that have iterations to go, highest first.
+pub(super) struct Precedence {
+    priorities: Vec<i32>,
+    working_nodes: usize,
+}
+
+/// What the other runs leave to one.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    /// The most iterations that it may have open.
+    pub window: u64,
+    /// How long it rests for each iteration that it opens.
+    pub rest: Duration,
+}
+
+impl Precedence {
+    pub fn of(ledger: &Ledger) -> Precedence {
+        let due = ledger.runs.values().filter(|run| run.done < ledger.goal(run));
+        let mut priorities: Vec<i32> = due.map(|run| priority(ledger, run)).collect();
+        priorities.sort_unstable_by(|a, b| b.cmp(a));
+        let working_nodes = ledger.members.iter().filter(|member| member.works()).count();
+        Precedence { priorities, working_nodes }
+    }
+
+    pub fn allowance(&self, ledger: &Ledger, run: &Run) -> Allowance {
+        let at_least = |least: i32| self.priorities.partition_point(|&other| other >= least);
+        let own = priority(ledger, run);
+        let yielding = match self.priorities.first() {
+            Some(&foremost) if foremost > own => self.priorities.len() - at_least(foremost),
+            _ => 0,
+        };
+        Allowance {
+            window: (SHARED_WINDOW / at_least(own).max(1)).max(1) as u64,
+            rest: GAP_PER_NODE * yielding as u32 / self.working_nodes.max(1) as u32,
+        }
+    }
+}
+
+fn priority(ledger: &Ledger, run: &Run) -> i32 {
+    ledger.simulations[&run.sim].definition.priority
+}
