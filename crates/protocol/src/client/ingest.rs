@@ -191,19 +191,23 @@ async fn record(
         intake.uploading.borrow_mut().remove(&parcel.serial);
         intake.uploaded.notify();
     });
-    let nodes = homes(&cx.ledger(), me, parcel);
+    let nodes = homes(&cx.ledger(), me, parcel, payload.len());
     let witnesses = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes).await?;
     log(cx, Command::Record(Manifest { sim, parcel, batches, witnesses })).await.map(drop)
 }
 
 /// The nodes to offer a parcel to. A copy here costs no traffic, so this node comes first unless
 /// clients have sent it more than its share.
-fn homes(ledger: &Ledger, me: NodeId, parcel: ParcelId) -> Vec<NodeId> {
+fn homes(ledger: &Ledger, me: NodeId, parcel: ParcelId, bytes: usize) -> Vec<NodeId> {
+    let mut nodes: Vec<_> =
+        ledger.ring(Name::Parcel(parcel).scatter()).map(|member| member.id).collect();
+    // Counting every parcel is only worth it for a large one.
+    if bytes < PARCEL_BYTES {
+        return nodes;
+    }
     let (all, mine) = ledger.parcels.values().fold((0, 0), |(all, mine), parcel| {
         (all + parcel.holders.len(), mine + usize::from(parcel.holders.contains(&me)))
     });
-    let mut nodes: Vec<_> =
-        ledger.ring(Name::Parcel(parcel).scatter()).map(|member| member.id).collect();
     if mine <= 1 + all * 3 / 2 / nodes.len() {
         nodes.sort_by_key(|&node| node != me);
     }

@@ -15,7 +15,7 @@ use crate::context::Cx;
 use crate::fetch::fetch_one;
 use crate::message::{Answer, Want};
 use crate::runtime::{Signal, Task};
-use crate::{Index, Ledger, Name, ParcelId};
+use crate::{Index, Ledger, Name, ParcelId, Time};
 
 /// A plan is made without the outlines that have not come by then.
 const OUTLINE_PATIENCE: Duration = Duration::from_millis(1500);
@@ -25,11 +25,15 @@ const KEYS_PER_NODE: usize = 4096;
 const LEAST_KEYS: usize = 32;
 const MOST_KEYS: usize = 1 << 14;
 
+/// A review looks at every parcel, so with many it must not follow every entry.
+const PAUSE_PER_PARCEL: Duration = Duration::from_micros(10);
+
 #[derive(Default)]
 pub(super) struct Outlines {
     known: RefCell<BTreeMap<ParcelId, Outline>>,
     arrived: Signal,
-    seen: Cell<Index>,
+    /// The ledger at the last review, and the earliest time for the next.
+    seen: Cell<(Index, Time)>,
 }
 
 enum Outline {
@@ -44,9 +48,11 @@ impl Outlines {
 
     /// Starts to fetch the outlines of new parcels, and drops those of parcels that are gone.
     pub fn review(&self, cx: &Cx, coordinator: &Rc<Coordinator>, ledger: &Ledger) {
-        if self.seen.replace(ledger.index) == ledger.index {
+        let (seen, not_before) = self.seen.get();
+        if seen == ledger.index || cx.rt.now() < not_before {
             return;
         }
+        self.seen.set((ledger.index, cx.rt.now() + PAUSE_PER_PARCEL * ledger.parcels.len() as u32));
         let mut known = self.known.borrow_mut();
         if known.keys().eq(ledger.parcels.keys()) {
             return;

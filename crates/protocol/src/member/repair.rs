@@ -28,6 +28,7 @@ const ROUND: Duration = Duration::from_secs(5);
 /// The pause between looks at the ledger. Each looks at every block that has to last.
 const PAUSE: Duration = Duration::from_millis(50);
 const PAUSE_PER_MEMBER: Duration = Duration::from_millis(1);
+const PAUSE_PER_PARCEL: Duration = Duration::from_micros(20);
 
 pub(super) async fn repair(cx: &Cx, me: Witness) {
     loop {
@@ -50,8 +51,9 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
                 propose(cx, Command::Claim(me, holdings)).await.ok();
             }
         }
-        let members = cx.ledger().members.len() as u32;
-        cx.rt.sleep(PAUSE + PAUSE_PER_MEMBER * members).await;
+        let (members, parcels) =
+            (cx.ledger().members.len() as u32, cx.ledger().parcels.len() as u32);
+        cx.rt.sleep(PAUSE + PAUSE_PER_MEMBER * members + PAUSE_PER_PARCEL * parcels).await;
     }
 }
 

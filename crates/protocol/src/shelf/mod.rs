@@ -72,7 +72,7 @@ pub(crate) async fn tidy(cx: &Cx) {
         cx.shelf.signals.borrow_mut().retain(|_, signal| signal.is_awaited());
         // A pass looks at every record, so a long catalog is passed over less often.
         let records = cx.shelf.catalog.borrow().len() as u32;
-        cx.rt.sleep(Duration::from_millis(5) + Duration::from_micros(5) * records).await;
+        cx.rt.sleep(Duration::from_millis(5) + Duration::from_micros(20) * records).await;
         cx.rt.within(Duration::from_secs(1), changed).await;
     }
 }
