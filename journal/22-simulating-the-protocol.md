@@ -64,6 +64,28 @@ About half of the failing seeds were its own mistakes. The ones that changed wha
   as a drained one does, so an operator could have made the same mistake. It now exits with status 3,
   and the simulation requires that a node which reports success is gone.
 
+## What an outside review made strict again
+
+A reviewer who had written none of this read every change that replaced a test, and found several
+looser than their reasons called for. These are the replacements, and what each is now.
+
+| replaced | too loose because | now |
+|---|---|---|
+| The disk of a node that joins in the committing entry counts | A moved disk could count as two machines | Each disk counts once |
+| A node whose seeds have all left is restarted with new ones | It also rescued members, which have to recover by themselves | Only a disk that has never joined, and whose seeds lead to no member (two such nodes can be each other's only seed); `docs/guarantees.md` states the limit |
+| A node whose reads fail is not started (0152225) | The store never met such a disk | It is started, has to refuse, and may not change a byte |
+| Idle nodes may have one more call for each absent member (d754691) | It held for every node, and counted members that were gone | Only the leader, and only for those that are down |
+| A scenario waits for each heir to join before it drains a node (fdafefb) | The other order went untested | Both orders. In the other, a node that stopped with nobody to hand over to is asked again |
+| Two disks are damaged at once only among five machines or more | Smaller clusters may stop then, but may not be wrong | A run that ends with four machines goes on to lose two, with every check but those of progress and repair |
+| The lasting fault waits for the voters to be replaced | It took the leader's word for how many, and was skipped with fewer than three | Five, three or two by the number of machines, each on its own. Every node has to answer after each healing |
+| A batch is owed the lesser of the copies due before and after its entry (e5ba78e) | Not changed: one entry can record a batch and also change how many machines are staying | The same |
+| A node that stops has left only if it is gone, not if it is down (fdafefb) | Not changed: one that is down still has data to bring back | The same |
+
+Asserting that the scenario of the starved shard has shards showed that one of its six seeds had
+none. It now also runs with four times the crowd, which has to be divided. The soak on real processes
+destroys two machines of five as well as of seven. The stricter checks found no fault in the system
+in seeds 0 to 2,999.
+
 ## The checkers can fail
 
 `make planted` applies each patch in `tests/planted/` to a copy of the source. Seeds run from 0.
@@ -72,13 +94,13 @@ About half of the failing seeds were its own mistakes. The ones that changed wha
 |---|---|---|
 | commit on one copy | 0 | a block on one machine at its commit |
 | acknowledge before the flush | 1 | a batch flushed on too few machines when recorded |
-| give a receipt before the flush | 1 | a block on one machine at its commit |
+| give a receipt before the flush | 0 | a block on one machine at its commit |
 | release what a kept block was coded against | 0 | a block that no disk can decode |
 | apply a halo's observations twice | 1 | the reference |
-| add a shard's totals twice | 11 | the reference |
+| add a shard's totals twice | 5 | a halt that the reference does not have |
 | serve a mixed read | 2 | the reference |
-| keep an old disk's receipts | 4 | a listed holder that lacks its record |
-| serve an old commit as the newest | 76 | the log, as it was when the client asked |
+| keep an old disk's receipts | 2 | listed copies that are never really rebuilt |
+| serve an old commit as the newest | 4 | the log, as it was when the client asked |
 
 Letting a stale disk vote is planted in the consensus crate, and caught by its simulation.
 

@@ -63,9 +63,8 @@ def test_promises_hold_through_random_sequences_of_faults(tmp_path: Path) -> Non
     while time.monotonic() < end_s:
         random = Random(seed)
         nodes = random.choice([3, 4, 5, 7, 7, 7, 12])
-        faults = random.choices(
-            list(FAULTS) if nodes >= 7 else SINGLE_FAULTS, k=FAULTS_IN_A_SEQUENCE
-        )
+        few = [*SINGLE_FAULTS, "destroy_two_machines"] if nodes >= 5 else SINGLE_FAULTS
+        faults = random.choices(list(FAULTS) if nodes >= 7 else few, k=FAULTS_IN_A_SEQUENCE)
         workload = random.choice([Workload(seed), Workload(seed, (24, 96, 128), rows=4000)])
         endure(tmp_path / str(seed), workload, faults, nodes)
         shutil.rmtree(tmp_path / str(seed))

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use stratus_protocol::ledger::Presence;
 use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, Quit, inspect};
-use stratus_store::{Failure, SimulatedDisk, Store};
+use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
 use crate::clock::Clock;
@@ -143,11 +143,7 @@ impl World {
             return;
         }
         self[host].powered = true;
-        self[host].disk.reopen();
-        if self[host].disk.failure() == Some(Failure::Reads) {
-            return self.trace(format_args!("{host} cannot start: its disk cannot be read"));
-        }
-        let (store, entries) = match Store::open(self[host].disk.clone(), CLUSTER, u64::MAX) {
+        let (store, entries) = match self.open_store(host) {
             Ok(opened) => opened,
             Err(error) => return self.trace(format_args!("{host} cannot start: {error}")),
         };
@@ -187,6 +183,24 @@ impl World {
         });
         self.wake(id, Duration::ZERO);
         self.scrub_later(id);
+    }
+
+    /// A disk that cannot be read must not be taken for an empty one, nor be written to.
+    fn open_store(&mut self, host: HostId) -> Result<(Store, Vec<Entry>), stratus_store::Error> {
+        let disk = self[host].disk.clone();
+        disk.reopen();
+        let is_unreadable =
+            disk.failure() == Some(Failure::Reads) && disk.pages().is_ok_and(|pages| pages > 0);
+        let version = disk.version();
+        let opened = Store::open(disk.clone(), CLUSTER, u64::MAX);
+        if is_unreadable {
+            self.marks.insert("a node was started on an unreadable disk");
+            // This flushes whatever the attempt wrote.
+            disk.reopen();
+            let how = format_args!("{host} opened or changed a disk that it could not read");
+            Promise::Durable.require(opened.is_err() && disk.version() == version, how);
+        }
+        opened
     }
 
     /// Ends the process on `host` at once, in the middle of whatever it is writing.

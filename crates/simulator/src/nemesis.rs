@@ -1,7 +1,8 @@
 //! Chooses faults, their victims and their moments.
 //!
 //! Faults overlap freely, with one limit: no more disks are lost or damaged than the cluster has
-//! promised to survive, counting from the last time that it had repaired everything.
+//! promised to survive, counting from the last time that it had repaired everything. Only a
+//! reckless nemesis passes that limit, and no progress is required after it.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -64,6 +65,8 @@ pub(crate) struct Nemesis {
     backups: Vec<(HostId, SimulatedDisk)>,
     /// Two starved machines would rightly be taken for a model that never ends.
     starvable: Option<usize>,
+    /// Whether it damages two machines even where that is not promised to be survived.
+    is_reckless: bool,
 }
 
 /// Undoes a fault after a while, unless everything has been healed by then.
@@ -84,7 +87,15 @@ impl Nemesis {
         repertoire.extend(world.pick(FAULTS));
         world.trace(format_args!("{:?} {repertoire:?}", world.pace));
         let (damaged, harmful_until, backups, starvable) = Default::default();
-        Nemesis { repertoire, damaged, harmful_until, backups, starvable }
+        Nemesis { repertoire, damaged, harmful_until, backups, starvable, is_reckless: false }
+    }
+
+    /// One that damages disks often, and two at once however small the cluster.
+    pub fn reckless(world: &mut World) -> Nemesis {
+        use Fault::*;
+        let mut nemesis = Nemesis { is_reckless: true, ..Nemesis::new(world) };
+        nemesis.repertoire.extend([EmptyDisk, OldDisk, MovedDisk, Destroy, Rot, FailingReads]);
+        nemesis
     }
 
     /// Strikes again and again for `duration`.
@@ -177,7 +188,7 @@ impl Nemesis {
             world.hosts().into_iter().filter(|&it| !world[it].leaving).map(|it| world[it].machine);
         let machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
         let is_large = machines.len() >= 5 && world.oracle.disks.least_wanted >= 3;
-        let survivable = if is_large { 2 } else { 1 };
+        let survivable = if is_large || self.is_reckless { 2 } else { 1 };
         if damaged.len() > survivable
             || !world.consensus.survives(&victims)
             || staying_machines(world, &victims) < 1
@@ -186,7 +197,12 @@ impl Nemesis {
         }
         self.damaged = damaged;
         world.trace(format_args!("damage: {fault:?} at {victims:?}"));
-        world.marks.extend((self.damaged.len() == 2).then_some("two machines were damaged"));
+        let mark = if is_large {
+            "two machines were damaged"
+        } else {
+            "more was damaged than is survived"
+        };
+        world.marks.extend((self.damaged.len() == 2).then_some(mark));
         let disk = match fault {
             Fault::Destroy => return victims.into_iter().for_each(|victim| world.destroy(victim)),
             Fault::MovedDisk if world.hosts.len() < MOST_HOSTS => {

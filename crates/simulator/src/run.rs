@@ -5,7 +5,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::{Error, Request, SimId};
+use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
@@ -64,6 +64,21 @@ impl World {
         self.pass(calm);
         Nemesis::new(self).rage(self, storm);
         self.recover();
+        if staying_machines(self, &[]) == 4 {
+            self.lose_more_than_is_survived();
+        }
+    }
+
+    /// Four machines need not come through the loss of two disks. They may stop, but the checkers
+    /// still allow no wrong bit and no false acknowledgment, during the faults or after them.
+    fn lose_more_than_is_survived(&mut self) {
+        self.clients.active = true;
+        (0..self.rng.u32(1..5)).for_each(|_| self.run_client());
+        let (calm, storm) = (self.between(640..5120), self.between(5000..20_000));
+        self.pass(calm);
+        Nemesis::reckless(self).rage(self, storm);
+        self.heal();
+        self.pass(Duration::from_secs(20));
     }
 
     /// Heals every fault, and requires that all is there, that work goes on, even round one node
@@ -82,8 +97,9 @@ impl World {
         self.until("the last requests have ended", |world| world.clients.are_idle());
         self.exercise_all();
         self.await_repair();
-        self.until("lost voters are replaced", |world| world.consensus.is_whole());
-        if staying_machines(self, &[]) >= 3 && self.consensus.seated().count() >= 3 {
+        self.until("lost voters are replaced", |world| world.has_all_its_voters());
+        self.hear_from_every_node();
+        if staying_machines(self, &[]) >= 3 {
             let victims = [self.pick(self.hosts()), self.leader()];
             let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);
             self.clients.shunned = Some(victim);
@@ -91,6 +107,7 @@ impl World {
             self.exercise_all();
             self.clients.shunned = None;
             self.heal();
+            self.hear_from_every_node();
         }
         loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
@@ -114,6 +131,27 @@ impl World {
             .broken(format_args!("copies were not rebuilt in {}", self.describe_ledger()));
     }
 
+    /// Five where there are five machines, else three, else two, and never two on one machine.
+    fn has_all_its_voters(&self) -> bool {
+        let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
+        let expected = if machines.len() >= 5 { 5 } else { machines.len().min(3) };
+        let voting: BTreeSet<_> = self.consensus.seated().map(|it| self[it].machine).collect();
+        self.consensus.is_whole()
+            && self.consensus.seated().count() == expected
+            && voting.len() == expected
+    }
+
+    /// Clients move on from a node that fails them, which would hide one that never recovers.
+    fn hear_from_every_node(&mut self) {
+        for host in self.hosts() {
+            self.until(&format!("{host} answers"), |world| {
+                world.pass(Duration::from_millis(100));
+                let reply = world.call_once(host, Request::Sync, Duration::from_secs(30));
+                matches!(reply, Some(Ok(_))) || world[host].retired
+            });
+        }
+    }
+
     fn exercise_all(&mut self) {
         for sim in self.simulations() {
             match self.exercise(sim) {
@@ -123,10 +161,23 @@ impl World {
         }
     }
 
-    /// A node that never got in, and whose every seed has gone for good, needs its operator.
+    /// A node that never got in, and whose seeds lead to no member, needs its operator.
+    /// One whose disk has ever joined must find its own way back.
     fn reintroduce(&mut self, host: crate::HostId) {
-        let Some(process) = self[host].process.as_ref().filter(|it| !it.ready) else { return };
-        if (0..process.seeds).all(|seed| seed == host.0 || self.hosts[seed].retired) {
+        let seeds_of_stranger = |host: crate::HostId| {
+            let process = self[host].process.as_ref()?;
+            let member = self.ledger().member_with(DiskId(process.store.disk_id()));
+            member.is_none().then_some(process.seeds)
+        };
+        // Seeds are the hosts up to some number, and so are the seeds' seeds.
+        let Some(mut reach) = seeds_of_stranger(host) else { return };
+        for seed in self.hosts() {
+            if seed.0 < reach {
+                let Some(further) = seeds_of_stranger(seed) else { return };
+                reach = reach.max(further);
+            }
+        }
+        if reach < self.hosts.len() {
             self.kill(host);
             self.start(host);
         }

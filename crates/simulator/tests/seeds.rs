@@ -72,6 +72,7 @@ const ONCE_FAILED: &[u64] = &[
     102_755,
     1_798_777_743_020_787,
     1_798_778_936_201_307,
+    1_798_780_739_745_645,
 ];
 
 fn cores() -> usize {
@@ -89,6 +90,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a node drained and left",
         "a node was cut off",
         "a node was given up for dead",
+        "a node was started on an unreadable disk",
         "a process ended during a write",
         "a proposal was late",
         "a proposal was lost",
@@ -96,6 +98,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a simulation was forked",
         "a write failed",
         "an anchor expired",
+        "more was damaged than is survived",
         "observations were divided",
         "scrubbing found rot",
         "the newest commit was recomputed",

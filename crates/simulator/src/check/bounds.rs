@@ -1,5 +1,7 @@
 //! Queues stay bounded while a cluster works, and it lets go of everything afterwards.
 
+use stratus_protocol::ledger::Presence;
+
 use super::Promise;
 use crate::World;
 use crate::host::ProcessId;
@@ -25,14 +27,15 @@ impl World {
         let ledger = self.ledger();
         let listed = ledger.checkpoints.len() + ledger.parcels.len() + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
-        let absent = ledger.members.iter().filter(|member| !member.is_alive()).count();
+        let down = ledger.members.iter().filter(|it| it.presence == Presence::Down).count();
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
             let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
             let (calls, held) = (self.network.calls_from(id), process.node.values_held());
             let how =
                 format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
             let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
-            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS + absent, how);
+            let summons = if self.leader() == Some(id.host) { down } else { 0 };
+            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS + summons, how);
         }
     }
 }

@@ -139,12 +139,30 @@ impl World {
         iteration: Iteration,
     ) -> usize {
         self.survey_all();
+        let members = self.oracle.members.iter().chain(&self.oracle.joined);
+        let members = members.filter(|member| member.is_alive());
+        // A disk that joins from another machine in this very entry counts on one of the two.
+        let before = self.fewest_holding(members.clone(), sim, iteration);
+        match self.oracle.joined.is_empty() {
+            true => before,
+            false => before.max(self.fewest_holding(members.rev(), sim, iteration)),
+        }
+    }
+
+    /// Each disk counts only on the machine of the first of `members` that has it.
+    fn fewest_holding<'a>(
+        &self,
+        members: impl Iterator<Item = &'a Member>,
+        sim: &Simulation,
+        iteration: Iteration,
+    ) -> usize {
         let (state, grid) = (sim.state(iteration), sim.definition.grid);
         let mut machines = vec![0u64; grid.whole().volume()];
-        let members = self.oracle.members.iter().chain(&self.oracle.joined);
-        for member in members.filter(|member| member.is_alive()) {
+        let mut places = HashMap::new();
+        for member in members {
             let records = self.oracle.disks.of(member);
-            let machine = self[ProcessId::from_url(&member.url).host].machine;
+            let host = ProcessId::from_url(&member.url).host;
+            let machine = *places.entry(member.disk).or_insert(self[host].machine);
             for &(name, _) in records.iter().flat_map(|records| records.keys()) {
                 let Name::Block(id) = name else { continue };
                 if id.state() == state && self.can_produce(&records, id, &sim.definition) {

@@ -66,6 +66,9 @@ fn one_starved_machine_does_not_count_twice_through_its_shard() {
             let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
             scene.observe_a_crowd();
             scene.world.set_starved(host, true);
+            scene.start_running(3);
+            let plan = &scene.head().open[0].plan;
+            assert!(plan.assignments.iter().any(|it| it.shards.len() > 1), "nothing is divided");
             scene.world.run(scene.sim, 3).unwrap();
         }
     });
@@ -162,26 +165,42 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
 
 #[test]
 fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 4, |_| {});
-        let mut old = scene.world.hosts();
-        let lost = old.remove(
-            old.iter().position(|it| !scene.world.ledger().voters.contains(&it.address())).unwrap(),
-        );
-        scene.world.set_paused(lost, true);
-        for (host, machine) in old.into_iter().zip(10..) {
-            let new = scene.world.add_host(machine);
-            scene.world.until("it has joined", |world| world.is_ready(new));
-            scene.world.drain(host);
-            scene.world.until("it has left", |world| !world.hosts().contains(&host));
-        }
-        let node = scene.member(lost).id;
-        scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
-        scene.world.elect();
-        scene.world.pass(10 * SECOND);
-        scene.world.set_paused(lost, false);
-        scene.world.until("it is back", |it| it.ledger().member(node).presence == Presence::Up);
-    });
+    each_seed(|seed| replace_all_but_a_paused_node(seed, true));
+}
+
+#[test]
+fn a_node_is_found_again_though_the_others_were_drained_before_their_heirs_had_joined() {
+    each_seed(|seed| replace_all_but_a_paused_node(seed, false));
+}
+
+fn replace_all_but_a_paused_node(seed: u64, awaits_heirs: bool) {
+    let mut scene = Scene::new(seed, 4, |_| {});
+    let mut old = scene.world.hosts();
+    let lost = old.remove(
+        old.iter().position(|it| !scene.world.ledger().voters.contains(&it.address())).unwrap(),
+    );
+    scene.world.set_paused(lost, true);
+    for (host, machine) in old.into_iter().zip(10..) {
+        let new = scene.world.add_host(machine);
+        scene.world.until("it has joined", |world| !awaits_heirs || world.is_ready(new));
+        scene.world.drain(host);
+        // With nobody to hand over to, a node stops and keeps its data. It is then started again,
+        // and a signal does not outlive its process, so it has to be asked again.
+        let mut was_ready = true;
+        scene.world.until("it has left", |world| {
+            if !awaits_heirs && !was_ready && world.is_ready(host) {
+                world.drain(host);
+            }
+            was_ready = world.is_ready(host);
+            !world.hosts().contains(&host)
+        });
+    }
+    let node = scene.member(lost).id;
+    scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+    scene.world.elect();
+    scene.world.pass(10 * SECOND);
+    scene.world.set_paused(lost, false);
+    scene.world.until("it is back", |it| it.ledger().member(node).presence == Presence::Up);
 }
 
 #[test]
