@@ -62,14 +62,19 @@ fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
 #[test]
 fn one_starved_machine_does_not_count_twice_through_its_shard() {
     each_seed(|seed| {
-        for host in (0..3).map(HostId) {
-            let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
-            scene.observe_a_crowd();
-            scene.world.set_starved(host, true);
-            scene.start_running(3);
-            let plan = &scene.head().open[0].plan;
-            assert!(plan.assignments.iter().any(|it| it.shards.len() > 1), "nothing is divided");
-            scene.world.run(scene.sim, 3).unwrap();
+        // The smaller crowd is not worth dividing if it lies where several blocks meet.
+        for (count, must_be_divided) in [(20_000, false), (80_000, true)] {
+            for host in (0..3).map(HostId) {
+                let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+                let crowd = scene.rows(1).repeat(count);
+                scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+                scene.world.set_starved(host, true);
+                scene.start_running(3);
+                let plan = &scene.head().open[0].plan;
+                let is_divided = plan.assignments.iter().any(|it| it.shards.len() > 1);
+                assert!(is_divided || !must_be_divided, "there are no shards");
+                scene.world.run(scene.sim, 3).unwrap();
+            }
         }
     });
 }
