@@ -72,7 +72,7 @@ looser than their reasons called for. These are the replacements, and what each 
 | replaced | too loose because | now |
 |---|---|---|
 | The disk of a node that joins in the committing entry counts | A moved disk could count as two machines | Each disk counts once |
-| A node whose seeds have all left is restarted with new ones | It also rescued members, which have to recover by themselves | Only a disk that has never joined, and whose seeds lead to no member (two such nodes can be each other's only seed); `docs/guarantees.md` states the limit |
+| A node whose seeds have all left is restarted with new ones | It also rescued members, which have to recover by themselves | Only a disk that has never joined from that address, and whose seeds lead to no member (two such nodes can be each other's only seed); `docs/guarantees.md` states the limit |
 | A node whose reads fail is not started (0152225) | The store never met such a disk | It is started, has to refuse, and may not change a byte |
 | Idle nodes may have one more call for each absent member (d754691) | It held for every node, and counted members that were gone | Only the leader, and only for those that are down |
 | A scenario waits for each heir to join before it drains a node (fdafefb) | The other order went untested | Both orders. In the other, a node that stopped with nobody to hand over to is asked again |
@@ -85,6 +85,10 @@ Asserting that the scenario of the starved shard has shards showed that one of i
 none. It now also runs with four times the crowd, which has to be divided. The soak on real processes
 destroys two machines of five as well as of seven. The stricter checks found no fault in the system
 in seeds 0 to 2,999.
+
+The review asked that only disks that have never joined at all be given new seeds. Seed 24333 failed
+that: a disk moved to a new address, and everyone that it knew left before it got in. Neither side
+then has the other's address, so the limit covers moved disks too.
 
 ## The checkers can fail
 

@@ -161,13 +161,13 @@ impl World {
         }
     }
 
-    /// A node that never got in, and whose seeds lead to no member, needs its operator.
-    /// One whose disk has ever joined must find its own way back.
+    /// A node that never got in from its address, and whose seeds lead to no member, needs its
+    /// operator. One that the ledger has at that address must find its own way back.
     fn reintroduce(&mut self, host: crate::HostId) {
         let seeds_of_stranger = |host: crate::HostId| {
             let process = self[host].process.as_ref()?;
             let member = self.ledger().member_with(DiskId(process.store.disk_id()));
-            member.is_none().then_some(process.seeds)
+            member.is_none_or(|it| it.address != host.address()).then_some(process.seeds)
         };
         // Seeds are the hosts up to some number, and so are the seeds' seeds.
         let Some(mut reach) = seeds_of_stranger(host) else { return };
