@@ -90,6 +90,13 @@ The review asked that only disks that have never joined at all be given new seed
 that: a disk moved to a new address, and everyone that it knew left before it got in. Neither side
 then has the other's address, so the limit covers moved disks too.
 
+Seed 3589 started a node on a blank disk whose reads fail, which it cannot know until it reads. That
+damage left no ghost, and now does.
+
+Seed 3162 is not fixed. A piece of an initial state was never acknowledged, but counted as loaded
+(`Ledger::pieces` asks for two copies), and then had none, once two destroyed machines were given up.
+The client had sent nothing for it and waited for ever. It has to ask again which pieces are missing.
+
 ## The checkers can fail
 
 `make planted` applies each patch in `tests/planted/` to a copy of the source. Seeds run from 0.
