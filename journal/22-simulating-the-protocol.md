@@ -93,9 +93,9 @@ then has the other's address, so the limit covers moved disks too.
 Seed 3589 started a node on a blank disk whose reads fail, which it cannot know until it reads. That
 damage left no ghost, and now does.
 
-Seed 3162 is not fixed. A piece of an initial state was never acknowledged, but counted as loaded
-(`Ledger::pieces` asks for two copies), and then had none, once two destroyed machines were given up.
-The client had sent nothing for it and waited for ever. It has to ask again which pieces are missing.
+In seed 3162 a piece of an initial state was never acknowledged, but counted as loaded
+(`Ledger::pieces` asked for two copies), and then had none, once two destroyed machines were given up.
+The client had sent nothing for it and waited for ever. A piece now counts as in only with all three.
 
 ## The checkers can fail
 

@@ -118,7 +118,8 @@ class Node:
         assert self._process
         with suppress(subprocess.TimeoutExpired):
             self._process.wait(patience_s)
-        refused = bool(self._process.poll())
+        last_words = self.log.read_text(errors="replace")[-300:]
+        refused = self._process.poll() == 1 and "holds the data of cluster" in last_words
         self.stop(signal.SIGKILL, 0)
         untouched = self._files() == before
         self._recorder.note("foreign", node=self.url, refused=refused, untouched=untouched)

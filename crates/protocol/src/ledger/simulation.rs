@@ -233,8 +233,10 @@ impl Ledger {
         };
         let regions =
             initial.plan().assignments.iter().map(|a| sim.definition.grid.region(a.block));
+        // A piece that is said to be in is not sent again, so it must be as safe as a batch.
+        let wanted = self.copies_wanted();
         regions
-            .zip(initial.all_holders().map(|holders| self.lasting(&holders).len() >= 2))
+            .zip(initial.all_holders().map(|holders| self.lasting(&holders).len() >= wanted))
             .collect()
     }
 
