@@ -67,3 +67,10 @@ Planting them showed two holes in the tests. No random seed caught `stale-disk-a
 every run ended by waking a deposed leader next to an old disk. And the scenario for the forgotten
 vote passed with its bug planted: it held back the late vote only after that had been sent. Rare races
 need a script, and a script needs its planted bug.
+
+## A later soak: the replaced voter comes back
+
+One of 10,000 new seeds (1798787507) ended with no leader. While a lost voter was being replaced by a new
+id at the same address, that node came back with an old copy of its first disk. Ballots went only to the
+newer id, so the old one, whose vote the outgoing half of the membership needed, was never asked. A
+ballot now asks again if an address answers as another member. The seed is kept.

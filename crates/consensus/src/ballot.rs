@@ -25,15 +25,24 @@ pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet
 
     // A replaced voter shares its address with its successor, whose id is greater.
     let asked: BTreeMap<_, _> = count.voters.iter().map(|(&id, &address)| (address, id)).collect();
-    let calls =
-        asked.into_iter().map(|(to, id)| (to, Request::Vote(id, request.clone()))).collect();
+    let calls = asked.iter().map(|(&to, &id)| (to, Request::Vote(id, request.clone()))).collect();
     let granted = |replies: &Replies| {
         count.tally(replies, |id, reply| match reply {
             Reply::Granted(report) => Some(Answer::of(report, me.peers.cluster, id, |_| true)),
             other => Some(Answer::of(other.report()?, me.peers.cluster, id, |_| false)),
         })
     };
-    let first = me.peers.gather(calls, FLUSH_DEADLINE, |r| settled(&granted(r))).await;
+    let mut first = me.peers.gather(calls, FLUSH_DEADLINE, |r| settled(&granted(r))).await;
+    // But an old disk can bring the replaced voter back, and its vote may be the one that is needed.
+    let revenant = |(&at, reply): (&SocketAddr, &Reply)| {
+        let id = reply.report()?.voter_in(me.peers.cluster)?;
+        let was_passed_over = count.voters.get(&id) == Some(&at) && asked.get(&at) != Some(&id);
+        was_passed_over.then(|| (at, Request::Vote(id, request.clone())))
+    };
+    let again: Vec<_> = first.iter().filter_map(revenant).collect();
+    if !again.is_empty() && !granted(&first).has_quorum() {
+        first.extend(me.peers.gather(again.into_iter().collect(), FLUSH_DEADLINE, |_| None).await);
+    }
     let promised = granted(&first);
 
     let held = |replies: &Replies| {

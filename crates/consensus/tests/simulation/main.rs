@@ -17,7 +17,8 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 /// Every seed that ever failed.
-const REGRESSIONS: &[u64] = &[67, 738, 797, 1923, 10520, 13387, 13734, 17812, 18425, 29525];
+const REGRESSIONS: &[u64] =
+    &[67, 738, 797, 1923, 10520, 13387, 13734, 17812, 18425, 29525, 1798787507];
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a whole number"))
