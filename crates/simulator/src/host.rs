@@ -311,6 +311,14 @@ impl World {
     fn stop(&mut self, id: ProcessId, outcome: Result<(), Quit>) {
         let was_asked = outcome != Err(Quit::Supplanted) && self[id.host].leaving;
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
+        if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
+            let ledger = process.node.ledger();
+            let staying = ledger.machines(|it| it.is_alive() && !it.draining);
+            let is_gone =
+                process.node.id().is_some_and(|me| ledger.member(me).presence == Presence::Gone);
+            Promise::Progress
+                .require(staying < 2 && !is_gone, format_args!("{id} gave up draining"));
+        }
         self.kill(id.host);
         let mut members = self.ledger().members.iter().filter(|it| it.address == id.host.address());
         if members.any(|member| member.presence != Presence::Gone) {

@@ -5,6 +5,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
+use stratus_protocol::ledger::Presence;
 use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
@@ -169,6 +170,11 @@ impl World {
             let member = self.ledger().member_with(DiskId(process.store.disk_id()));
             member.is_none_or(|it| it.address != host.address()).then_some(process.seeds)
         };
+        // The leader calls every address that a member has, whatever disk is there now.
+        let mut members = self.ledger().members.iter();
+        if members.any(|it| it.address == host.address() && it.presence != Presence::Gone) {
+            return;
+        }
         // Seeds are the hosts up to some number, and so are the seeds' seeds.
         let Some(mut reach) = seeds_of_stranger(host) else { return };
         for seed in self.hosts() {
