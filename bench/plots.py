@@ -1,0 +1,89 @@
+"""Draws the pictures of docs/performance.md from the tables beside them."""
+
+import csv
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from statistics import median
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+from bench import job
+
+_FOLDER = Path(__file__).resolve().parents[1] / "docs" / "performance"
+_BASELINE = "550ae3b"
+
+
+def main() -> None:
+    runs = _table("runs.csv")
+    _cycles(runs, _table("floors.csv")).savefig(_FOLDER / "cycles.png", dpi=110)
+    longest = max(runs, key=lambda run: len(run["each_cycle_s"].split()))
+    _long_run(longest).savefig(_FOLDER / "long-run.png", dpi=110)
+
+
+def _cycles(runs: list[dict], floors: list[dict]) -> Figure:
+    figure = Figure((8, 4.5), layout="constrained")
+    axes = figure.subplots()
+    ours = [run for run in runs if run["commit"] != _BASELINE]
+    _series(axes, "Stratus", "oC0", _calm(ours))
+    _series(axes, "its first version", "sC1", _calm(run for run in runs if run not in ours))
+    mpi = [(run["nodes"], float(run["mpi_s"])) for run in ours if run["mpi_s"]]
+    _series(axes, "MPI with durable writes, on the same 32 cores", "^C3", mpi)
+    floors_s = [
+        (row["nodes"], float(row["seconds"]) * job.ITERATIONS / int(row["iterations"]))
+        for row in floors
+    ]
+    _series(axes, "commit floor: two raw copies, no arithmetic", "_k", floors_s)
+    counts = sorted({int(run["nodes"]) for run in runs})
+    axes.set(xscale="log", ylim=0, xlabel="nodes, all on one 32-core machine", ylabel="seconds")
+    axes.set_xticks(counts, [f"{count:,}" for count in counts])
+    axes.minorticks_off()
+    axes.set_title("A calm stand-in cycle: each run, and the line through the medians")
+    axes.grid(alpha=0.3)
+    axes.legend()
+    return figure
+
+
+def _calm(runs: Iterable[dict]) -> list[tuple[str, float]]:
+    """Most scenarios with faults begin with a calm cycle, which counts too."""
+    return [
+        (run["nodes"], float(run["calm_cycle_s"] or run["cycle_s"]))
+        for run in runs
+        if run["calm_cycle_s"] or run["scenario"] == "calm"
+    ]
+
+
+def _series(axes: Axes, label: str, style: str, points: list[tuple[str, float]]) -> None:
+    seen = defaultdict(list)
+    for nodes, seconds in points:
+        seen[int(nodes)].append(seconds)
+        axes.plot(int(nodes), seconds, style, alpha=0.6)
+    counts = sorted(seen)
+    medians = [median(seen[count]) for count in counts]
+    axes.plot(counts, medians, color=style[1:], linewidth=1)
+    axes.plot([], [], style, label=label)
+
+
+def _long_run(run: dict) -> Figure:
+    figure = Figure((9, 2.8), layout="constrained")
+    panels = (
+        ("each_cycle_s", 1, "cycle, s"),
+        ("each_memory_mb", 1000, "all nodes' memory, GB"),
+        ("each_disk_mb", 1000, "all nodes' disk, GB"),
+    )
+    for axes, (column, unit, title) in zip(figure.subplots(1, 3), panels, strict=True):
+        values = [float(value) / unit for value in run[column].split()]
+        axes.plot(range(1, len(values) + 1), values, ".-")
+        axes.set(title=title, xlabel="cycle", ylim=(0, 1.15 * max(values)))
+        axes.set_xticks([1, *range(5, len(values) + 1, 5)])
+        axes.grid(alpha=0.3)
+    return figure
+
+
+def _table(name: str) -> list[dict]:
+    return list(csv.DictReader((_FOLDER / name).read_text().splitlines()))
+
+
+if __name__ == "__main__":
+    main()
