@@ -126,3 +126,13 @@ not depend on its size, and clusters have at most 24 nodes.
 `cargo run --profile soak -p stratus-simulator -- --from 100000 --seeds 10000` took 96
 minutes of processor time, at commit 47f567c. One seed failed, 102755, and passes with its fix.
 After that fix, at commit 0b73fcb, 3,000 more from 200000 all passed.
+
+## Two failures of the harness in a later 10,000
+
+- Seed 1798782119041391: a job of 1.8 s began while its processor was a hundred times slow, and kept that
+  speed for 200 s after the healing, on two machines where nobody could take over. A job now takes up the
+  processor's present speed at least every minute.
+- Seed 1798782119040668: two nodes were removed by their operator while cut off, and everyone whom they
+  knew then left. The leader does not call a removed node, so such a node is now given new seeds.
+
+Seed 3162 no longer failed once other changes had shifted its schedule, so it does not prove its own fix.

@@ -10,6 +10,12 @@ use crate::World;
 use crate::host::ProcessId;
 use crate::kernel::Gauge;
 
+/// A job keeps the speed that it began with for at most this long.
+const LONGEST_STRETCH: Duration = Duration::from_secs(60);
+
+/// Makes the event that ends a job, given its wall time.
+type Finish = Box<dyn FnOnce(Duration) -> Event>;
+
 pub(crate) struct Processor {
     pub threads: usize,
     pub gauge: Arc<Gauge>,
@@ -50,13 +56,25 @@ impl World {
             let output = job.run();
             let cells = process.processor.gauge.take_cells();
             let cpu = Duration::from_micros(30) + self.pace.cell * cells;
-            let wall = (cpu + self.about(cpu / 8)) * self[id.host].slowness.processor;
-            self.after(wall, move |world| {
-                let Some(process) = world.process(id) else { return };
-                process.processor.running -= 1;
-                world.tell(id, Event::Computed { op, output, cpu, wall });
-                world.run_jobs(id);
-            });
+            let left = cpu + self.about(cpu / 8);
+            let done = move |wall| Event::Computed { op, output, cpu, wall };
+            self.work(id, left, Duration::ZERO, Box::new(done));
         }
+    }
+
+    /// Spends a job's time at the processor's present speed. A long job is looked at again, so that
+    /// one which began on a slow processor does not stay slow for minutes after the fault has healed.
+    fn work(&mut self, id: ProcessId, left: Duration, spent: Duration, done: Finish) {
+        let slowness = self[id.host].slowness.processor;
+        let wall = (left * slowness).min(LONGEST_STRETCH);
+        self.after(wall, move |world| {
+            let Some(process) = world.process(id) else { return };
+            if wall < left * slowness {
+                return world.work(id, left - wall / slowness, spent + wall, done);
+            }
+            process.processor.running -= 1;
+            world.tell(id, done(spent + wall));
+            world.run_jobs(id);
+        });
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::ledger::Presence;
+use stratus_protocol::ledger::{Member, Presence};
 use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
@@ -168,7 +168,10 @@ impl World {
         let seeds_of_stranger = |host: crate::HostId| {
             let process = self[host].process.as_ref()?;
             let member = self.ledger().member_with(DiskId(process.store.disk_id()));
-            member.is_none_or(|it| it.address != host.address()).then_some(process.seeds)
+            // The leader does not call a node that is gone: removed, drained or ousted.
+            let is_called =
+                |it: &Member| it.address == host.address() && it.presence != Presence::Gone;
+            (!member.is_some_and(is_called)).then_some(process.seeds)
         };
         // The leader calls every address that a member has, whatever disk is there now.
         let mut members = self.ledger().members.iter();
