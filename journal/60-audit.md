@@ -50,6 +50,19 @@ Of the 697 faults, 116 were kills, 31 orderly stops, 71 pauses, 165 cuts, 109 wi
 at once, and 17 lasting ones of one or two), 92 roll-backs, 41 flipped bits, 66 full disks and 6
 foreign disks. The leader was among the victims 464 times; some faults strike more than once.
 
+## After the last fixes
+
+| commit | where | faults | requests | commits | violations |
+|---|---|---|---|---|---|
+| 717d68c | one box, seed 895703 | 41 | 30,971 | 4,003 | 0 |
+| 717d68c | eight machines, seed 79341, with `--urls` | 11 power cuts (one of them with a wipe, eight of them together), 2 partitions, 1 pause | 20,042 | 3,532 | 0 |
+| a3ccec0, whose node differs only by f2ab45f | one box, seed 153991 | 40 | 31,153 | 5,475 | 0 |
+
+On one box that is `make audit ARGS="--duration-s 300"`. The auditor knows nothing of faults that others
+inflict, so on separate machines it cannot judge a minority's answers, or a stale disk's.
+
+Small parcels are now repaired 32 at a time (44d660c); the slow repair below was not timed again.
+
 ## What it found
 
 - **Another cluster's disk** (seed 9, at about edd2ca5; not in the table). The documents said that a node
