@@ -3,18 +3,23 @@
 PYTHON ?= python3
 BIN := $(CURDIR)/.venv/bin
 export PATH := $(BIN):$(PATH)
-INSTALL = $(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt
+# The demo alone needs no linter and no radar library, which are a third of the download.
+PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar --group dev,--group build)
 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: audit browser fuzz test lint demo bench soak planted launchers setup dependencies lock
+.PHONY: help audit browser fuzz test lint demo bench soak planted launchers setup dependencies lock tools
+
+help:
+	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z]+:/ && about {printf "%-10s %s\n", $$1, about; about = ""}' Makefile
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
 	cargo test --workspace --locked
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
 
+## rustfmt, clippy, ruff and mypy.
 lint: setup
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -24,10 +29,11 @@ lint: setup
 
 ## Analyse a storm on a small local cluster, and draw it.
 demo: setup
-	$(BIN)/stratus demo $(ARGS)
+	@$(BIN)/stratus demo $(ARGS)
+	@echo "Next: source .venv/bin/activate, and docs/tutorial.md."
 
 ## Time the main job: make bench ARGS="--nodes 16 --size stand-in --scenario calm"
-bench: EXTRA_GROUPS = $(if $(findstring --peers,$(ARGS)),--group peers)
+bench: PACKAGES += $(if $(findstring --peers,$(ARGS)),--group peers)
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
@@ -47,13 +53,13 @@ planted:
 	tests/planted/run $(ARGS)
 
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
-launchers: EXTRA_GROUPS = --extra ray
+launchers: PACKAGES += --extra ray
 launchers: setup
 	which slurmd slurmctld || { apt-get update && apt-get install -y slurmctld slurmd slurm-client; }
 	$(BIN)/pytest -m launchers $(ARGS)
 
 ## Test the dashboard in Chromium, which must be installed.
-browser: EXTRA_GROUPS = --group browser
+browser: PACKAGES += --group browser
 browser: setup
 	$(BIN)/pytest -m browser $(ARGS)
 
@@ -70,20 +76,30 @@ fuzz: setup
 setup: dependencies .venv/built
 
 dependencies: $(BIN)/uv
-	$(INSTALL) -r pyproject.toml --extra netcdf --extra radar --group dev $(EXTRA_GROUPS)
+	@echo "Checking the Python packages in .venv."
+	@$(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt \
+		-r pyproject.toml $(PACKAGES)
 
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies
-	@echo "Building the node. The first time, this takes a few minutes."
-	MATURIN_PEP517_ARGS="--compression-method stored" \
-		$(INSTALL) --no-deps --no-cache --no-build-isolation --reinstall --editable .
+	@echo "Building the node. The first time takes about 2 minutes on 32 cores, and 12 on two."
+	@UV_NO_CACHE=1 UV_OFFLINE=1 VIRTUAL_ENV=$(CURDIR)/.venv env -u CONDA_PREFIX \
+		maturin develop --uv --group build --release --strip --compression-method stored
 	@touch $@
 
-## Choose versions for what pyproject.toml asks for. A uv.lock would also pin download addresses.
+# A uv.lock would also pin download addresses.
+## Choose versions for what pyproject.toml asks for.
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev --group peers \
 		--group browser --no-annotate --custom-compile-command "make lock" -o constraints.txt
 
-$(BIN)/uv:
-	$(PYTHON) -m venv .venv
-	$(BIN)/python -m pip install --quiet uv
+$(BIN)/uv: | tools
+	@$(PYTHON) -m venv .venv
+	@$(BIN)/python -m pip install --quiet --disable-pip-version-check uv
+
+# Without one of these a build fails later, in the words of some other tool.
+tools:
+	@test -x $(BIN)/uv || $(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { \
+		echo "Stratus needs Python 3.11 or later. Name one, as in: make demo PYTHON=python3.12"; false; }
+	@command -v cargo >/dev/null || { echo "Stratus needs Rust: see https://rustup.rs"; false; }
+	@command -v cc >/dev/null || { echo "Stratus needs a C compiler, such as gcc."; false; }
