@@ -6,19 +6,20 @@ import shutil
 import signal
 import subprocess
 import time
+import urllib.request
 from argparse import Namespace
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 import psutil
-import urllib3
 
 import stratus
 from bench.crew import Crew
 from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.local import LocalNode
+from stratus.status import has_its_voters
 from stratus.warden import Warden
 
 _SEEDS = 7
@@ -99,8 +100,11 @@ class Site:
     def _wire_bytes(self, index: int) -> int:
         """Only a node itself knows what its links have carried."""
         options = self.cluster.storage_options
-        with urllib3.PoolManager(headers=options["headers"], ssl_context=options.get("ssl")) as web:
-            lines = web.request("GET", f"{self.nodes[index].url}/metrics").data.decode().split("\n")
+        secure = urllib.request.HTTPSHandler(context=options.get("ssl"))
+        web = urllib.request.build_opener(secure, urllib.request.ProxyHandler({}))
+        web.addheaders = list(options["headers"].items())
+        with web.open(f"{self.nodes[index].url}/metrics") as answer:
+            lines = answer.read().decode().splitlines()
         return sum(int(line.split()[-1]) for line in lines if line.startswith("stratus_wire_bytes"))
 
 
@@ -128,7 +132,7 @@ def on_this_host(args: Namespace, crew: Crew, ips: Sequence[str]) -> Iterator[Si
             crew.barrier()
         url = _url(ips[crew.rank % args.nodes], args.port)
         cluster = stack.enter_context(_connect(url, args.cluster, timeout_s=args.timeout_s))
-        while crew.leads and not _has_its_voters(cluster, args.nodes):
+        while crew.leads and not has_its_voters(cluster.status()["nodes"]):
             time.sleep(0.1)
         crew.barrier()
         yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]])
@@ -143,11 +147,6 @@ def _url(ip: str, port: int) -> str:
 def _connect(url: str, path: Path, **options) -> stratus.Cluster:
     folder = ClusterFolder(path)
     return stratus.connect(url, folder.token(), ca=folder.ca, **options)
-
-
-def _has_its_voters(cluster: stratus.Cluster, machines: int) -> bool:
-    wanted = 5 if machines >= 5 else 3 if machines >= 3 else 1
-    return sum(node["voter"] for node in cluster.status()["nodes"]) >= wanted
 
 
 def _usage(pid: int, folder: Path) -> dict:

@@ -48,7 +48,7 @@ Killing a process also loses no unflushed write: that takes the simulator, or a 
 
 ## Time to resume
 
-`python -m tests.faults recover` kills the leader and another node by turns, in mid-cycle, at the
+`python -m bench.recovery` kills the leader and another node by turns, in mid-cycle, at the
 stand-in's size on 16 nodes. It takes the longest wait for any of the next twelve commits. On a
 32-core Xeon VM with a load average above 100, at commit 47f567c, the worst of 20 was **1.45 s**; the
 medians were 0.70 s for the leader and 0.81 s for the others. A killed process closes its

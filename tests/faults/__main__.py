@@ -12,7 +12,6 @@ from pathlib import Path
 
 from stratus.folder import ClusterFolder
 
-from . import recovery
 from .checker import summary, violations
 from .clients import Clients
 from .history import History, Recorder
@@ -49,33 +48,22 @@ def check(options: argparse.Namespace) -> int:
     return bool(found)
 
 
-def recover(options: argparse.Namespace) -> int:
-    """Kill one node after another at stand-in size, and time the gap in commits."""
-    print(json.dumps(recovery.measure(options.nodes, options.tries, options.seed, options.dir)))
-    return 0
-
-
 def main() -> int:
     parser = argparse.ArgumentParser("python -m tests.faults", description=__doc__)
     commands = parser.add_subparsers(required=True)
     parsers = {}
-    for act in record, check, recover:
+    for act in record, check:
         parsers[act] = commands.add_parser(act.__name__, help=act.__doc__, description=act.__doc__)
         parsers[act].set_defaults(act=act)
-    for act in record, recover:
-        parsers[act].add_argument("--seed", type=int, default=secrets.randbits(32))
     add = parsers[record].add_argument
     add("cluster", help="a cluster folder; or URLs with commas, $STRATUS_TOKEN and $STRATUS_CA")
     add("history", type=Path, help="the file to write")
+    add("--seed", type=int, default=secrets.randbits(32))
     add("--urls", nargs="+", help="the nodes, if the cluster folder does not list them")
     add("--seconds", type=float, default=600)
     add("--shape", type=int, nargs=3, default=Workload.shape, metavar=("Z", "Y", "X"))
     add("--rows", type=int, default=Workload.rows, help="the most in a batch")
     parsers[check].add_argument("history", type=Path)
-    add = parsers[recover].add_argument
-    add("--nodes", type=int, default=16)
-    add("--tries", type=int, default=20)
-    add("--dir", type=Path, help="where to keep the cluster; by default a temporary folder")
     options = parser.parse_args()
     return options.act(options)
 

@@ -5,7 +5,10 @@ have been made. Iterations that were already flushed may commit just after the k
 commit alone would flatter it.
 """
 
+import argparse
 import itertools
+import json
+import secrets
 import statistics
 import time
 from pathlib import Path
@@ -13,24 +16,21 @@ from random import Random
 from typing import Any
 
 import stratus
+from bench import job
 from stratus.client.simulation import Simulation
 from stratus.local.node import LocalNode
 from stratus.models import storm
-from stratus.synthetic import SyntheticStorm
 
-from .clients import PATIENCE_S
-
-SHAPE = (100, 360, 560)
-OBSERVATIONS = 3_000_000
+PATIENCE_S = 120.0
 COMMITS_AFTER = 12
 
 
 def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str, Any]:
     """Each try is one cycle. The victims are, by turns, the leader and any other node."""
-    weather, random = SyntheticStorm(SHAPE, OBSERVATIONS, seed), Random(seed)
+    weather, random = job.workload("stand-in", nodes, seed), Random(seed)
     gaps_s: dict[str, list[float]] = {"leader": [], "other": []}
     with stratus.LocalCluster(nodes, folder) as cluster:
-        sim = cluster.simulation("recovery", storm, weather.initial, shape=SHAPE, progress=False)
+        sim = cluster.simulation("recovery", storm, weather.initial, shape=weather.shape)
         for cycle, role in zip(range(tries), itertools.cycle(gaps_s), strict=False):
             batches = ((f"{cycle}-{i}", weather.batch(cycle, i)) for i in range(weather.batches))
             sim.ingest(batches, progress=False)
@@ -41,7 +41,7 @@ def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str,
             victims = [n for n in cluster.nodes if (n.address == leader) == (role == "leader")]
             victim = random.choice(victims)
             gaps_s[role].append(_longest_gap_s(sim, victim, start + storm.lifetime))
-            print(f"try {cycle + 1}: {role}, {gaps_s[role][-1]:.2f} s", flush=True)
+            job.say(f"try {cycle + 1}: {role}, {gaps_s[role][-1]:.2f} s")
             victim.start()
             sim.wait(start + storm.lifetime, timeout_s=PATIENCE_S)
             cluster.wait()
@@ -63,3 +63,17 @@ def _longest_gap_s(sim: Simulation, victim: LocalNode, last: int) -> float:
         sim.wait(iteration, timeout_s=PATIENCE_S)
         times_s.append(time.monotonic())
     return max(later - earlier for earlier, later in itertools.pairwise(times_s))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m bench.recovery", description=__doc__)
+    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--tries", type=int, default=20)
+    parser.add_argument("--seed", type=int, default=secrets.randbits(32))
+    parser.add_argument("--dir", type=Path, help="for the cluster; default: a temporary folder")
+    args = parser.parse_args()
+    print(json.dumps(measure(args.nodes, args.tries, args.seed, args.dir)))
+
+
+if __name__ == "__main__":
+    main()
