@@ -1,6 +1,6 @@
 """Grid a real radar scan: rain over Alabama, seen from Birmingham on 2 January 2015.
 
-Needs `pip install stratus[radar] arm_pyart`. Py-ART is here only because it ships the scan.
+Needs `pip install xradar arm_pyart`. Py-ART is here only because it ships the scan.
 """
 
 import matplotlib.pyplot as plt

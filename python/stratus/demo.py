@@ -1,6 +1,5 @@
 """`stratus demo`: one storm cycle on a small local cluster, checked bit for bit, and drawn."""
 
-import argparse
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -25,18 +24,13 @@ _LEVEL = 2
 _ECHO: dict[str, Any] = {"cmap": "turbo", "vmin": 0, "vmax": 60}
 
 
-def main(argv: Sequence[str] | None = None) -> None:
-    parser = argparse.ArgumentParser("stratus demo", description=__doc__)
-    parser.add_argument("--nodes", type=int, default=4)
-    parser.add_argument("--seed", type=int, default=7, help="another seed gives another storm")
-    parser.add_argument("--picture", type=Path, default=Path("storm.png"))
-    args = parser.parse_args(argv)
-
-    storm = SyntheticStorm(SHAPE, OBSERVATIONS, args.seed, batch_rows=BATCH_ROWS)
+def run(nodes: int, seed: int, picture: Path) -> None:
+    """Tells what it does as it goes, and raises if a bit differs from the reference."""
+    storm = SyntheticStorm(SHAPE, OBSERVATIONS, seed, batch_rows=BATCH_ROWS)
     initial = storm.initial(slice(None), slice(None), slice(None))
     batches = [storm.batch(0, index) for index in range(storm.batches)]
-    print(f"Starting {args.nodes} nodes, each a process that plays a machine.")
-    with stratus.LocalCluster(args.nodes) as cluster, ThreadPoolExecutor(1) as pool:
+    print(f"Starting {nodes} nodes, each a process that plays a machine.")
+    with stratus.LocalCluster(nodes) as cluster, ThreadPoolExecutor(1) as pool:
         sim = cluster.simulation("storm", stratus.models.storm, initial=initial)
         print(f"Analysing {OBSERVATIONS:,} observations from four synthetic radars.")
         start = time.monotonic()
@@ -49,13 +43,13 @@ def main(argv: Sequence[str] | None = None) -> None:
         sent = sorted(zip(acks, batches, strict=True), key=lambda pair: pair[0].sequence)
         inputs = [(ack.first_iteration, batch) for ack, batch in sent]
         same = pool.submit(stratus.reference, stratus.models.storm, initial, inputs, ITERATIONS)
-        _draw(sim, state, storm, batches, args.picture)
+        _draw(sim, state, storm, batches, picture)
 
     for name in FIELDS:
         if np.asarray(same.result()[name]).tobytes() != state[name].to_numpy().tobytes():
             raise stratus.Error(f"`{name}` differs from the reference. Please report this bug.")
     print(f"Every bit is the same: digest {state.attrs['stratus_digest']}.")
-    print(f"The picture is {args.picture.resolve()}")
+    print(f"The picture is {picture.resolve()}")
 
 
 def _draw(

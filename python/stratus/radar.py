@@ -1,4 +1,4 @@
-"""Weather radar volumes as observations. xradar reads the files: `pip install stratus[radar]`.
+"""Weather radar volumes as observations. xradar reads the files: `pip install xradar`.
 
     gates = stratus.radar.read("KTLX20130520_201643_V06", grid)
     sim.observe(gates.table, id="KTLX20130520_201643")
@@ -133,7 +133,7 @@ def _volume(source: str | os.PathLike[str] | xr.DataTree) -> Iterator[xr.DataTre
     try:
         import xradar
     except ImportError as error:
-        raise InvalidError("Radar files need xradar: `pip install stratus[radar]`.") from error
+        raise InvalidError("Radar files need xradar: `pip install xradar`.") from error
     with tempfile.TemporaryDirectory() as scratch:
         try:
             path = _unpacked(Path(source), Path(scratch))

@@ -1,10 +1,12 @@
 """The `stratus` command. Its modules import heavy libraries only inside the commands."""
 
 import sys
+from pathlib import Path
 
 import click
 
 from stratus.cli import job, nodes, simulations, slurm, tokens
+from stratus.cli.paths import Picture
 from stratus.errors import Error
 
 
@@ -17,13 +19,15 @@ def stratus() -> None:
     """
 
 
-@stratus.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
-@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
-def demo(arguments: tuple[str, ...]) -> None:
+@stratus.command()
+@click.option("--nodes", "-n", type=click.IntRange(min=2), default=4, show_default=True)
+@click.option("--seed", type=click.IntRange(min=0), default=7, help="Another gives another storm.")
+@click.option("--picture", type=Picture(), default="storm.png", show_default=True)
+def demo(nodes: int, seed: int, picture: Path) -> None:
     """Analyse a storm on a small local cluster, check it and draw it."""
-    from stratus.demo import main
+    from stratus import demo
 
-    main(list(arguments))
+    demo.run(nodes, seed, picture)
 
 
 for command in (*nodes.COMMANDS, job.run, *simulations.COMMANDS, tokens.token, slurm.slurm):

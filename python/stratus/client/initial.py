@@ -160,7 +160,7 @@ def _open(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
         dataset = xr.open_dataset(path, engine="zarr" if is_zarr else None, cache=False)
     except (OSError, ValueError) as error:
         raise InvalidError(
-            f"Cannot open the initial state {path}: {error} (NetCDF needs `stratus[netcdf]`.)"
+            f"Cannot open the initial state {path}: {error} (NetCDF needs `pip install netcdf4`.)"
         ) from error
     return dataset.squeeze([d for d, n in dataset.sizes.items() if n == 1 and d not in AXES])
 

@@ -5,7 +5,6 @@ import hashlib
 import json
 import math
 import operator
-import time
 from collections.abc import Iterable, Sequence
 from functools import cached_property
 from html import escape
@@ -17,11 +16,12 @@ from stratus.client import batches
 from stratus.client.definition import cell_dtype, compiled
 from stratus.client.history import Ack, History
 from stratus.client.initial import Initial
+from stratus.client.overlap import overlapped
 from stratus.client.transport import PATIENCE, Request, Transport, segment
+from stratus.client.waiting import Wait, committed
 from stratus.folder import StrPath
 from stratus.grid import Grid
-from stratus.progress import bar, overlapped
-from stratus.status import describe_wait
+from stratus.progress import bar
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -29,9 +29,6 @@ if TYPE_CHECKING:
     from stratus.client.state import State
     from stratus.model import Model
 
-#: A wait is renewed this often, which bounds how long a paused node can hide a commit.
-POLL_S = 1
-STALLED_S = 3.0
 #: Each piece waits for the log twice, and a large cluster has thousands of small ones. So as many
 #: are sent at once as fit in `LOADING_BYTES`, within these bounds.
 LOADING_THREADS = (8, 128)
@@ -62,7 +59,7 @@ class Simulation:
     @property
     def committed(self) -> int:
         """The newest commit's number, or -1 while the initial state is still loading."""
-        return _committed(self.status())
+        return committed(self.status())
 
     def status(self) -> dict[str, Any]:
         """Its `status`, `committed`, `digest`, `until`, `oldest`, `tags` and `failure`, now."""
@@ -138,13 +135,13 @@ class Simulation:
         """
         status = self._transport.json("POST", f"{self._path}/run", {"until": _whole(until)})
         if wait:
-            self._follow(status, until, timeout_s, progress, asked=True)
+            Wait(self._transport, status, until, asked=True).finish(timeout_s, progress)
 
     def wait(
         self, until: int, *, timeout_s: float | None = None, progress: bool | None = False
     ) -> None:
         """Returns once iteration `until` is committed, whoever asks for it."""
-        self._follow(self.status(), until, timeout_s, progress, asked=False)
+        Wait(self._transport, self.status(), _whole(until), asked=False).finish(timeout_s, progress)
 
     def cancel(self) -> None:
         """Opens no more iterations until the next `run`. Those already open still commit."""
@@ -298,78 +295,9 @@ class Simulation:
         _, pin = self._pin(iteration)
         return State(self._transport, self._description, pin["iteration"], pin["digest"])
 
-    def _follow(
-        self,
-        status: dict[str, Any],
-        until: int,
-        timeout_s: float | None,
-        progress: bool | None,
-        *,
-        asked: bool,
-    ) -> None:
-        started = moved = time.monotonic()
-        first = seen = _committed(status)
-        with bar(progress if seen < until else False, self.name, until - first, "it") as shown:
-            while seen < until:
-                self._check_can_reach(status, until, asked)
-                if timeout_s is not None and time.monotonic() - started > timeout_s:
-                    advice = "It goes on; wait again, or `cancel` it"
-                    if status["until"] < until:
-                        advice = f"Nobody has asked for that iteration; `run({until})` does"
-                    raise errors.UnavailableError(
-                        f"After {timeout_s:g} s, {self.name} is at iteration {seen} of {until}"
-                        f"{self._held_up_by()}. {advice}."
-                    )
-                status = self._poll(until if shown.disable else seen + 1, status)
-                if _committed(status) > seen:
-                    shown.set_postfix_str("", refresh=False)
-                    shown.update(min(_committed(status), until) - seen)
-                    seen, moved = _committed(status), time.monotonic()
-                elif not shown.disable and time.monotonic() - moved > STALLED_S:
-                    shown.set_postfix_str(self._held_up_by().removeprefix(", "))
-
-    def _poll(self, until: int, last: dict[str, Any]) -> dict[str, Any]:
-        if last["until"] < until:
-            # Nobody has asked for that iteration yet, so the node answers at once.
-            time.sleep(0.02)
-        path = f"{self._path}/wait?until={_whole(until)}&timeout_s={POLL_S}"
-        try:
-            return self._transport.json("GET", path, held_s=POLL_S, patient=True)
-        except KeyboardInterrupt as interrupt:
-            interrupt.add_note(f"{self.name} is unharmed. `run` waits again; `cancel` stops it.")
-            raise
-
-    def _check_can_reach(self, status: dict[str, Any], until: int, asked: bool) -> None:
-        if failure := status["failure"]:
-            remedy = "model=mended"
-            if failure["batch"] is not None:
-                remedy = f"without=[{failure['batch']!r}])` or `sim.fork(name, {remedy}"
-            raise errors.ModelError(
-                f"{self.name} failed: {failure['message']}\n"
-                f"It stays at commit {status['committed']}. Go on with `sim.fork(name, {remedy})`."
-            )
-        if asked and status["until"] < until:
-            raise errors.CancelledError(
-                f"{self.name} was cancelled, and stops at iteration {status['until']}. "
-                "`run` carries on from there."
-            )
-
-    def _held_up_by(self) -> str:
-        with contextlib.suppress(errors.UnavailableError):
-            _, body = self._transport.send(Request("GET", "/v1/status", kind="status"), 2)
-            status = json.loads(body)
-            for simulation in status["simulations"]:
-                if simulation["id"] == self.id and simulation["waiting_for"]:
-                    return f", waiting for {describe_wait(simulation, status['nodes'])}"
-        return ""
-
 
 def _whole(iteration: Any) -> int:
     with contextlib.suppress(TypeError):
         if (number := operator.index(iteration)) >= 0:
             return number
     raise errors.InvalidError(f"An iteration is a whole number from 0 up, not {iteration!r}.")
-
-
-def _committed(status: dict[str, Any]) -> int:
-    return -1 if status["committed"] is None else status["committed"]

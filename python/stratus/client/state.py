@@ -19,10 +19,11 @@ import xarray as xr
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from stratus.client.overlap import overlapped
 from stratus.client.transport import Request, Transport
 from stratus.errors import ConflictError
 from stratus.grid import AXES
-from stratus.progress import bar, overlapped
+from stratus.progress import bar
 
 WINDOW_BYTES = 8 << 20
 THREADS = 8

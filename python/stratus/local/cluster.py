@@ -15,21 +15,18 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any
 
-import psutil
-
 from stratus import binary
 from stratus.client.cluster import Cluster
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
 from stratus.errors import InvalidError, LaunchError
 from stratus.folder import ClusterFolder, StrPath
-from stratus.local import ports, shares
+from stratus.local import ports, processes, shares
 from stratus.local.node import JOIN_TIMEOUT_S, LocalNode
 from stratus.status import has_its_voters
 from stratus.warden import Warden
 
 DEFAULT_NODES = 4
 SEEDS = 7
-STOP_TIMEOUT_S = 10.0
 
 
 class LocalCluster(Cluster):
@@ -128,7 +125,7 @@ class LocalCluster(Cluster):
             try:
                 for node in self.nodes:
                     node.signal(signal.SIGINT)
-                deadline = time.monotonic() + STOP_TIMEOUT_S
+                deadline = time.monotonic() + processes.STOP_TIMEOUT_S
                 for node in self.nodes:
                     node.end(signal.SIGINT, max(deadline - time.monotonic(), 0))
             finally:
@@ -173,7 +170,7 @@ class LocalCluster(Cluster):
         if record["nodes"] and "founded" not in record:
             raise InvalidError(f"{self.dir} is not a local cluster's folder. `connect` to it.")
         # Nodes whose Python has just been killed take a moment to follow it.
-        if _outlast(_processes(record), timeout_s=2):
+        if processes.outlast(processes.recorded(record), timeout_s=2):
             raise LaunchError(
                 f"The cluster in {self.dir} is already running. Use `stratus.connect` on that "
                 "folder, or stop it with `stratus down`."
@@ -250,48 +247,6 @@ class LocalCluster(Cluster):
             if value and option not in node.arguments:
                 words += [option, str(value)]
         return words + node.arguments
-
-
-def stop(dir: StrPath) -> int:
-    """Stops the local cluster in a folder, whoever started it, and counts the nodes stopped."""
-    processes = _processes(ClusterFolder(dir).read())
-    for numbers in [signal.SIGINT, signal.SIGCONT], [signal.SIGKILL]:
-        for process in processes:
-            for number in numbers:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    process.send_signal(number)
-        left = _outlast(processes, STOP_TIMEOUT_S)
-    if left:
-        raise LaunchError(f"Processes {left} outlived SIGKILL. Their disk may be stuck.")
-    return len(processes)
-
-
-def _processes(record: dict[str, Any]) -> list[psutil.Process]:
-    """The recorded nodes that are running. A process id alone may be someone else's by now."""
-    found = []
-    for node in record["nodes"]:
-        with contextlib.suppress(psutil.Error):
-            process = psutil.Process(node["pid"]) if node.get("pid") else None
-            if process is not None and node["dir"] in process.cmdline():
-                found.append(process)
-    return found
-
-
-def _outlast(processes: list[psutil.Process], timeout_s: float) -> list[int]:
-    """Waits for processes to end, and returns the ids of those that do not."""
-    deadline = time.monotonic() + timeout_s
-    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:
-        time.sleep(0.02)
-    return [process.pid for process in processes]
-
-
-def _alive(process: psutil.Process) -> bool:
-    try:
-        # A zombie's other threads may still be closing its files and ports.
-        ended = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
-        return process.is_running() and not ended
-    except psutil.NoSuchProcess:
-        return False
 
 
 def _label(index: int) -> str:

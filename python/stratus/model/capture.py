@@ -21,8 +21,8 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.model.layout import Layout
-from stratus.model.plain import nearby
 from stratus.model.site import Site
+from stratus.model.surroundings import nearby
 
 #: Numba has its own implementations of what these hold.
 LIBRARIES = {"builtins", "cmath", "math", "numba", "numpy", "operator", "_operator", "random"}

@@ -11,9 +11,10 @@ from typing import Any, TypeVar
 import numpy as np
 
 from stratus.errors import ModelError
+from stratus.grid import AXES
 from stratus.model.compiled import CompiledModel, compile_model
 from stratus.model.folds import Fold, Ordered, Sum
-from stratus.model.layout import AXES, Layout, Margin
+from stratus.model.layout import Layout, Margin
 
 DTYPES = ("f4", "f8", "i4", "i8")
 MOST_REACH = 128

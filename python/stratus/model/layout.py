@@ -6,8 +6,6 @@ import numpy as np
 
 from stratus.model.folds import Fold, Ordered, Sum
 
-AXES = ("z", "y", "x")
-
 #: An origin is a batch's number, followed by this many bits of row number.
 ROW_BITS = 24
 

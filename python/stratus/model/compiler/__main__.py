@@ -19,8 +19,8 @@ from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import I64
 from stratus.model.compiler.views import Mistake, Views
 from stratus.model.layout import Layout
-from stratus.model.plain import nearby
 from stratus.model.site import Site
+from stratus.model.surroundings import nearby
 
 
 class _NearbyFunction:

@@ -6,6 +6,7 @@ from llvmlite import ir as llvm
 from numba import types
 from numba.core import cgutils, ir, lowering
 
+from stratus.grid import AXES
 from stratus.model.compiler.abi import Fault, Slot
 from stratus.model.compiler.loops import find_loops
 from stratus.model.compiler.scope import Scope
@@ -13,7 +14,7 @@ from stratus.model.compiler.turns import RAISES
 from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import F64, I32, Value, call
 from stratus.model.compiler.views import Method, Mistake, View, Views
-from stratus.model.layout import AXES, Margin
+from stratus.model.layout import Margin
 from stratus.model.site import Site
 
 ONLY_FOR = "`nearby(obs)` can only be what a `for` loops over, with nothing wrapped round it."

@@ -9,11 +9,12 @@ from typing import Any
 from llvmlite import ir
 from numba.core import cgutils
 
+from stratus.grid import AXES
 from stratus.model.compiler.abi import ABSENT, Fault, Record, Slot
 from stratus.model.compiler.records import runs, wide
 from stratus.model.compiler.values import F64, I8, I32, I64, Value, call
 from stratus.model.folds import Max, Min
-from stratus.model.layout import AXES, Layout, Margin, record_dtype
+from stratus.model.layout import Layout, Margin, record_dtype
 
 
 class Scope:

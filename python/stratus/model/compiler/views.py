@@ -14,8 +14,8 @@ from numba.core.imputils import lower_constant
 from numba.core.typing import templates
 from numba.extending import models, register_model
 
+from stratus.grid import AXES
 from stratus.model.compiler.unit import Unit
-from stratus.model.layout import AXES
 
 
 class Mistake(TypingError):

@@ -13,9 +13,9 @@ from stratus.client import batches as tables
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
-from stratus.grid import Grid
+from stratus.grid import AXES, Grid
 from stratus.model.definition import Model
-from stratus.model.layout import AXES, ROW_BITS, record_dtype
+from stratus.model.layout import ROW_BITS, record_dtype
 
 
 @dataclass(frozen=True)

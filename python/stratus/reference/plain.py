@@ -9,33 +9,23 @@ from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from types import SimpleNamespace
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 import numpy as np
 
 from stratus.errors import ModelError
+from stratus.grid import AXES
 from stratus.model.folds import Max, Min, Sum
-from stratus.model.layout import AXES, ROW_BITS
-
-if TYPE_CHECKING:
-    from stratus.model.problem import Problem
+from stratus.model.layout import ROW_BITS
+from stratus.reference.problem import Problem
 
 Index = tuple[int, ...]
-
-
-def nearby(obs: Any) -> list[Any]:
-    """The cells of the grid within the model's reach of an observation's nearest cell, in C order.
-
-    Each is `(k, j, i)`, `(j, i)` or `i`, as the grid has 3, 2 or 1 dimensions. Along a periodic
-    axis they run past the edge, so that `i - obs.x` is still the distance.
-    """
-    return [cell if len(cell) > 1 else cell[0] for cell in obs._surroundings.cells()]
 
 
 class _Surroundings:
     """The cells within some reach of a centre."""
 
-    def __init__(self, problem: "Problem", centre: Index, reach: Sequence[int]) -> None:
+    def __init__(self, problem: Problem, centre: Index, reach: Sequence[int]) -> None:
         self.grid, self.centre, self.reach = problem.grid, centre, tuple(reach[-len(centre) :])
         sides = zip(self.grid.shape, self.grid.periodic, strict=True)
         self.edges = [(-math.inf, math.inf) if wraps else (0, n - 1) for n, wraps in sides]
@@ -112,7 +102,7 @@ class _Emit:
 class _Step:
     """One iteration."""
 
-    def __init__(self, problem: "Problem", cells: np.ndarray, iteration: int) -> None:
+    def __init__(self, problem: Problem, cells: np.ndarray, iteration: int) -> None:
         self.problem, self.model, self.cells = problem, problem.model, cells
         self.layout, self.iteration = self.model.layout(cells.ndim), iteration
         self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
@@ -191,7 +181,7 @@ def _fold(name: str, fold: Any, values: list[Any]) -> float:
     return float(sum(values)) * fold.quantum
 
 
-def run(problem: "Problem", start: int, until: int) -> tuple[np.ndarray, list[list[int]]]:
+def run(problem: Problem, start: int, until: int) -> tuple[np.ndarray, list[list[int]]]:
     """The cells of iteration `until`, and each iteration's statistics in quanta."""
     cells, statistics, lifetime = problem.cells, [], problem.model.lifetime or math.inf
     for iteration in range(start + 1, until + 1):

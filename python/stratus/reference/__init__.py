@@ -13,9 +13,10 @@ from stratus import binary
 from stratus.client.initial import InitialLike
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid
-from stratus.model import Model, plain
-from stratus.model.problem import Problem
+from stratus.model import Model
 from stratus.progress import bar
+from stratus.reference import plain
+from stratus.reference.problem import Problem
 
 
 def reference(

@@ -1,0 +1,95 @@
+"""Waiting for a commit: with a progress bar, and with a reason when it is late or cannot come."""
+
+import contextlib
+import json
+import time
+from typing import Any
+
+from stratus import errors
+from stratus.client.transport import Request, Transport
+from stratus.progress import bar
+from stratus.status import describe_wait
+
+#: A wait is renewed this often, which bounds how long a paused node can hide a commit.
+POLL_S = 1
+STALLED_S = 3.0
+
+
+class Wait:
+    """One wait for iteration `until` of the simulation that `status` describes.
+
+    If the waiter itself `asked` for that iteration, a lower goal means that it was cancelled.
+    """
+
+    def __init__(
+        self, transport: Transport, status: dict[str, Any], until: int, *, asked: bool
+    ) -> None:
+        self._transport, self._status, self._until, self._asked = transport, status, until, asked
+        self._id, self._name = status["id"], status["name"]
+
+    def finish(self, timeout_s: float | None, progress: bool | None) -> None:
+        """Returns once the iteration is committed."""
+        started = moved = time.monotonic()
+        seen, until = committed(self._status), self._until
+        with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
+            while seen < until:
+                self._check_can_reach()
+                if timeout_s is not None and time.monotonic() - started > timeout_s:
+                    raise self._timed_out(timeout_s, seen)
+                self._poll(until if shown.disable else seen + 1)
+                if (now := committed(self._status)) > seen:
+                    shown.set_postfix_str("", refresh=False)
+                    shown.update(min(now, until) - seen)
+                    seen, moved = now, time.monotonic()
+                elif not shown.disable and time.monotonic() - moved > STALLED_S:
+                    shown.set_postfix_str(self._held_up_by().removeprefix(", "))
+
+    def _poll(self, iteration: int) -> None:
+        if self._status["until"] < iteration:
+            # Nobody has asked for that iteration yet, so the node answers at once.
+            time.sleep(0.02)
+        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
+        try:
+            self._status = self._transport.json("GET", path, held_s=POLL_S, patient=True)
+        except KeyboardInterrupt as interrupt:
+            interrupt.add_note(f"{self._name} is unharmed. `run` waits again; `cancel` stops it.")
+            raise
+
+    def _check_can_reach(self) -> None:
+        status = self._status
+        if failure := status["failure"]:
+            remedy = "model=mended"
+            if failure["batch"] is not None:
+                remedy = f"without=[{failure['batch']!r}])` or `sim.fork(name, {remedy}"
+            raise errors.ModelError(
+                f"{self._name} failed: {failure['message']}\n"
+                f"It stays at commit {status['committed']}. Go on with `sim.fork(name, {remedy})`."
+            )
+        if self._asked and status["until"] < self._until:
+            raise errors.CancelledError(
+                f"{self._name} was cancelled, and stops at iteration {status['until']}. "
+                "`run` carries on from there."
+            )
+
+    def _timed_out(self, timeout_s: float, seen: int) -> errors.UnavailableError:
+        advice = "It goes on; wait again, or `cancel` it"
+        if self._status["until"] < self._until:
+            advice = f"Nobody has asked for that iteration; `run({self._until})` does"
+        return errors.UnavailableError(
+            f"After {timeout_s:g} s, {self._name} is at iteration {seen} of {self._until}"
+            f"{self._held_up_by()}. {advice}."
+        )
+
+    def _held_up_by(self) -> str:
+        with contextlib.suppress(errors.UnavailableError):
+            _, body = self._transport.send(Request("GET", "/v1/status", kind="status"), 2)
+            status = json.loads(body)
+            for simulation in status["simulations"]:
+                if simulation["id"] == self._id and simulation["waiting_for"]:
+                    return f", waiting for {describe_wait(simulation, status['nodes'])}"
+        return ""
+
+
+def committed(status: dict[str, Any]) -> int:
+    """The newest commit in a simulation's status, or -1 while its initial state is loading."""
+    return -1 if status["committed"] is None else status["committed"]

@@ -1,0 +1,55 @@
+"""The processes that a local cluster's folder records, whichever Python started them."""
+
+import contextlib
+import signal
+import time
+from typing import Any
+
+import psutil
+
+from stratus.errors import LaunchError
+from stratus.folder import ClusterFolder, StrPath
+
+STOP_TIMEOUT_S = 10.0
+
+
+def stop(dir: StrPath) -> int:
+    """Stops the local cluster in a folder, whoever started it, and counts the nodes stopped."""
+    processes = recorded(ClusterFolder(dir).read())
+    for numbers in [signal.SIGINT, signal.SIGCONT], [signal.SIGKILL]:
+        for process in processes:
+            for number in numbers:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.send_signal(number)
+        left = outlast(processes, STOP_TIMEOUT_S)
+    if left:
+        raise LaunchError(f"Processes {left} outlived SIGKILL. Their disk may be stuck.")
+    return len(processes)
+
+
+def recorded(record: dict[str, Any]) -> list[psutil.Process]:
+    """The recorded nodes that are running. A process id alone may be someone else's by now."""
+    found = []
+    for node in record["nodes"]:
+        with contextlib.suppress(psutil.Error):
+            process = psutil.Process(node["pid"]) if node.get("pid") else None
+            if process is not None and node["dir"] in process.cmdline():
+                found.append(process)
+    return found
+
+
+def outlast(processes: list[psutil.Process], timeout_s: float) -> list[int]:
+    """Waits for processes to end, and returns the ids of those that do not."""
+    deadline = time.monotonic() + timeout_s
+    while (processes := list(filter(_alive, processes))) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    return [process.pid for process in processes]
+
+
+def _alive(process: psutil.Process) -> bool:
+    try:
+        # A zombie's other threads may still be closing its files and ports.
+        ended = process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
+        return process.is_running() and not ended
+    except psutil.NoSuchProcess:
+        return False

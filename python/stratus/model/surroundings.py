@@ -1,0 +1,12 @@
+"""`nearby`, as Python itself runs it. The compiler knows this function, and makes a loop of it."""
+
+from typing import Any
+
+
+def nearby(obs: Any) -> list[Any]:
+    """The cells of the grid within the model's reach of an observation's nearest cell, in C order.
+
+    Each is `(k, j, i)`, `(j, i)` or `i`, as the grid has 3, 2 or 1 dimensions. Along a periodic
+    axis they run past the edge, so that `i - obs.x` is still the distance.
+    """
+    return [cell if len(cell) > 1 else cell[0] for cell in obs._surroundings.cells()]
