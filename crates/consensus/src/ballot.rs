@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use openraft::raft::VoteRequest;
 
+use crate::identity::Identity;
 use crate::message::{Reply, Request};
 use crate::peers::{ASK_DEADLINE, FLUSH_DEADLINE, Replies};
 use crate::quorum::{Answer, Tally};
 use crate::standing::STAGGER;
 use crate::types::{Membership, Types, VoterId, lock};
-use crate::voter::Identity;
 
 /// The voters whose votes count: a quorum, or none.
 pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet<VoterId> {

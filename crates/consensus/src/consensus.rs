@@ -9,24 +9,13 @@ use tokio::sync::mpsc;
 
 use crate::disk::Disk;
 use crate::event::{Event, Herald};
-use crate::host::{Host, Role};
+use crate::host::{Config, Host, Role};
 use crate::machine::StateMachine;
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
 use crate::status::Status;
 use crate::types::lock;
-
-/// Where a node is, and how it begins.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// How the other nodes reach this one.
-    pub address: SocketAddr,
-    /// Makes a new cluster with this node as its only voter, unless the disk has a log already.
-    pub found: bool,
-    /// Where a restarted voter also looks for the others, in case they have moved.
-    pub seeds: Vec<SocketAddr>,
-}
 
 /// A node's part in consensus. Until it is recruited it has no file, task or timer.
 #[derive(Clone)]

@@ -1,6 +1,7 @@
 //! Takes a node from one incarnation to the next: opened, recruited, retired, or failed.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -11,19 +12,31 @@ use redb::Database;
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
-use crate::consensus::Config;
 use crate::disk::{Disk, on_disk};
+use crate::duty;
 use crate::event::Herald;
 use crate::file::Contents;
+use crate::identity::Identity;
 use crate::machine::State;
 use crate::message::{Envelope, Reply, Report, Request};
 use crate::peers::{Dial, Peers};
 use crate::status::Status;
 use crate::types::{ClusterId, Entry, Incarnation, LogId, Membership, Seat, VoterId, lock};
-use crate::voter::{Identity, Voter};
+use crate::voter::Voter;
 
 /// Between attempts to open a disk that has failed.
 const REOPEN_AFTER: Duration = Duration::from_secs(1);
+
+/// Where a node is, and how it begins.
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How the other nodes reach this one.
+    pub address: SocketAddr,
+    /// Makes a new cluster with this node as its only voter, unless the disk has a log already.
+    pub found: bool,
+    /// Where a restarted voter also looks for the others, in case they have moved.
+    pub seeds: Vec<SocketAddr>,
+}
 
 #[derive(Clone)]
 pub(crate) enum Role {
@@ -160,7 +173,7 @@ impl Host {
             let failure = tokio::select! {
                 biased;
                 _ = stopped => None,
-                error = voter.run() => Some(error),
+                error = duty::run(&voter) => Some(error),
             };
             if let Some(error) = failure {
                 self.fail(&error);

@@ -15,11 +15,11 @@ use openraft::raft::{AppendEntriesRequest, AppendError, AppendResult, ConflictHi
 use openraft::raft::{SnapshotResponse, VoteRequest, VoteResponse};
 
 use crate::ballot;
+use crate::identity::Identity;
 use crate::log::{MESSAGE_BYTES, weigh};
 use crate::message::{Piece, Reply, Request};
 use crate::peers::FLUSH_DEADLINE;
 use crate::types::{Snapshot, Types, Vote, VoterId, lock};
-use crate::voter::Identity;
 
 /// A lost heartbeat must be followed by another well within the election timeout.
 const HEARTBEAT_DEADLINE: Duration = Duration::from_millis(400);

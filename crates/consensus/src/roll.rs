@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use crate::identity::Identity;
 use crate::message::{Position, Report};
 use crate::quorum::{Answer, Tally};
 use crate::types::{Membership, Vote, VoterId};
-use crate::voter::Identity;
 
 /// A report older than this says nothing. A leader without a quorum of newer ones steps down.
 pub(crate) const FRESH: Duration = Duration::from_secs(2);

@@ -18,7 +18,6 @@ openraft::declare_raft_types!(
         LeaderId = leader_id_std::LeaderId<u64, VoterId>,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, crate::machine::Machine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -12,28 +12,18 @@ use openraft::{ServerState, SnapshotPolicy};
 use tokio::sync::Notify;
 
 use crate::event::Herald;
-use crate::file::Contents;
-use crate::log::Log;
+use crate::identity::Identity;
 use crate::machine::{Machine, State};
 use crate::message::{Piece, Position, Reply, Report, Request};
 use crate::network::Network;
-use crate::peers::Peers;
 use crate::proposals::Proposals;
-use crate::standing::{ELECTION_TIMEOUT, STAGGER, Standing};
+use crate::standing::ELECTION_TIMEOUT;
 use crate::status::Status;
-use crate::types::{Incarnation, LogId, Raft, Seat, Snapshot, Types, Vote, VoterId, lock};
-use crate::{campaign, leader};
+use crate::types::{LogId, Snapshot, Types, Vote, VoterId, lock};
 
 pub(crate) const TICK: Duration = Duration::from_millis(25);
 
-/// The part of a voter that openraft's own tasks also need.
-pub(crate) struct Identity {
-    pub incarnation: Incarnation,
-    pub seat: Seat,
-    pub peers: Peers,
-    pub log: Log,
-    pub standing: Mutex<Standing>,
-}
+type Raft = openraft::Raft<Types, Machine>;
 
 pub(crate) struct Voter {
     pub me: Arc<Identity>,
@@ -42,7 +32,7 @@ pub(crate) struct Voter {
     pub seeds: Vec<SocketAddr>,
     pub proposals: Mutex<Proposals>,
     pub proposed: Notify,
-    snapshot_due: Arc<AtomicBool>,
+    pub snapshot_due: Arc<AtomicBool>,
     arriving: Mutex<Arriving>,
     /// Makes checking the term and voting one step.
     voting: tokio::sync::Mutex<()>,
@@ -53,14 +43,6 @@ pub(crate) struct Voter {
 struct Arriving {
     name: Option<(Vote, Option<LogId>)>,
     received: Vec<u8>,
-}
-
-impl Identity {
-    pub fn new(incarnation: Incarnation, contents: Contents, peers: Peers, proven: bool) -> Self {
-        let seat = contents.seat;
-        let standing = Mutex::new(Standing::new(proven, seat.since));
-        Self { incarnation, seat, peers, log: Log::new(contents), standing }
-    }
 }
 
 /// openraft never starts an election or guards a lease here: `campaign` and `Standing` do both.
@@ -106,54 +88,6 @@ impl Voter {
             arriving: Mutex::default(),
             voting: tokio::sync::Mutex::default(),
         })
-    }
-
-    /// Returns only if openraft stops, with the reason.
-    pub async fn run(&self) -> io::Error {
-        tokio::select! {
-            biased;
-            error = self.tick() => error,
-            error = self.steer() => error,
-        }
-    }
-
-    async fn tick(&self) -> io::Error {
-        loop {
-            if let Err(fatal) = &self.raft.metrics().borrow_watched().running_state {
-                return io::Error::other(fatal.to_string());
-            }
-            let led = lock(&self.me.standing).is_led();
-            self.herald.leader_is(self.leader().filter(|_| led)).await;
-            if self.snapshot_due.swap(false, Ordering::Relaxed) {
-                self.raft.trigger().snapshot().await.ok();
-            }
-            tokio::time::sleep(TICK).await;
-        }
-    }
-
-    async fn steer(&self) -> io::Error {
-        campaign::prepare(self);
-        loop {
-            let result = if let Some(term) = self.leading_term() {
-                leader::lead(self, term).await
-            } else if self.is_due_to_stand() {
-                campaign::stand(self).await
-            } else {
-                tokio::time::sleep(TICK).await;
-                Ok(())
-            };
-            if let Err(error) = result {
-                return error;
-            }
-        }
-    }
-
-    fn is_due_to_stand(&self) -> bool {
-        let (membership, leader) = (self.me.log.membership(), self.me.log.vote().leader_id);
-        let ahead = |id: &VoterId| *id < self.me.peers.id && *id != leader.voted_for;
-        let mut standing = lock(&self.me.standing);
-        standing.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
-        standing.is_due_to_stand()
     }
 
     pub fn leading_term(&self) -> Option<u64> {

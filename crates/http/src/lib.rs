@@ -15,10 +15,10 @@ mod connections;
 mod error;
 mod extract;
 mod metadata;
-mod metrics;
 mod routes;
 mod subject;
 mod tls;
+mod traffic;
 mod zarr;
 
 use std::convert::Infallible;
@@ -51,7 +51,7 @@ struct Server {
     /// Uploads and answers have a budget each, so that readers cannot hold up a cycle's batches.
     uploads: Budget,
     answers: Budget,
-    traffic: metrics::Traffic,
+    traffic: traffic::Traffic,
 }
 
 type Shared = Arc<Server>;
@@ -64,7 +64,7 @@ pub async fn serve(listener: TcpListener, node: Handle, config: Config) -> Infal
         decoder: config.decoder,
         uploads: Budget::new(2 * MOST_BATCH_BYTES, Duration::from_secs(2)),
         answers: Budget::new(2 * routes::MOST_WINDOW_BYTES, routes::READERS_PATIENCE),
-        traffic: metrics::Traffic::default(),
+        traffic: traffic::Traffic::default(),
     };
     connections::accept(listener, config.tls, routes::all(Arc::new(server))).await
 }

@@ -100,5 +100,5 @@ pub(super) async fn observe(
     let Response::Ack(ack) = server.cluster.ask(request).await? else {
         unreachable!("a batch gets an acknowledgment")
     };
-    brief(simulations::receipt(&id, &ack))
+    brief(simulations::acknowledgment(&id, &ack))
 }

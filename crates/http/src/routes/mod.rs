@@ -5,8 +5,9 @@ mod commits;
 mod dashboard;
 mod definitions;
 mod inputs;
-pub(crate) mod nodes;
-pub(crate) mod simulations;
+mod metrics;
+mod nodes;
+mod simulations;
 mod status;
 mod tokens;
 
@@ -21,7 +22,7 @@ pub(crate) use commits::{MOST_WINDOW_BYTES, READERS_PATIENCE};
 
 use crate::access::{Freshness, guard};
 use crate::error::{Kind, Result};
-use crate::{Shared, metrics};
+use crate::{Shared, traffic};
 
 type Answer = Result<Response>;
 
@@ -38,7 +39,7 @@ pub(crate) fn all(server: Shared) -> Router {
         .merge(guarded(Role::Admin, Freshness::Now, administering()))
         .fallback(async || Kind::NotFound.says("there is no such route; see docs/http.md"))
         .method_not_allowed_fallback(async || Kind::WrongMethod.says("see the Allow header"))
-        .layer(from_fn_with_state(server.clone(), metrics::measure))
+        .layer(from_fn_with_state(server.clone(), traffic::measure))
         .with_state(server)
 }
 

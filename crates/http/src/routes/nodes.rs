@@ -13,7 +13,7 @@ use crate::extract::Path;
 
 /// A member, as the ledger has it.
 #[derive(Serialize)]
-pub(crate) struct Listing {
+pub(super) struct Listing {
     pub id: NodeId,
     url: String,
     address: String,
@@ -29,7 +29,7 @@ pub(crate) struct Listing {
 }
 
 /// Every member but those that have gone for good.
-pub(crate) fn listings(ledger: &Ledger) -> Vec<Listing> {
+pub(super) fn listings(ledger: &Ledger) -> Vec<Listing> {
     let expected = ledger.members.iter().filter(|member| member.presence != Presence::Gone);
     let listings = expected.map(|member| {
         let (status, cause) = match member.presence {

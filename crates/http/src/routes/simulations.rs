@@ -27,7 +27,7 @@ const CANCEL_CHECK: Duration = Duration::from_millis(500);
 
 /// How far a simulation has got.
 #[derive(Debug, Serialize)]
-pub(crate) struct Standing {
+pub(super) struct Standing {
     pub status: &'static str,
     pub committed: Option<Iteration>,
     digest: Option<String>,
@@ -96,7 +96,7 @@ impl Failure {
 }
 
 /// Those that `caller` may read, as this node's ledger has them.
-pub(crate) async fn readable(server: &Shared, caller: &Caller) -> Result<Vec<(Subject, Standing)>> {
+pub(super) async fn readable(server: &Shared, caller: &Caller) -> Result<Vec<(Subject, Standing)>> {
     let all = server.cluster.look(|ledger| {
         Ok(ledger.simulations.values().map(|sim| (Subject::of(sim), Standing::of(sim))).collect())
     });
@@ -234,11 +234,11 @@ fn chronicle(
     });
     let mut batches: Vec<_> = batches.into_iter().collect();
     batches.sort_by_key(|(_, ack)| ack.sequence);
-    let batches = batches.iter().map(|(id, ack)| receipt(id, ack));
+    let batches = batches.iter().map(|(id, ack)| acknowledgment(id, ack));
     json!({"commits": commits.collect::<Value>(), "batches": batches.collect::<Value>()})
 }
 
-pub(super) fn receipt(id: &str, ack: &Ack) -> Value {
+pub(super) fn acknowledgment(id: &str, ack: &Ack) -> Value {
     let Ack { sequence, first_iteration, rows, .. } = ack;
     json!({"id": id, "sequence": sequence, "first_iteration": first_iteration, "rows": rows})
 }

@@ -1,65 +1,28 @@
 //! This node's metrics, for Prometheus.
 
-use std::time::Instant;
-
 use axum::Extension;
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::State;
 use axum::http::header;
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::IntoResponse;
 use prometheus_client::encoding::text::encode;
-use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde_json::{Value, json};
 use stratus_protocol::Counters;
 
+use super::nodes::{Listing, listings};
+use super::simulations::{Standing, readable};
 use crate::Shared;
 use crate::access::Caller;
 use crate::error::Result;
-use crate::routes::nodes::{Listing, listings};
-use crate::routes::simulations::{Standing, readable};
 use crate::subject::Subject;
+use crate::traffic::{Labels, Traffic};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-type Labels<const N: usize> = [(&'static str, String); N];
-
-/// What clients have asked. Labels name routes and not paths, so a client cannot add series.
-pub(crate) struct Traffic {
-    requests: Family<Labels<2>, Counter>,
-    durations_s: Family<Labels<1>, Histogram>,
-}
-
-impl Default for Traffic {
-    fn default() -> Traffic {
-        let histogram = || Histogram::new(exponential_buckets(0.001, 4.0, 9));
-        Traffic {
-            requests: Family::default(),
-            durations_s: Family::new_with_constructor(histogram),
-        }
-    }
-}
-
-pub(crate) async fn measure(
-    State(server): State<Shared>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let route = request.extensions().get().map_or("none", MatchedPath::as_str).to_owned();
-    let started = Instant::now();
-    let response = next.run(request).await;
-    let Traffic { requests, durations_s } = &server.traffic;
-    durations_s.get_or_create(&[("route", route.clone())]).observe(started.elapsed().as_secs_f64());
-    requests
-        .get_or_create(&[("route", route), ("status", response.status().as_str().into())])
-        .inc();
-    response
-}
-
-pub(crate) async fn scrape(
+pub(super) async fn scrape(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
 ) -> Result<impl IntoResponse> {

@@ -1,0 +1,59 @@
+//! What a voter does unasked: it leads, stands for election, or waits for a reason to.
+
+use std::io;
+use std::sync::atomic::Ordering;
+
+use openraft::async_runtime::WatchReceiver;
+
+use crate::standing::STAGGER;
+use crate::types::{VoterId, lock};
+use crate::voter::{TICK, Voter};
+use crate::{campaign, leader};
+
+/// Returns only if openraft stops, with the reason.
+pub(crate) async fn run(voter: &Voter) -> io::Error {
+    tokio::select! {
+        biased;
+        error = tick(voter) => error,
+        error = steer(voter) => error,
+    }
+}
+
+async fn tick(voter: &Voter) -> io::Error {
+    loop {
+        if let Err(fatal) = &voter.raft.metrics().borrow_watched().running_state {
+            return io::Error::other(fatal.to_string());
+        }
+        let led = lock(&voter.me.standing).is_led();
+        voter.herald.leader_is(voter.leader().filter(|_| led)).await;
+        if voter.snapshot_due.swap(false, Ordering::Relaxed) {
+            voter.raft.trigger().snapshot().await.ok();
+        }
+        tokio::time::sleep(TICK).await;
+    }
+}
+
+async fn steer(voter: &Voter) -> io::Error {
+    campaign::prepare(voter);
+    loop {
+        let result = if let Some(term) = voter.leading_term() {
+            leader::lead(voter, term).await
+        } else if is_due_to_stand(voter) {
+            campaign::stand(voter).await
+        } else {
+            tokio::time::sleep(TICK).await;
+            Ok(())
+        };
+        if let Err(error) = result {
+            return error;
+        }
+    }
+}
+
+fn is_due_to_stand(voter: &Voter) -> bool {
+    let (membership, leader) = (voter.me.log.membership(), voter.me.log.vote().leader_id);
+    let ahead = |id: &VoterId| *id < voter.me.peers.id && *id != leader.voted_for;
+    let mut standing = lock(&voter.me.standing);
+    standing.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
+    standing.is_due_to_stand()
+}
