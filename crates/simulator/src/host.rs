@@ -39,7 +39,8 @@ pub struct Host {
     pub(crate) powered: bool,
     /// Destroyed, or drained and gone: it will not be started again.
     pub(crate) retired: bool,
-    /// Whether anybody has asked it to drain.
+    /// Whether anybody has ever asked it to drain. A restart forgets a signal, but a request may
+    /// still be on its way, so the nemesis never counts on such a host again.
     pub(crate) leaving: bool,
     pub(crate) slowness: Slowness,
     /// While this is set, no read or write ends.

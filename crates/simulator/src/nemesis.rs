@@ -9,13 +9,15 @@ use std::time::Duration;
 
 use stratus_protocol::Request;
 use stratus_store::{Failure, SimulatedDisk, Store};
+use strum::{EnumIter, IntoEnumIterator};
 
 use crate::World;
 use crate::host::{CLUSTER, HostId, ProcessId, Slowness};
 
 const MOST_HOSTS: usize = 24;
 
-#[derive(Clone, Copy, Debug)]
+/// A seed's draws follow this order.
+#[derive(Clone, Copy, Debug, EnumIter)]
 enum Fault {
     Kill,
     PowerCut,
@@ -45,16 +47,6 @@ enum Fault {
     Flood,
 }
 
-#[rustfmt::skip]
-const FAULTS: [Fault; 26] = {
-    use Fault::*;
-    [
-        Kill, PowerCut, Blackout, Pause, Election, Partition, OneWay, Flapping, Neighbours, Reset,
-        EmptyDisk, OldDisk, ForeignDisk, MovedDisk, Destroy, Rot, FailingReads, FailingWrites,
-        FullDisk, Slow, Clock, Starve, Join, Drain, Remove, Flood,
-    ]
-};
-
 pub(crate) struct Nemesis {
     /// Each run has only some kinds, so that they strike often enough to meet each other.
     repertoire: Vec<Fault>,
@@ -83,8 +75,8 @@ fn later(world: &mut World, undo: impl FnOnce(&mut World) + 'static) -> Duration
 impl Nemesis {
     pub fn new(world: &mut World) -> Nemesis {
         let odds = world.rng.u32(1..6);
-        let mut repertoire: Vec<_> = FAULTS.into_iter().filter(|_| world.one_in(odds)).collect();
-        repertoire.extend(world.pick(FAULTS));
+        let mut repertoire: Vec<_> = Fault::iter().filter(|_| world.one_in(odds)).collect();
+        repertoire.extend(world.pick(Fault::iter()));
         world.trace(format_args!("{:?} {repertoire:?}", world.pace));
         let (damaged, harmful_until, backups, starvable) = Default::default();
         Nemesis { repertoire, damaged, harmful_until, backups, starvable, is_reckless: false }

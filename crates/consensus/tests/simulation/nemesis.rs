@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use stratus_consensus::Status;
+use strum::{EnumIter, IntoEnumIterator};
 
 use crate::checker;
 use crate::world::{NODES, World};
@@ -12,7 +13,8 @@ use crate::world::{NODES, World};
 const FAULTS: usize = 40;
 const COPIES_KEPT: usize = 12;
 
-#[derive(Clone, Copy, Debug)]
+/// A seed's draws follow this order.
+#[derive(Clone, Copy, Debug, EnumIter)]
 enum Fault {
     Kill,
     Restart,
@@ -36,33 +38,6 @@ enum Fault {
     Ambush,
     Mend,
 }
-
-const MIX: [Fault; 21] = {
-    use Fault::*;
-    [
-        Kill,
-        Restart,
-        CutPower,
-        CutPowerDuringWrite,
-        CutAllPower,
-        Pause,
-        Throttle,
-        SkewClock,
-        Partition,
-        CutOneWay,
-        Flap,
-        Hold,
-        SlowDisk,
-        FailFlushes,
-        FalseHint,
-        HandOver,
-        ChangeVoters,
-        CopyDisk,
-        SpoilDisk,
-        Ambush,
-        Mend,
-    ]
-};
 
 /// A voter's disk from another cluster of three, on a thread of its own to have its own checker.
 static FOREIGN: LazyLock<Option<Vec<u8>>> = LazyLock::new(|| {
@@ -88,7 +63,7 @@ pub fn run(seed: u64) -> u64 {
     world.network.strays = *[0.0, 0.002, 0.02].choose(rng).expect("a rate");
     world.network.slowest_ms = *[2, 10, 60].choose(rng).expect("a delay");
     // Each seed leaves out some faults, so that the others can go deep.
-    let mut mix = Vec::from_iter(MIX.into_iter().filter(|_| rng.random_ratio(2, 3)));
+    let mut mix = Vec::from_iter(Fault::iter().filter(|_| rng.random_ratio(2, 3)));
     mix.extend([Fault::Mend; 3]);
     let mut nemesis = Nemesis { world, sole: voters == 1, spoiled: None, copies: Vec::new() };
     for _ in 0..FAULTS {
