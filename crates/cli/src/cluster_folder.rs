@@ -5,12 +5,14 @@ use std::io::Write;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use stratus_link::Authority;
 
 const CERTIFICATE: &str = "ca.pem";
 const KEY: &str = "ca.key";
 const TOKEN: &str = "token";
+/// An operator replaces a leaked token by hand.
+const SHORTEST_TOKEN: usize = 16;
 
 /// Makes whatever the folder lacks. An identity is never replaced: its nodes would be locked out.
 pub fn init(dir: &Path) -> Result<()> {
@@ -40,7 +42,14 @@ pub fn authority(dir: &Path) -> Result<Authority> {
 
 /// The administrator's bearer token.
 pub fn token(dir: &Path) -> Result<String> {
-    Ok(read(dir, TOKEN)?.trim().to_owned())
+    let token = read(dir, TOKEN)?.trim().to_owned();
+    ensure!(
+        token.len() >= SHORTEST_TOKEN,
+        "{} is short enough to guess. Give it {SHORTEST_TOKEN} random characters or more, or \
+         delete it and run `stratus-node init` on its folder",
+        dir.join(TOKEN).display()
+    );
+    Ok(token)
 }
 
 fn read(dir: &Path, name: &str) -> Result<String> {
