@@ -26,7 +26,7 @@ class Tally:
         self.totals = Counter(dict.fromkeys(self.totals, 0))
         for index in restarted:
             self._latest[index] = Counter()
-        self._start = [counters.copy() for counters in self._latest]
+        self._start = self._settled = [counters.copy() for counters in self._latest]
 
     def refresh(self) -> None:
         status = self._cluster.status()
@@ -42,6 +42,10 @@ class Tally:
             self.totals[name] += status[name] - last if status[name] >= last else status[name]
             self._last_totals[name] = status[name]
 
+    def mark_first_commit(self) -> None:
+        self.refresh()
+        self._settled = [counters.copy() for counters in self._latest]
+
     def finish(self) -> None:
         time.sleep(_REPORT_S)
         self.refresh()
@@ -52,6 +56,12 @@ class Tally:
     def each(self, name: str) -> list[float]:
         pairs = zip(self._start, self._latest, strict=True)
         return [latest[name] - start[name] for start, latest in pairs]
+
+    def each_after_first_commit(self, name: str) -> list[float]:
+        """A short cycle can be over before it is marked. Then this is the whole of it."""
+        pairs = zip(self._settled, self._latest, strict=True)
+        growth = [latest[name] - settled[name] for settled, latest in pairs]
+        return growth if any(growth) else self.each(name)
 
     def busiest(self) -> int:
         work = self.each("step_s")

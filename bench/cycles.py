@@ -158,12 +158,18 @@ class Day:
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
         followed = pool.submit(self._follow, before, timing)
+        marked = pool.submit(self._mark, before + 1, tally)
         pool.shutdown(wait=False)
         sim.wait(until, timeout_s=self._args.timeout_s)
         timing.cycle_s = timing.elapsed_s()
         followed.result()
+        marked.result()
         timing.faults += inflicted.result()
         self._sampled = (sampled.result() if sampled else None) or []
+
+    def _mark(self, first: int, tally: Tally) -> None:
+        self._sim.wait(first)
+        tally.mark_first_commit()
 
     def _follow(self, before: int, timing: figures.Timing) -> None:
         """Notes each commit. This can fall behind, so it does not hold the clock."""

@@ -107,8 +107,12 @@ def _balance(storm: SyntheticStorm, tally: Tally) -> dict:
         return sum(tally.each(counter)) / (needed * job.ITERATIONS) - 1
 
     return {
-        "work_max_over_mean": _max_over_mean(tally.each("step_s")),
-        "flushed_max_over_mean": _max_over_mean(tally.each("flushed_bytes")),
+        "work_max_over_mean": _max_over_mean(tally.each_after_first_commit("step_s")),
+        "flushed_max_over_mean": _max_over_mean(tally.each_after_first_commit("flushed_bytes")),
+        "whole_cycle": {
+            "work_max_over_mean": _max_over_mean(tally.each("step_s")),
+            "flushed_max_over_mean": _max_over_mean(tally.each("flushed_bytes")),
+        },
         "repeated_cells_share": beyond("cells", math.prod(storm.shape)),
         "repeated_observations_share": beyond("observations", storm.observations),
         "declared_late": tally.totals.get("declared_late"),

@@ -38,7 +38,11 @@ pub(crate) struct Gauge(Cell<usize>);
 pub(crate) struct Meter {
     pub counters: RefCell<Counters>,
     pub usage: RefCell<Usage>,
+    /// Whether an iteration is open that this node is not absent from.
+    pub is_engaged: Cell<bool>,
     pub duties: Gauge,
+    pub awaited_halos: Gauge,
+    pub awaited_copies: Gauge,
     pub steps: Gauge,
     pub writes: Gauge,
     /// The time and the bytes of other work than steps, at the last sample.
@@ -72,7 +76,14 @@ impl Meter {
         self.usage.borrow_mut().computing_s += during(steps);
         self.count(|counters| {
             counters.flush_s += during(writes);
-            counters.waiting_s += during(self.duties.is_busy() && !steps && !writes);
+            *match () {
+                () if steps => &mut counters.computing_s,
+                () if self.awaited_halos.is_busy() => &mut counters.halo_wait_s,
+                () if self.awaited_copies.is_busy() => &mut counters.copy_wait_s,
+                () if self.duties.is_busy() => &mut counters.flush_wait_s,
+                () if self.is_engaged.get() => &mut counters.commit_wait_s,
+                () => return,
+            } += elapsed.as_secs_f64();
         });
     }
 

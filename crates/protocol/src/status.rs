@@ -63,9 +63,18 @@ pub struct Counters {
     pub step_s: f64,
     /// Processor time in all other jobs: sorting, selecting, decoding.
     pub other_s: f64,
-    /// Time with a step or a copy to make, and nothing to do but wait for other nodes.
-    pub waiting_s: f64,
-    /// Time with a write under way.
+    /// Time with a step running or queued. While an iteration is open, a moment counts towards
+    /// this or one of the four waits that follow: the first that applies.
+    pub computing_s: f64,
+    /// Time in which a step lacked its halo or its observations.
+    pub halo_wait_s: f64,
+    /// Time in which a copy had yet to come from its runner.
+    pub copy_wait_s: f64,
+    /// Time in which only its own disk kept it from having done its part.
+    pub flush_wait_s: f64,
+    /// Time in which it had done its part of every open iteration.
+    pub commit_wait_s: f64,
+    /// Time with a write under way, whatever else was.
     pub flush_s: f64,
     /// Halos and totals.
     pub halo_bytes: u64,

@@ -17,6 +17,7 @@ impl Stage {
     pub(super) async fn copy(&self, block: Block) {
         let (cx, name) = (&self.cx, Name::Block(self.id(block)));
         while !self.confirm(block).await {
+            let waiting = cx.meter.awaited_copies.enter();
             self.await_predecessor(block).await;
             let runner = |ledger: &Ledger| {
                 let placement = self.placement(ledger, self.state.iteration);
@@ -32,7 +33,9 @@ impl Stage {
                 Answer::Failed(failure) => Some(Err(failure)),
                 _ => None,
             };
-            match fetch_one(cx, runner, want, accept).await {
+            let fetched = fetch_one(cx, runner, want, accept).await;
+            drop(waiting);
+            match fetched {
                 Ok((label, payload)) => shelf::store(cx, name, label, payload),
                 // Running out of time or memory stops a simulation only if a second machine does.
                 Err(failure) if !failure.certain => {

@@ -111,6 +111,7 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
             shifts.insert((id, iteration), shift);
         }
     }
+    cx.meter.is_engaged.set(!shifts.is_empty());
     cx.observations.retire(ledger);
     cx.kernels.review(cx, ledger, me);
 }

@@ -105,6 +105,7 @@ impl Stage {
     async fn run_kernel(&self, duty: Duty, gather: &Gather<'_>, sources: &[Block]) {
         let (id, shelf) = (self.id(duty.block()), &self.cx.shelf);
         let inputs = async {
+            let _waiting = self.cx.meter.awaited_halos.enter();
             let kernel = self.cx.kernels.get(&self.cx, id.sim, &self.definition).await?;
             let observations = self.cx.observations.rows(self, duty.area()).await;
             let interior = sources.iter().all(|&source| gather.is_local(source));
@@ -149,6 +150,7 @@ impl Stage {
             };
             fetch_one(&self.cx, move |ledger| runner(ledger).into_iter().collect(), want, accept)
         };
+        let _waiting = self.cx.meter.awaited_halos.enter();
         try_join_all((0..shards).filter(|_| shards > 1).map(fetch)).await
     }
 
