@@ -34,6 +34,7 @@ impl Region {
     }
 
     /// Whether it has no cells.
+    #[inline]
     pub fn is_empty(&self) -> bool {
         (0..3).any(|axis| self.high[axis] <= self.low[axis])
     }
@@ -51,6 +52,7 @@ impl Region {
     }
 
     /// The cells in both, if there are any.
+    #[inline]
     pub fn intersect(&self, other: &Region) -> Option<Region> {
         let both = Region {
             low: from_fn(|axis| self.low[axis].max(other.low[axis])),

@@ -152,5 +152,6 @@ fn by_volume(problem: &Problem<'_>) -> Option<Plan> {
             (0..2).map(|rank| problem.nodes[(index * count / blocks.len() + rank) % count]);
         Assignment { block, nodes: ranked.map(|c: Capacity| c.node).collect(), shards: Vec::new() }
     };
-    Some(Plan { assignments: blocks.iter().enumerate().map(assign).collect() })
+    let assignments = blocks.iter().enumerate().map(assign).collect();
+    Some(Plan { assignments, observation_percent: 100 })
 }

@@ -3,7 +3,9 @@
 //! Following each measurement would move blocks after every report. So, from the root of the tree
 //! down, a block takes a factor of its own only if the measurements within it differ from the
 //! factor that it would inherit by more than their scatter can explain. Most of the scatter is
-//! between nodes, not blocks, so all that one node measured in a stretch counts as one witness.
+//! between nodes, not blocks, so all that one node measured in a block counts as one witness.
+
+use std::collections::BTreeSet;
 
 use stratus_grid::Block;
 
@@ -70,7 +72,8 @@ fn changes(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
 }
 
 fn settle(entries: &mut [Entry], inherited: f64, scatter: f64) {
-    let witnesses = (changes(entries).count() + 1) as f64;
+    let runners: BTreeSet<NodeId> = entries.iter().filter_map(|entry| entry.runner).collect();
+    let witnesses = (runners.len() + entries.iter().filter(|e| e.runner.is_none()).count()) as f64;
     let mean = entries.iter().map(|entry| entry.error).sum::<f64>() / entries.len() as f64;
     let believed =
         (mean - inherited).abs() > NEGLIGIBLE.max(SIGNIFICANT * scatter / witnesses.sqrt());

@@ -1,5 +1,8 @@
 //! What a block's step will cost: a model, corrected by whatever has been measured.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
+
 use stratus_grid::{Block, Grid, Margin, Region};
 
 use crate::correction::Correction;
@@ -18,6 +21,8 @@ const BLOCK_NS: f64 = 60_000.0;
 
 /// Enough to place a cut within a few percent of a node's work.
 const DENSITY_LEAVES_PER_NODE: usize = 128;
+/// Round a block, a branch with this part of its observations is not looked into.
+const NEGLIGIBLE_PART: f64 = 1.0 / 64.0;
 const FITTING_ROUNDS: usize = 12;
 
 /// The processor time of one block's step.
@@ -48,6 +53,8 @@ pub struct Costs {
     reach: Margin,
     halo: Margin,
     density: Density,
+    /// Blocks are split and merged again and again.
+    modelled: RefCell<HashMap<Block, Cost>>,
     /// What the measurements say that the model's observation and cell terms are out by.
     scales: [f64; 2],
     correction: Correction,
@@ -57,10 +64,17 @@ impl Costs {
     pub fn new(problem: &Problem<'_>) -> Costs {
         let &Problem { grid, reach, halo, samples, nodes, .. } = problem;
         let density = Density::new(&grid, samples, DENSITY_LEAVES_PER_NODE * nodes.len());
-        let correction = Correction::default();
-        let mut costs = Costs { grid, reach, halo, density, scales: [1.0; 2], correction };
+        let (modelled, correction) = Default::default();
+        let percent = problem.previous.map_or(100, |plan| plan.observation_percent);
+        let scales = [f64::from(percent) / 100.0, 1.0];
+        let mut costs = Costs { grid, reach, halo, density, modelled, scales, correction };
         costs.learn(problem.measurements, problem.previous);
         costs
+    }
+
+    /// See [`Plan::observation_percent`].
+    pub fn observation_percent(&self) -> u16 {
+        ((100.0 * self.scales[0] / self.scales[1]).round() as u16).max(1)
     }
 
     pub fn of(&self, block: Block) -> Cost {
@@ -73,9 +87,15 @@ impl Costs {
     }
 
     fn modelled(&self, block: Block) -> Cost {
+        *self.modelled.borrow_mut().entry(block).or_insert_with(|| self.model(block))
+    }
+
+    fn model(&self, block: Block) -> Cost {
         let region = self.grid.region(block);
-        let inside = self.density.within(&region);
-        let seen = self.sum_around(&region, self.reach, |part| self.density.within(part));
+        let inside = self.density.within(&region, 0.0);
+        let negligible = NEGLIGIBLE_PART * inside;
+        let seen =
+            self.sum_around(&region, self.reach, |part| self.density.within(part, negligible));
         let read = self.sum_around(&region, self.halo, |part| part.volume() as f64);
         let span = |axis: usize| (2 * self.reach[axis] + 1).min(self.grid.shape()[axis]);
         let transitions: f64 = (0..3).map(|axis| f64::from(span(axis))).product();
@@ -116,14 +136,16 @@ impl Costs {
             |scales: [f64; 2], terms: [f64; 2]| scales[0] * terms[0] + scales[1] * terms[1];
         // Each round shares every measurement between the terms as the last round would have.
         for _ in 0..FITTING_ROUNDS {
-            self.scales = [0, 1].map(|term| {
+            let [observations, cells] = [0, 1].map(|term| {
                 let (mut found, mut expected) = (0.0, 0.0);
                 for &(_, terms, measured_ns) in &blocks {
                     found += terms[term] * measured_ns / predict(self.scales, terms);
                     expected += terms[term];
                 }
-                if expected > 0.0 { self.scales[term] * found / expected } else { 1.0 }
+                (expected > 0.0).then(|| found / expected)
             });
+            let factors = [observations.or(cells), cells].map(|factor| factor.unwrap_or(1.0));
+            self.scales = [0, 1].map(|term| self.scales[term] * factors[term]);
         }
         let compared = blocks.iter().map(|&(b, terms, ns)| (b, predict(self.scales, terms), ns));
         self.correction = Correction::new(compared, plan);

@@ -29,30 +29,24 @@ impl Crew {
         let assignments = problem.previous.iter().flat_map(|plan| &plan.assignments);
         let named: BTreeSet<NodeId> =
             assignments.flat_map(|a| a.nodes.iter().chain(&a.shards)).copied().collect();
-        let mut ranked = problem.nodes.to_vec();
-        ranked.sort_by(|a, b| {
-            let serving = |member: &Capacity| named.contains(&member.node);
-            serving(b).cmp(&serving(a)).then(b.speed.total_cmp(&a.speed))
-        });
-        // A second node of any machine comes after the first of every machine.
-        let mut seen: BTreeMap<MachineId, usize> = BTreeMap::new();
-        let mut turn =
-            |member: &Capacity| *seen.entry(member.machine).and_modify(|n| *n += 1).or_default();
-        let mut ranked: Vec<(usize, Capacity)> =
-            ranked.into_iter().map(|m| (turn(&m), m)).collect();
-        ranked.sort_by_key(|&(turn, _)| turn);
         // Work that comes and goes with each cycle should not hire and dismiss nodes each time.
-        let steady = (deserved * 3 / 4).max(FEWEST_NODES)..=deserved * 2;
-        let count = if steady.contains(&named.len()) { named.len() } else { deserved };
-        Crew::of(ranked.into_iter().take(count).map(|(_, member)| member).collect())
+        let is_steady =
+            ((deserved * 3 / 4).max(FEWEST_NODES)..=deserved * 2).contains(&named.len());
+        let mut serving = problem.nodes.to_vec();
+        serving.retain(|member| named.contains(&member.node));
+        let is_spread = machines(&serving) >= machines(problem.nodes).min(FEWEST_NODES);
+        if is_steady && is_spread && serving.len() == named.len() {
+            return Crew::of(serving);
+        }
+        let count = if is_steady { named.len() } else { deserved };
+        Crew::of(by_preference(problem, &named).take(count).collect())
     }
 
     fn of(mut members: Vec<Capacity>) -> Crew {
         members.sort_by_key(|member| member.node);
         let mean = members.iter().map(|member| member.speed).sum::<f64>() / members.len() as f64;
         members.iter_mut().for_each(|member| member.speed /= mean);
-        let machines = members.iter().map(|member| member.machine).collect::<BTreeSet<_>>().len();
-        Crew { members, machines }
+        Crew { machines: machines(&members), members }
     }
 
     pub fn len(&self) -> usize {
@@ -84,4 +78,34 @@ impl Crew {
     pub fn apart(&self, one: usize, other: usize) -> bool {
         self.members[one].machine != self.members[other].machine
     }
+}
+
+fn machines(members: &[Capacity]) -> usize {
+    members.iter().map(|member| member.machine).collect::<BTreeSet<_>>().len()
+}
+
+/// The `named` nodes, then those that are not slow, in an order that the seed picks. But a second
+/// node of any machine comes after the first of every machine.
+fn by_preference(
+    problem: &Problem<'_>,
+    named: &BTreeSet<NodeId>,
+) -> impl Iterator<Item = Capacity> {
+    let mut ranked = problem.nodes.to_vec();
+    ranked.sort_by_cached_key(|member| {
+        let slowness = (100.0 * (1.0 - member.speed)) as u8;
+        (!named.contains(&member.node), slowness, lot(problem.seed, member.node))
+    });
+    let mut seen: BTreeMap<MachineId, usize> = BTreeMap::new();
+    let mut turn =
+        |member: &Capacity| *seen.entry(member.machine).and_modify(|n| *n += 1).or_default();
+    let mut ranked: Vec<(usize, Capacity)> = ranked.into_iter().map(|m| (turn(&m), m)).collect();
+    ranked.sort_by_key(|&(turn, _)| turn);
+    ranked.into_iter().map(|(_, member)| member)
+}
+
+/// A number that looks random: SplitMix64's finalizer.
+fn lot(seed: u64, node: NodeId) -> u64 {
+    let z = seed.wrapping_add(u64::from(node.0).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let z = (z ^ z >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    (z ^ z >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
 }

@@ -45,17 +45,21 @@ impl Density {
         self.branches[index].end = self.branches.len() as u32;
     }
 
-    /// The number of observations whose nearest cell is in `region`.
-    pub fn within(&self, region: &Region) -> f64 {
+    /// The number of observations whose nearest cell is in `region`. A branch with no more than
+    /// `negligible` of them is taken to be even, which spares the walk along a large region's faces.
+    pub fn within(&self, region: &Region, negligible: f64) -> f64 {
         let (mut index, mut found) = (0, 0.0);
         while let Some(branch) = self.branches.get(index) {
             index += 1;
             if let Some(both) = branch.region.intersect(region) {
-                if both != branch.region && branch.end as usize != index {
+                let observations = f64::from(branch.observations);
+                if branch.end as usize != index
+                    && observations > negligible
+                    && both != branch.region
+                {
                     continue;
                 }
-                let part = both.volume() as f64 / branch.region.volume() as f64;
-                found += part * f64::from(branch.observations);
+                found += observations * both.volume() as f64 / branch.region.volume() as f64;
             }
             index = branch.end as usize;
         }

@@ -31,6 +31,9 @@ pub struct Assignment {
 pub struct Plan {
     /// One for each block.
     pub assignments: Vec<Assignment>,
+    /// What this model's observations were measured to cost beside its cells, where the planner's
+    /// own guess is 100. The next cycle is planned by it, before anything has been measured.
+    pub observation_percent: u16,
 }
 
 impl Plan {

@@ -46,6 +46,8 @@ pub struct Problem<'a> {
     pub halo: Margin,
     /// Whether a block's observations may be divided among nodes.
     pub divisible: bool,
+    /// Picks among equal nodes when only some are needed, so that small simulations spread out.
+    pub seed: u64,
     /// The nodes to use, in order of id, on at least two machines.
     pub nodes: &'a [Capacity],
     /// Where the live observations are, in key order. About 200 samples a node are enough.

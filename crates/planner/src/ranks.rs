@@ -5,7 +5,9 @@
 //! arithmetic that each partner of a node would inherit from it.
 
 use crate::Assignment;
+use crate::copy::{Copy, MOST_FLUSHED, states_run};
 use crate::crew::Crew;
+use crate::partners::partners;
 use crate::tiling::{Piece, Tiler};
 
 const RANKS: usize = 4;
@@ -13,21 +15,19 @@ const RANKS: usize = 4;
 const FLUSH_WEIGHT: f64 = 3.0;
 /// What a copy must gain by leaving the node that has it, for each share of state that it moves.
 const INERTIA: f64 = 0.5;
-/// A share of the state and a share of the copies, with a tenth to spare.
-const MOST_FLUSHED: f64 = 2.2;
 const MOST_ROUNDS: usize = 8;
 
 /// Ranks nodes for each block of `pieces`, which are seated and in key order.
-pub fn rank(tiler: &Tiler<'_>, pieces: &[Piece], partners: &[Vec<usize>]) -> Vec<Assignment> {
+pub fn rank(tiler: &Tiler<'_>, pieces: &[Piece]) -> Vec<Assignment> {
     let crew = tiler.crew;
     let groups: Vec<&[Piece]> = pieces.chunk_by(|one, next| one.block == next.block).collect();
     let mut copies: Vec<Copy> = groups.iter().map(|group| Copy::of(tiler, &group[0])).collect();
+    let partners = &partners(crew, &mut copies);
     Holdings::new(crew, partners, &copies).place(&mut copies);
 
     let mut standing_by = vec![0.0; crew.len()];
     let assign = |(group, copy): (&[Piece], Copy)| {
-        let holder = copy.partner.map(|partner| partners[copy.runner][partner]);
-        let mut seats: Vec<usize> = std::iter::once(copy.runner).chain(holder).collect();
+        let mut seats: Vec<usize> = std::iter::once(copy.runner).chain(copy.holder).collect();
         while seats.len() < RANKS.min(crew.machines()) {
             let next = reserve(crew, partners, &seats, &copy.before, &standing_by);
             if seats.len() == 2 {
@@ -70,30 +70,6 @@ fn reserve(
         .expect("there are more machines than ranks so far")
 }
 
-/// A block's copy.
-struct Copy {
-    runner: usize,
-    work: f64,
-    state: f64,
-    /// The seats that the previous plan ranked here.
-    before: Vec<usize>,
-    /// Which of the runner's partners holds it.
-    partner: Option<usize>,
-}
-
-impl Copy {
-    fn of(tiler: &Tiler<'_>, piece: &Piece) -> Copy {
-        let before = tiler.previous(piece.block).map_or(&[][..], |assignment| &assignment.nodes);
-        Copy {
-            runner: piece.seat.expect("every piece is seated"),
-            work: tiler.work(piece),
-            state: tiler.state(piece),
-            before: tiler.crew.seats(before).collect(),
-            partner: None,
-        }
-    }
-}
-
 struct Holdings<'a> {
     crew: &'a Crew,
     partners: &'a [Vec<usize>],
@@ -105,8 +81,7 @@ struct Holdings<'a> {
 
 impl<'a> Holdings<'a> {
     fn new(crew: &'a Crew, partners: &'a [Vec<usize>], copies: &[Copy]) -> Holdings<'a> {
-        let mut flushed = vec![0.0; crew.len()];
-        copies.iter().for_each(|copy| flushed[copy.runner] += copy.state);
+        let flushed = states_run(copies, crew.len());
         let inherited = partners.iter().map(|own| vec![0.0; own.len()]).collect();
         Holdings { crew, partners, flushed, inherited }
     }
@@ -115,8 +90,9 @@ impl<'a> Holdings<'a> {
     /// least to a sum of squared loads, until none wants to move.
     fn place(&mut self, copies: &mut [Copy]) {
         for copy in copies.iter_mut() {
-            let held = |seat: &usize| self.partners[copy.runner].iter().position(|p| p == seat);
-            copy.partner = copy.before.iter().take(2).find_map(held);
+            let is_partner = |seat: &usize| self.partners[copy.runner].contains(seat);
+            let keeper = copy.keepers().find(is_partner);
+            copy.holder = copy.holder.or(keeper);
             self.count(copy, 1.0);
         }
         let mut order: Vec<&mut Copy> = copies.iter_mut().collect();
@@ -126,10 +102,10 @@ impl<'a> Holdings<'a> {
             let mut moved = false;
             for copy in &mut order {
                 self.count(copy, -1.0);
-                let strains =
-                    (0..self.partners[copy.runner].len()).map(|p| (p, self.strain(copy, p)));
-                let best = strains.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(partner, _)| partner);
-                moved |= std::mem::replace(&mut copy.partner, best) != best;
+                let partners = self.partners[copy.runner].iter().enumerate();
+                let strains = partners.map(|(partner, &seat)| (seat, self.strain(copy, partner)));
+                let best = strains.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(seat, _)| seat);
+                moved |= std::mem::replace(&mut copy.holder, best) != best;
                 self.count(copy, 1.0);
             }
             if !moved {
@@ -139,8 +115,9 @@ impl<'a> Holdings<'a> {
     }
 
     fn count(&mut self, copy: &Copy, sign: f64) {
-        if let Some(partner) = copy.partner {
-            self.flushed[self.partners[copy.runner][partner]] += sign * copy.state;
+        let partners = &self.partners[copy.runner];
+        if let Some(partner) = partners.iter().position(|&seat| Some(seat) == copy.holder) {
+            self.flushed[partners[partner]] += sign * copy.state;
             self.inherited[copy.runner][partner] += sign * copy.work;
         }
     }
@@ -148,7 +125,7 @@ impl<'a> Holdings<'a> {
     fn strain(&self, copy: &Copy, partner: usize) -> f64 {
         let holder = self.partners[copy.runner][partner];
         let rise = |load: f64, by: f64| by * (2.0 * load + by) / self.crew.speed(holder);
-        let moves = !copy.before.iter().take(2).any(|&seat| seat == holder);
+        let moves = !copy.keepers().any(|seat| seat == holder);
         // One block can be a slow node's whole share, which the squares alone would let pass.
         let excess = |load: f64| (load / self.crew.speed(holder) - MOST_FLUSHED).max(0.0);
         let overflow = excess(self.flushed[holder] + copy.state) - excess(self.flushed[holder]);

@@ -4,12 +4,12 @@ use stratus_grid::{Block, Region};
 
 use crate::cost::{Cost, Costs};
 use crate::crew::Crew;
+use crate::grain::Grain;
 use crate::{Assignment, Problem};
 
 const MOST_BLOCK_BYTES: usize = 4 << 20;
-/// As a part of a node's share: a late node's work must divide among its partners.
-const MOST_BLOCK_WORK: f64 = 0.28;
-const MOST_BLOCK_STATE: f64 = 0.3;
+/// A block with more of a node's work than this is sharded, if it cannot be split.
+const MOST_UNSHARDED_WORK: f64 = 0.42;
 /// A hot block with more of a node's state than this is parted from any calm half that it has.
 const MOST_MIXED_STATE: f64 = 0.06;
 /// Shards cannot be split to fit, so they start smaller than blocks.
@@ -57,6 +57,7 @@ pub struct Tiler<'a> {
     problem: &'a Problem<'a>,
     costs: &'a Costs,
     pub crew: &'a Crew,
+    pub grain: Grain,
     /// What a node of mean speed should get.
     share_ns: f64,
     share_cells: f64,
@@ -66,7 +67,8 @@ impl<'a> Tiler<'a> {
     pub fn new(problem: &'a Problem<'a>, costs: &'a Costs, crew: &'a Crew) -> Tiler<'a> {
         let share_ns = costs.of(Block::ROOT).total_ns() / crew.len() as f64;
         let share_cells = problem.grid.whole().volume() as f64 / crew.len() as f64;
-        Tiler { problem, costs, crew, share_ns, share_cells }
+        let grain = Grain::of(problem, crew.len());
+        Tiler { problem, costs, crew, grain, share_ns, share_cells }
     }
 
     /// A piece's arithmetic, where a node's share is 1.
@@ -84,10 +86,13 @@ impl<'a> Tiler<'a> {
         piece.shards > 1 || work > HOT * self.state(piece)
     }
 
-    /// How far above its share a node may be filled. Finer cuts take more blocks, and the more
-    /// nodes there are, the more each block costs: every node is sent the whole plan.
     pub fn tolerance(&self) -> f64 {
-        (0.003 * (self.crew.len() as f64).sqrt()).clamp(0.025, 0.08)
+        self.grain.tolerance
+    }
+
+    /// A calm piece's weight: its arithmetic, or its part of the most state that a node runs.
+    pub fn bulk(&self, piece: &Piece) -> f64 {
+        self.work(piece).max(self.state(piece) / self.grain.most_state)
     }
 
     pub fn piece(&self, block: Block, seat: Option<usize>) -> Piece {
@@ -128,8 +133,12 @@ impl<'a> Tiler<'a> {
 
     fn is_too_large(&self, piece: &Piece) -> bool {
         piece.region.volume() * self.problem.cell_bytes > MOST_BLOCK_BYTES
-            || self.work(piece) > MOST_BLOCK_WORK
-            || self.state(piece) > MOST_BLOCK_STATE
+            || self.work(piece) > self.grain.most_block
+            || self.state(piece) > self.most_block_state()
+    }
+
+    fn most_block_state(&self) -> f64 {
+        (self.grain.most_block + 0.02) * self.grain.most_state
     }
 
     fn is_mixed(&self, whole: &Piece, halves: &[Piece; 2]) -> bool {
@@ -175,7 +184,7 @@ impl<'a> Tiler<'a> {
     fn joined(&self, low: &Piece, high: &Piece) -> Option<Piece> {
         let hopeless = low.seat != high.seat
             || low.shards + high.shards > 2
-            || self.state(low) + self.state(high) > MOST_BLOCK_STATE;
+            || self.state(low) + self.state(high) > self.most_block_state();
         if hopeless {
             return None;
         }
@@ -193,7 +202,10 @@ impl<'a> Tiler<'a> {
         for piece in pieces {
             let work = piece.cost.observations_ns / self.share_ns;
             let worthwhile = piece.cost.observations_ns > 4.0 * piece.cost.shard_ns(usize::MAX);
-            if !self.problem.divisible || work <= 1.5 * MOST_BLOCK_WORK || !worthwhile {
+            if !self.problem.divisible
+                || work <= MOST_UNSHARDED_WORK.max(self.grain.most_block)
+                || !worthwhile
+            {
                 sharded.push(piece);
                 continue;
             }
@@ -211,6 +223,13 @@ impl<'a> Tiler<'a> {
         }
         self.reckon(&sharded);
         sharded
+    }
+
+    /// The seats that ran parts of `piece` under the previous plan, and the cells of each part.
+    pub fn previous_runners(&self, piece: &Piece) -> impl Iterator<Item = (usize, usize)> {
+        let before = self.problem.previous.map_or(&[][..], |plan| &plan.assignments);
+        let parts = self.problem.grid.overlaps(before, |a| a.block, &piece.region).into_iter();
+        parts.filter_map(|(at, part)| Some((self.crew.seat(before[at].nodes[0])?, part.volume())))
     }
 
     /// The previous plan's assignment for the start of `block`.

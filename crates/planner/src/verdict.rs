@@ -3,11 +3,13 @@
 use crate::Plan;
 use crate::cost::Cost;
 use crate::crew::Crew;
+use crate::grain::Grain;
 
 /// How much better a new plan must be. Less is within the error of the estimates.
 const CLEAR_GAIN: f64 = 1.06;
 /// Once there are measurements the observations are in place, and must move with their blocks.
-const CLEAR_GAIN_MID_CYCLE: f64 = 1.1;
+/// Small shares also pay for a connection to each new neighbour.
+const CLEAR_GAIN_MID_CYCLE: [f64; 2] = [1.1, 1.2];
 /// A node that has less of its share than this is as good as idle.
 const IDLE: f64 = 0.5;
 
@@ -36,9 +38,18 @@ impl Outlook {
 
     /// Whether to give up `old` for this. Each plan is judged by one number of its own, so that no
     /// plans can replace each other for ever.
-    pub fn clearly_beats(&self, old: &Outlook, is_measured: bool) -> bool {
-        let gain = if is_measured { CLEAR_GAIN_MID_CYCLE } else { CLEAR_GAIN };
+    pub fn clearly_beats(&self, old: &Outlook, grain: Grain, is_measured: bool) -> bool {
+        let gain = if is_measured { grain.between(CLEAR_GAIN_MID_CYCLE) } else { CLEAR_GAIN };
         self.burden() * gain < old.burden()
+    }
+
+    /// Whether it is so near to what cuts of this `grain` give that a correction need not even
+    /// be worked out, which is the usual case.
+    pub fn is_unbeatable(&self, grain: Grain) -> bool {
+        let mean = |loads: &[f64]| loads.iter().sum::<f64>() / loads.len() as f64;
+        let perfect = mean(&self.work_ns) * mean(&self.flushed_cells);
+        self.burden()
+            < perfect * (1.0 + grain.tolerance).powi(2) * grain.between(CLEAR_GAIN_MID_CYCLE)
     }
 
     /// Among many nodes, one more hardly lightens the busiest; yet it should be given work.

@@ -7,12 +7,15 @@ use proptest::prelude::*;
 use stratus_grid::Grid;
 use stratus_planner::{Capacity, MachineId, NodeId, Plan, Problem, Sample, plan};
 
-/// Which of twelve nodes are there, with their speeds, and heaps of observations.
+/// Which nodes are there, with their speeds, and heaps of observations.
 type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
+
+/// With this many, the shares of a small grid are cut by the small grain.
+const MOST_NODES: usize = 48;
 
 fn step() -> impl Strategy<Value = Step> {
     let speed = prop_oneof![1 => Just(None), 4 => Just(Some(1.0)), 1 => (0.05..8.0).prop_map(Some)];
-    (vec(speed, 12), vec((any::<[u32; 3]>(), 1.0f32..1e5, 1..20usize), 0..6))
+    (vec(speed, MOST_NODES), vec((any::<[u32; 3]>(), 1.0f32..1e5, 1..20usize), 0..6))
 }
 
 fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
@@ -39,7 +42,8 @@ proptest! {
     fn plans_cover_the_grid_keep_copies_apart_and_come_to_rest(
         shape in [1..12u32, 1..50u32, 1..300u32],
         (periodic, divisible, reach) in (any::<[bool; 3]>(), any::<bool>(), 0..4u32),
-        machines in vec(0..6u32, 12),
+        count in prop_oneof![3 => Just(12), 1 => 20..=MOST_NODES],
+        machines in vec(0..6u32, MOST_NODES),
         steps in vec(step(), 1..5),
     ) {
         let (grid, mut current) = (Grid::new(shape, periodic)?, None);
@@ -47,7 +51,7 @@ proptest! {
             let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
                 Some(Capacity { node: NodeId(id), machine: MachineId(machine), speed: speed? })
             };
-            let nodes: &Vec<_> = &(0..).zip(speeds).zip(&machines).filter_map(member).collect();
+            let nodes: &Vec<_> = &(0..count as u32).zip(speeds).zip(&machines).filter_map(member).collect();
             let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
                 let key = grid.key([0, 1, 2].map(|axis| place[axis] % shape[axis]));
                 vec![Sample { key, weight }; count]
@@ -56,10 +60,11 @@ proptest! {
             samples.sort_by_key(|sample| sample.key);
             let problem = Problem {
                 grid,
-                cell_bytes: 16,
+                cell_bytes: if count > 12 { 1024 } else { 16 },
                 reach: [reach; 3],
                 halo: [reach + 1; 3],
                 divisible,
+                seed: 0,
                 nodes,
                 samples: &samples,
                 measurements: &[],
@@ -73,8 +78,7 @@ proptest! {
                 prop_assert_eq!(after(&current), Some(new.clone()));
                 assert_valid(&new, &problem);
                 (current, plans) = (Some(new), plans + 1);
-                // Blocks that cannot be divided, on very unequal nodes, can take several plans.
-                prop_assert!(plans <= 25, "the planner does not come to rest");
+                prop_assert!(plans <= 5, "the planner does not come to rest");
             }
         }
     }

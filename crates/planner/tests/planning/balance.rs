@@ -28,10 +28,10 @@ fn arithmetic_and_flushed_bytes_are_both_even_for_any_clustering() {
 fn a_thousand_nodes_get_few_blocks_few_partners_and_small_halos() {
     let (weather, nodes) = (Weather::stand_in(Shape::Storm(0), 2), nodes(1000));
     let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
-    assert!(figures.work < 1.25 && figures.flushed < 1.25, "{figures:?}");
-    assert!(figures.halo < 4.5 && figures.neighbours < 50.0, "{figures:?}");
-    assert!(figures.blocks < 10.0 && figures.total_work_s < 3.8, "{figures:?}");
-    assert!(figures.partners < 4.2 && figures.takeover < 0.35, "{figures:?}");
+    assert!(figures.work < 1.3 && figures.least_work > 0.6 && figures.flushed < 1.3, "{figures:?}");
+    assert!(figures.halo < 2.8 && figures.neighbours < 28.0, "{figures:?}");
+    assert!(figures.blocks < 3.5 && figures.total_work_s < 3.0, "{figures:?}");
+    assert!(figures.partners < 4.2 && figures.takeover < 0.45, "{figures:?}");
 }
 
 #[test]
@@ -85,4 +85,26 @@ fn a_tiny_simulation_uses_few_of_many_nodes() {
     let plan = first(&weather.problem(&nodes));
     let used: BTreeSet<_> = plan.assignments.iter().flat_map(|a| &a.nodes).collect();
     assert!(used.len() <= 8 && plan.assignments.len() <= 100);
+}
+
+#[test]
+fn tiny_simulations_spread_over_the_cluster() {
+    let (weather, nodes) = (Weather::new([10, 40, 40], 2000.0, Shape::Storm(0), 7), nodes(64));
+    let mut simulations = [0; 64];
+    for seed in 0..80 {
+        let plan = first(&Problem { seed, ..weather.problem(&nodes) });
+        let used: BTreeSet<_> = plan.assignments.iter().flat_map(|a| &a.nodes).collect();
+        used.into_iter().for_each(|node| simulations[node.0 as usize] += 1);
+    }
+    assert!(simulations.iter().all(|count| (2..=20).contains(count)), "{simulations:?}");
+}
+
+#[test]
+fn plans_are_even_while_shares_turn_from_large_to_small() {
+    let weather = Weather::stand_in(Shape::Storm(0), 8);
+    for count in [20, 24, 28, 32, 40, 48, 56] {
+        let nodes = nodes(count);
+        let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+        assert!(figures.work.max(figures.flushed) < 1.15, "{count}: {figures:?}");
+    }
 }

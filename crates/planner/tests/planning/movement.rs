@@ -18,7 +18,10 @@ fn a_moving_storm_moves_little_state_and_few_copies() {
             let new = next(weather, &nodes, Some(&old));
             let [state, copies] = moved(&weather.grid, &old, &new);
             assert!(state < 0.06 && copies < 0.1, "{state} and {copies} on {}", nodes.len());
-            assert!(Figures::of(&new, weather, &nodes).work < 1.15);
+            assert!(
+                Figures::of(&new, weather, &nodes).work
+                    < if nodes.len() < 400 { 1.15 } else { 1.2 }
+            );
             old = new;
         }
     }
@@ -40,8 +43,8 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
             change(&mut nodes);
             let new = next(&weather, &nodes, Some(&old));
             let shares = moved(&weather.grid, &old, &new)[0] * count as f64;
-            // Its own share, and at most as much again in tidying.
-            assert!(shares < 2.1, "{shares} shares moved on {count}");
+            // Where shares are small, a node of the calm runs two, and as many may be tidied.
+            assert!(shares < if count < 64 { 1.1 } else { 4.2 }, "{shares} shares on {count}");
             let figures = Figures::of(&new, &weather, &nodes);
             assert!(figures.work < 1.2 && figures.least_work > 0.6, "{count}: {figures:?}");
             old = new;
@@ -88,4 +91,29 @@ fn a_region_that_costs_more_than_predicted_is_shared_out_and_then_left_alone() {
         let (changes, work) = follow_measurements(count, |x| if x < 140 { 4.0 } else { 1.0 });
         assert!((1..=3).contains(&changes) && work < 1.2, "{changes} plans, then {work}");
     }
+}
+
+#[test]
+fn the_first_storm_on_small_shares_moves_only_the_state_of_the_nodes_that_it_takes() {
+    let [clear, storm] = [Shape::Nothing, Shape::Storm(0)].map(|s| Weather::stand_in(s, 5));
+    for nodes in [64, 400].map(nodes) {
+        let old = next(&clear, &nodes, None);
+        assert!(moved(&storm.grid, &old, &next(&storm, &nodes, Some(&old)))[0] < 0.6);
+    }
+}
+
+#[test]
+fn what_observations_were_measured_to_cost_is_remembered_in_the_next_cycle() {
+    let [today, tomorrow] = [0, 1].map(|steps| Weather::stand_in(Shape::Storm(steps), 6));
+    let cheap = |weather: Weather| Weather { weight: 0.25 * weather.weight, ..weather };
+    let (today, tomorrow, nodes) = (cheap(today), cheap(tomorrow), nodes(64));
+    let first = next(&today, &nodes, None);
+    let measure = |(a, cpu_s): (&Assignment, f64)| Measurement { block: a.block, cpu_s };
+    let costs_s = block_costs_s(&first, &today);
+    let measurements: &Vec<_> = &first.assignments.iter().zip(costs_s).map(measure).collect();
+    let problem = Problem { measurements, previous: Some(&first), ..today.problem(&nodes) };
+    let corrected = plan(&problem).expect("the first plan is far from even");
+    let second = next(&tomorrow, &nodes, Some(&corrected));
+    assert!(Figures::of(&second, &tomorrow, &nodes).work < 1.2);
+    assert!(moved(&today.grid, &corrected, &second)[0] < 0.1);
 }

@@ -86,6 +86,7 @@ impl Weather {
             reach: [2; 3],
             halo: [3; 3],
             divisible: true,
+            seed: 0,
             nodes,
             samples: &self.samples,
             measurements: &[],

@@ -27,8 +27,9 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
             .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: 1.0 })
             .collect::<Vec<_>>()
     };
-    let planned = move || (stratus_planner::plan(&definition.problem(&nodes)), definition);
-    let (plan, definition): (Option<Plan>, _) = cx.urgently(planned).await;
+    let planned =
+        move || (stratus_planner::plan(&definition.problem(&name, &nodes)), name, definition);
+    let (plan, name, definition): (Option<Plan>, _, _) = cx.urgently(planned).await;
     let plan = plan.expect("with no plan before, there is none to keep");
     log(cx, Command::Create { name, definition, plan }).await
 }

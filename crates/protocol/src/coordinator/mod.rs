@@ -7,6 +7,7 @@
 mod budget;
 mod course;
 mod flushes;
+mod mix;
 mod outlines;
 mod pace;
 mod planning;

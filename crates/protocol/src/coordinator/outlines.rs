@@ -107,6 +107,7 @@ pub(super) fn samples(outlines: &[(Arc<[Key]>, u64)]) -> Vec<Sample> {
         keys.iter().map(|&key| Sample { key, weight: *rows as f32 / keys.len() as f32 })
     });
     let mut samples: Vec<Sample> = weighed.collect();
-    samples.sort_unstable_by_key(|sample| sample.key);
+    // Each outline is in order already, and this sort merges such runs.
+    samples.sort_by_key(|sample| sample.key);
     samples
 }

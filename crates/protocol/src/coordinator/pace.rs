@@ -12,15 +12,15 @@ use std::time::Duration;
 
 use stratus_planner::NodeId;
 
+use super::mix::{discount, median};
 use crate::ledger::{Cause, Presence};
 use crate::message::Report;
 use crate::{Activity, Ledger, Time};
 
 /// Costs are compared over a few iterations, within these limits.
 const WINDOW: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(1)];
-/// An observation is taken to cost as much as this many cells. Every node gets much the same mix
-/// of the two, so the figure hardly matters.
-const CELLS_PER_OBSERVATION: u64 = 30;
+/// An observation is taken to cost as much as this many cells, until `mix` finds otherwise.
+const CELLS_PER_OBSERVATION: u64 = 6;
 /// A speed is the mean of this many windows at least and at most.
 const SAMPLES: [usize; 2] = [4, 12];
 /// It is believed if it differs from the old by this many standard errors, and by this share.
@@ -64,6 +64,8 @@ struct Effort {
     work: [f64; 3],
     /// And the time that a unit of it took.
     cost: [f64; 3],
+    /// The part of its processor's work that was observations.
+    mix: f64,
     /// False if it was also moving blocks or observations, which slows everything else.
     is_steady: bool,
 }
@@ -128,6 +130,9 @@ impl Pace {
         let active = ledger.runs.values().filter(|run| !run.open.is_empty());
         let is_settled = commits(ledger) >= self.disturbed_until.0 || now >= self.disturbed_until.1;
         if efforts.len() >= 3 && active.count() == 1 && is_settled {
+            for resource in 0..3 {
+                discount(efforts.iter_mut().map(|(_, e)| (e.mix, &mut e.cost[resource])));
+            }
             self.compare(&efforts);
         }
     }
@@ -220,6 +225,7 @@ impl Gait {
                 flush_s / flushed.max(1.0),
                 new.usage.link_s_per_byte.into(),
             ],
+            mix: 1.0 - since(|r| r.counters.cells) / cells.max(1.0),
             is_steady: cells > 0.0 && flushed > 0.0 && moved < received / 5.0,
         };
         self.mark = latest.clone();
@@ -229,10 +235,4 @@ impl Gait {
 
 fn commits(ledger: &Ledger) -> u64 {
     ledger.runs.values().map(|run| run.done).sum()
-}
-
-fn median(values: impl Iterator<Item = f64>) -> f64 {
-    let mut values: Vec<f64> = values.collect();
-    let middle = values.len().saturating_sub(1) / 2;
-    if values.is_empty() { 0.0 } else { *values.select_nth_unstable_by(middle, f64::total_cmp).1 }
 }

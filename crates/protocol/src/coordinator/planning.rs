@@ -165,14 +165,14 @@ impl Planning {
             idle_corrections,
             measurements: measurements.clone(),
         });
-        let definition = view.sim().definition.clone();
+        let (name, definition) = (view.sim().name.clone(), view.sim().definition.clone());
         let (result, ended) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
         let (task_result, task_ended) = (result.clone(), ended.clone());
         let task = view.cx.rt.spawn(async move {
             let outlines = coordinator.outlines.collect(&cx, &parcels).await;
             let job = move || {
                 let samples = samples(&outlines);
-                let afresh = Problem { samples: &samples, ..definition.problem(&nodes) };
+                let afresh = Problem { samples: &samples, ..definition.problem(&name, &nodes) };
                 let (measurements, previous) = (&*measurements, previous.as_deref());
                 let plan = stratus_planner::plan(&Problem { measurements, previous, ..afresh });
                 plan.or_else(|| (!may_keep).then(|| stratus_planner::plan(&afresh)).flatten())

@@ -106,14 +106,16 @@ impl Definition {
         RowFormat::new(self.grid, &self.model.observation)
     }
 
-    /// The planner's problem for `nodes`, with no observations and no plan before.
-    pub(crate) fn problem<'a>(&self, nodes: &'a [Capacity]) -> Problem<'a> {
+    /// The planner's problem for the simulation `name`, with no observations and no plan before.
+    pub(crate) fn problem<'a>(&self, name: &str, nodes: &'a [Capacity]) -> Problem<'a> {
+        let fold = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Problem {
             grid: self.grid,
             cell_bytes: self.model.state.bytes(),
             reach: self.model.reach.emit,
             halo: self.model.reach.halo(),
             divisible: !self.model.ordered,
+            seed: name.bytes().fold(0, fold),
             nodes,
             samples: &[],
             measurements: &[],
