@@ -25,7 +25,7 @@ from bench.users import Experiment, Users
 from stratus.synthetic import SyntheticStorm
 
 _NAME = "storm"
-_MOST_LOADERS = 16
+_MOST_LOADERS = 100
 
 
 @dataclass
@@ -100,6 +100,9 @@ class Day:
         self._crew.barrier()
         sim = self._site.cluster.open(_NAME)
         sim.wait(0, timeout_s=self._args.timeout_s)
+        if self._crew.leads:
+            # A first read imports xarray, which would starve this machine's node in mid-cycle.
+            check.read(sim.read(0), check.windows(self._storm, 0)["corner"])
         return sim
 
     def _cycle(self, cycle: int, scenario: Scenario) -> None:

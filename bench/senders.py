@@ -17,8 +17,10 @@ _LEAST_CLIENTS = 4
 # This makes 16 clients at full size.
 _MOST_ROWS_A_CLIENT = 18_750_000
 _SMALL_ROWS = 100
-# 40 senders, in enough processes that Python's own speed is not what gets measured.
-_SMALL_PROCESSES, _SMALL_THREADS = 10, 4
+# Each client has as many batches on their way as `Simulation.ingest` has by default.
+_IN_FLIGHT = 4
+# That makes 40 senders, in enough processes that Python's own speed is not what gets measured.
+_SMALL_PROCESSES = 10
 
 
 class Receipt(NamedTuple):
@@ -86,7 +88,7 @@ def _send(pipe, sim, storm, cycle, part, small) -> None:
         ack = sim.observe(tables[id], id=id)
         return Receipt(ack.first_iteration, sent_s, time.monotonic() - start)
 
-    with ThreadPoolExecutor(_SMALL_THREADS if small else 1) as pool:
+    with ThreadPoolExecutor(_IN_FLIGHT) as pool:
         answers = pool.map(observe, tables)
         receipts = [next(answers) for _ in range(len(tables) // 2)]
         pipe.send("half")

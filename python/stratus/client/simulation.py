@@ -268,7 +268,9 @@ class Simulation:
         pieces = self._transport.json("GET", f"{self._path}/pieces", kind="pieces")["pieces"]
         fitting = LOADING_BYTES * len(pieces) // (math.prod(self.shape) * dtype.itemsize)
         threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
-        pieces = [p for p in pieces if not p["loaded"] and p["index"] % count == index]
+        # Neighbouring pieces go to the same nodes, so clients that took turns would crowd those.
+        share = pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
+        pieces = [piece for piece in share if not piece["loaded"]]
 
         def send(piece: dict[str, Any]) -> None:
             box = tuple(map(slice, piece["low"], piece["high"]))
