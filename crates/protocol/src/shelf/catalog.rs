@@ -20,8 +20,10 @@ pub(crate) struct Catalog {
 #[derive(Clone)]
 pub(super) struct Entry {
     pub label: Label,
-    /// Kept while its copy may still be asked for.
+    /// Kept until it is flushed and is not awaited.
     pub payload: Option<Bytes>,
+    /// Whether its second holder has yet to ask for it.
+    awaited: bool,
     /// Tells this record from an earlier one of the same name that was lost.
     pub serial: u64,
     bytes: u64,
@@ -34,6 +36,10 @@ impl Entry {
     /// restart cannot hide the one that later records were coded against.
     pub fn disk_name(&self, name: Name) -> Vec<u8> {
         encode(&(name, self.label.history)).into()
+    }
+
+    fn shed_payload(&mut self) {
+        self.payload.take_if(|_| self.flushed && !self.awaited);
     }
 }
 
@@ -67,6 +73,14 @@ impl Catalog {
         self.entries.keys().copied()
     }
 
+    /// Says whether another node is yet to ask for a record, which then stays in memory.
+    pub fn set_awaited(&mut self, name: Name, awaited: bool) {
+        if let Some(entry) = self.entries.get_mut(&name) {
+            entry.awaited = awaited;
+            entry.shed_payload();
+        }
+    }
+
     pub(super) fn entry(&self, name: Name) -> Option<&Entry> {
         self.entries.get(&name)
     }
@@ -80,7 +94,8 @@ impl Catalog {
     fn insert(&mut self, cx: &Cx, name: Name, label: Label, bytes: u64) -> &mut Entry {
         self.last_serial += 1;
         cx.meter.count(|counters| counters.stored_bytes += bytes);
-        let entry = Entry { label, payload: None, serial: self.last_serial, bytes, flushed: false };
+        let serial = self.last_serial;
+        let entry = Entry { label, payload: None, awaited: false, serial, bytes, flushed: false };
         self.entries.entry(name).or_insert(entry)
     }
 
@@ -148,6 +163,7 @@ pub(crate) fn store(cx: &Cx, name: Name, label: Label, payload: Bytes) {
         let mut catalog = cx.shelf.catalog.borrow_mut();
         if let Some(entry) = catalog.entries.get_mut(&name).filter(|e| e.serial == serial) {
             entry.flushed = true;
+            entry.shed_payload();
             cx.shelf.notify(name);
         }
     });

@@ -40,6 +40,7 @@ pub(crate) async fn parcel(cx: &Cx, id: ParcelId, of: &Definition) -> Option<Arc
 /// A record for another disk, which has only `most_history` earlier iterations of it.
 pub(crate) async fn copy(cx: &Cx, name: Name, most_history: u8) -> Option<(Label, Bytes)> {
     let label = cx.shelf.catalog.borrow().label(name)?.clone();
+    let _served = OnDrop(|| cx.shelf.catalog.borrow_mut().set_awaited(name, false));
     match name {
         Name::Block(id) if label.history > most_history => {
             let (cells, definition) =

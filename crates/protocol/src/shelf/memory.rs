@@ -8,12 +8,14 @@ use stratus_codec::HISTORY;
 use stratus_grid::Cells;
 
 use super::SortedRows;
-use crate::{BlockId, Ledger, Name, Time};
+use crate::{BlockId, Iteration, Ledger, Name, Time};
 
 /// How long a value that no run needs stays after its last use. A reader takes a few requests to
 /// read a commit; a parcel is asked for by every node at the start of a cycle.
 const IDLE_CELLS: Duration = Duration::from_secs(2);
 const IDLE_PARCEL: Duration = Duration::from_secs(20);
+/// Memory for values that may be asked for again, on a node of ordinary size.
+const SPARE_BYTES: usize = 192 << 20;
 
 #[derive(Clone)]
 pub(super) enum Value {
@@ -29,6 +31,8 @@ pub(crate) struct Memory {
 enum Need {
     /// A run is using it.
     Now,
+    /// The next record would be smaller for it.
+    History(Iteration),
     /// The next run will start from it.
     Next,
     /// It may be asked for, for this long after its last use.
@@ -62,27 +66,28 @@ impl Memory {
         Some(value.clone())
     }
 
-    /// Keeps what runs are using, and up to `spare_bytes` of the rest, most recently used first.
-    pub(super) fn evict(&mut self, ledger: &Ledger, now: Time, spare_bytes: usize) {
-        let (mut spare, mut evicted) = (Vec::new(), Vec::new());
+    /// Keeps what runs are using; then their history, newest first, while both fit in half of the
+    /// node's `memory_bytes`; and some of the rest, most recently used first.
+    pub(super) fn evict(&mut self, ledger: &Ledger, now: Time, memory_bytes: usize) {
+        let (mut history, mut spare, mut evicted) = (Vec::new(), Vec::new(), Vec::new());
+        let mut working_room = memory_bytes / 2;
         for (&name, (value, used)) in &self.values {
             let bytes = match value {
                 Value::Cells(cells) => cells.bytes().len(),
+                // Evicting it would free nothing, and the next question would load a second one.
+                Value::Parcel(rows) if Arc::strong_count(rows) > 1 => continue,
                 Value::Parcel(rows) => rows.bytes(),
             };
             match self.need(ledger, name) {
-                Need::Now => {}
+                Need::Now => working_room = working_room.saturating_sub(bytes),
+                Need::History(iteration) => history.push((iteration, name, bytes)),
                 Need::Next => spare.push((*used, name, bytes)),
                 Need::Perhaps(idle) if now < *used + idle => spare.push((*used, name, bytes)),
                 Need::Perhaps(_) | Need::Never => evicted.push(name),
             }
         }
-        spare.sort_unstable();
-        let mut total = 0;
-        for (_, name, bytes) in spare.into_iter().rev() {
-            total += bytes;
-            evicted.extend((total > spare_bytes).then_some(name));
-        }
+        let spare_room = (memory_bytes / 16).max(SPARE_BYTES).min(memory_bytes / 4);
+        evicted.extend(overflow(history, working_room).chain(overflow(spare, spare_room)));
         evicted.iter().for_each(|name| drop(self.values.remove(name)));
     }
 
@@ -103,10 +108,24 @@ impl Memory {
                 && last_user.iteration > run.done
                 && !self.values.contains_key(&Name::Block(last_user));
             let is_own = run.sim == id.sim && id.iteration <= run.opened();
-            if starts_here || is_own && (id.iteration > run.done || is_history) {
+            if starts_here || is_own && id.iteration > run.done {
                 return Need::Now;
             }
+            need = if is_own && is_history { Need::History(id.iteration) } else { need };
         }
         need
     }
+}
+
+/// The values that do not fit in `room`, if those of the highest merit go in first.
+fn overflow<Merit: Ord>(
+    mut values: Vec<(Merit, Name, usize)>,
+    room: usize,
+) -> impl Iterator<Item = Name> {
+    values.sort_unstable();
+    let mut total = 0;
+    values.into_iter().rev().filter_map(move |(_, name, bytes)| {
+        total += bytes;
+        (total > room).then_some(name)
+    })
 }

@@ -24,8 +24,6 @@ use crate::message::Share;
 use crate::runtime::Signal;
 use crate::{BlockId, Name};
 
-/// Memory for values that may be asked for again, on a node of ordinary size.
-const SPARE_BYTES: usize = 192 << 20;
 /// The least and the most time between tries of a disk that has failed.
 const PROBE_PAUSE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 
@@ -64,9 +62,8 @@ pub(crate) async fn tidy(cx: &Cx) {
     loop {
         let changed = cx.changed.next();
         release_unwanted(cx, true);
-        let memory = cx.config.memory_bytes as usize;
-        let spare_bytes = (memory / 16).max(SPARE_BYTES).min(memory / 4);
-        cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), spare_bytes);
+        let memory_bytes = cx.config.memory_bytes as usize;
+        cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), memory_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
         cx.shelf.attempts.borrow_mut().retain(|(id, _), _| is_open(id));
         cx.shelf.signals.borrow_mut().retain(|_, signal| signal.is_awaited());

@@ -173,6 +173,7 @@ impl Stage {
         cx.shelf.attempts.borrow_mut().remove(&(id, Share::ALL));
         cx.shelf.memory.borrow_mut().put_cells(id, cells, cx.rt.now());
         shelf::store(cx, Name::Block(id), label, payload);
+        cx.shelf.catalog.borrow_mut().set_awaited(Name::Block(id), true);
         Ok(())
     }
 
