@@ -15,6 +15,7 @@ use crate::compute::Compute;
 use crate::disk::{Disk, SCRUB_EVERY};
 use crate::handle::{Client, Handle, View};
 use crate::inbox::Mail;
+use crate::occupancy::Occupancy;
 use crate::peers::Peers;
 use crate::seeds::Seeds;
 use crate::voting::{self, Chamber};
@@ -42,12 +43,14 @@ pub struct Driver {
     clients: HashMap<Ticket, Client>,
     started: Instant,
     scrub_at: Instant,
+    occupancy: Occupancy,
 }
 
 impl Driver {
     pub(crate) fn new(node: Node, parts: Parts) -> Self {
         let started = Instant::now();
-        Self { node, parts, clients: HashMap::new(), started, scrub_at: started + SCRUB_EVERY }
+        let (scrub_at, occupancy) = (started + SCRUB_EVERY, Occupancy::new());
+        Self { node, parts, clients: HashMap::new(), started, scrub_at, occupancy }
     }
 
     /// Runs until the node has been drained, or else says why it cannot go on.
@@ -129,6 +132,9 @@ impl Driver {
         if now >= self.scrub_at {
             self.scrub_at = now + SCRUB_EVERY;
             self.parts.disk.scrub();
+        }
+        if let Some(total) = self.occupancy.look(now) {
+            self.node.handle(Event::Occupied(total));
         }
         let mut outcome = None;
         for effect in self.node.advance(now - self.started) {

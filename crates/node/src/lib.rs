@@ -21,6 +21,7 @@ mod driver;
 mod handle;
 mod inbox;
 mod machine;
+mod occupancy;
 mod peers;
 mod pool;
 mod seeds;

@@ -85,6 +85,8 @@ pub enum Event {
     Deposed,
     /// Who leads, as far as this voter knows.
     LeaderIs(Option<SocketAddr>),
+    /// How long the thread that drives this node has run, or waited for a core, since it began.
+    Occupied(Duration),
     /// The operator wants this node to hand over its work and stop.
     Drain,
 }

@@ -45,8 +45,8 @@ pub(crate) struct Meter {
     pub awaited_copies: Gauge,
     pub steps: Gauge,
     pub writes: Gauge,
-    /// The time and the bytes of other work than steps, at the last sample.
-    chores: Cell<(f64, u64)>,
+    /// How long this node's thread has run or waited for a core.
+    pub occupied: Cell<Duration>,
     asking: RefCell<BTreeMap<NodeId, usize>>,
     /// Seconds and bytes of recent answers, by peer.
     transfers: RefCell<BTreeMap<NodeId, (f32, f32)>>,
@@ -109,14 +109,8 @@ impl Meter {
 
     /// Notes how late a timer was, and says whether that is suspicious.
     pub fn lagged(&self, lag: Duration) -> bool {
-        // Sorting and moving data keep this thread itself busy, and that too makes timers late.
-        let Counters { other_s, observation_bytes, migrated_bytes, .. } = *self.counters.borrow();
-        let chores = (other_s, observation_bytes + migrated_bytes);
-        let lag_s = lag.as_secs_f32().min(LONGEST_LAG_S);
-        if self.chores.replace(chores) == chores || lag_s < LONGEST_LAG_S / 3.0 {
-            let mut usage = self.usage.borrow_mut();
-            usage.lag_s += (lag_s - usage.lag_s) / 8.0;
-        }
+        let (mut usage, lag_s) = (self.usage.borrow_mut(), lag.as_secs_f32().min(LONGEST_LAG_S));
+        usage.lag_s += (lag_s - usage.lag_s) / 8.0;
         lag_s >= LONGEST_LAG_S / 3.0
     }
 

@@ -109,6 +109,7 @@ impl Node {
             Event::Seats(seats) => coordinator.into_iter().for_each(|c| c.seated(seats.clone())),
             Event::Deposed => Coordinator::leave_office(&cx),
             Event::LeaderIs(leader) => cx.leadership.elected(leader),
+            Event::Occupied(total) => cx.meter.occupied.set(total),
             Event::Drain => self.cx.rt.detach(member::start_draining(cx)),
         }
     }

@@ -88,9 +88,11 @@ pub(super) async fn feel_pulse(cx: &Cx) {
     let mut suspicious = false;
     loop {
         let pause = if suspicious { PULSE_RECHECK } else { PULSE };
-        let due = cx.rt.now() + pause;
+        let (due, before) = (cx.rt.now() + pause, cx.meter.occupied.get());
         cx.rt.sleep(pause).await;
-        suspicious = cx.meter.lagged(cx.rt.now() - due);
+        // A node that is merely busy is late too, and taking its work would make others busier.
+        let excused = cx.meter.occupied.get().saturating_sub(before);
+        suspicious = cx.meter.lagged((cx.rt.now() - due).saturating_sub(excused));
     }
 }
 
