@@ -4,8 +4,10 @@
 //! take over a typical node's share, compared with what holds up a typical node? So a node that
 //! has shed work is still known to be slow, and a slow disk that nobody waits for is left alone.
 //!
-//! A new speed moves blocks, so it is believed only where noise cannot explain it. A collapse is
-//! believed at once, and has the node's open work taken over.
+//! A new speed moves blocks, so it is believed only where noise cannot explain it, and all are
+//! revised together. A node that is given too much holds up everybody, while one that is given too
+//! little wastes only itself: so speeds fall readily and rise slowly. A collapse is believed at
+//! once, and has the node's open work taken over.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,7 +19,8 @@ use crate::ledger::{Cause, Presence};
 use crate::message::Report;
 use crate::{Activity, Ledger, Time};
 
-/// Costs are compared over a few iterations, within these limits.
+/// Costs are compared over a few iterations, within these limits; but never over less than one,
+/// whose phases cost differently.
 const WINDOW: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(1)];
 /// An observation is taken to cost as much as this many cells, until `mix` finds otherwise.
 const CELLS_PER_OBSERVATION: u64 = 6;
@@ -25,10 +28,15 @@ const CELLS_PER_OBSERVATION: u64 = 6;
 const SAMPLES: [usize; 2] = [4, 12];
 /// It is believed if it differs from the old by this many standard errors, and by this share.
 const STANDARD_ERRORS: f64 = 4.0;
-const LEAST_CHANGE: f64 = 0.15;
+const LEAST_CHANGE: f64 = 0.3;
+/// A change by less than this factor can wait: a rise until it has lasted for this many samples,
+/// and any until this many commits after the last revision.
+const PRESSING: f64 = 2.0;
+const LASTING_SAMPLES: u32 = 40;
+const REVISION_GAP: u64 = 10;
 const SPEEDS: [f64; 2] = [0.05, 1.5];
 /// A node has collapsed if it runs below this share of its speed for two windows.
-const COLLAPSE: f64 = 0.3;
+const COLLAPSE: f64 = 0.2;
 /// A takeover slows the nodes that take over and those that feed them. To judge them meanwhile
 /// would lead to further takeovers, so the cluster gets this long to settle.
 const SETTLING: (u64, Duration) = (6, Duration::from_secs(30));
@@ -41,6 +49,8 @@ pub(super) struct Pace {
     next_review: Time,
     /// No costs are compared until the runs have reached this sum of commits, or this time.
     disturbed_until: (u64, Time),
+    /// The sum of commits at the last revision that changed a speed.
+    revised: Option<u64>,
     nodes: BTreeMap<NodeId, Gait>,
 }
 
@@ -51,6 +61,8 @@ struct Gait {
     speed: f64,
     /// The logarithms of its speeds in recent steady windows.
     samples: VecDeque<f64>,
+    /// For how many samples in a row their mean has been above its speed.
+    faster_for: u32,
     /// Its speed in the last window, if that was a collapse.
     suspicion: Option<f64>,
     collapsed: bool,
@@ -124,7 +136,7 @@ impl Pace {
             efforts.extend(effort.filter(|_| !gait.stutters).map(|effort| (node, effort)));
         }
         if is_due {
-            self.next_review = now + (iteration * 3).clamp(WINDOW[0], WINDOW[1]);
+            self.next_review = now + (iteration * 3).clamp(WINDOW[0], WINDOW[1]).max(iteration);
         }
         // The steps of different models cannot be compared.
         let active = ledger.runs.values().filter(|run| !run.open.is_empty());
@@ -134,6 +146,23 @@ impl Pace {
                 discount(efforts.iter_mut().map(|(_, e)| (e.mix, &mut e.cost[resource])));
             }
             self.compare(&efforts);
+            self.revise(commits(ledger));
+        }
+    }
+
+    fn revise(&mut self, commits: u64) {
+        let noise = median(self.nodes.values().filter_map(|gait| Some(gait.estimate()?.1)));
+        let is_pressing =
+            |gait: &Gait| gait.revision(noise).is_some_and(|new| is_far(new, gait.speed));
+        let is_soon = self.revised.is_some_and(|last| commits.abs_diff(last) < REVISION_GAP);
+        if is_soon && !self.nodes.values().any(is_pressing) {
+            return;
+        }
+        for (node, gait) in &mut self.nodes {
+            if let Some(speed) = gait.revision(noise) {
+                tracing::info!(node = node.0, was = gait.speed, speed, "a new speed");
+                (gait.speed, gait.faster_for, self.revised) = (speed, 0, Some(commits));
+            }
         }
     }
 
@@ -143,7 +172,6 @@ impl Pace {
         };
         let (work, cost) = (typical(|effort| effort.work), typical(|effort| effort.cost));
         let busy = |cost: [f64; 3]| (0..3).map(|r| work[r] * cost[r]).fold(0.0, f64::max);
-        let noise = median(self.nodes.values().filter_map(|gait| Some(gait.estimate()?.1)));
         let speed = |effort: &Effort| {
             let (own, usual) = (busy(effort.cost), busy(cost));
             // Whatever leaves a node idle half of the time is not what the others are waiting for.
@@ -157,9 +185,7 @@ impl Pace {
             return self.nodes.values_mut().for_each(|gait| gait.suspicion = None);
         }
         for (node, effort) in efforts {
-            self.nodes
-                .entry(*node)
-                .and_modify(|gait| gait.learn(speed(effort), effort.is_steady, noise));
+            self.nodes.entry(*node).and_modify(|gait| gait.learn(speed(effort), effort.is_steady));
         }
     }
 }
@@ -170,6 +196,7 @@ impl Gait {
             mark: mark.clone(),
             speed: 1.0,
             samples: VecDeque::new(),
+            faster_for: 0,
             suspicion: None,
             collapsed: false,
             stutters: false,
@@ -177,20 +204,27 @@ impl Gait {
         }
     }
 
-    fn learn(&mut self, speed: f64, is_steady: bool, noise: f64) {
-        let is_collapse = speed < self.speed * if is_steady { COLLAPSE } else { COLLAPSE / 2.0 };
+    fn learn(&mut self, speed: f64, is_steady: bool) {
+        let is_collapse = speed < self.speed * if is_steady { COLLAPSE } else { COLLAPSE * 0.75 };
         let earlier = std::mem::replace(&mut self.suspicion, is_collapse.then_some(speed));
         if let Some(earlier) = earlier.filter(|_| is_collapse) {
             *self = Gait { speed: speed.max(earlier), collapsed: true, ..Gait::new(&self.mark) };
         } else if is_steady && !is_collapse {
             self.samples.push_back(speed.ln());
             self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
+            let is_faster = self.estimate().is_some_and(|(mean, _)| mean > self.speed.ln());
+            self.faster_for = if is_faster { self.faster_for + 1 } else { 0 };
         }
-        let Some((mean, _)) = self.estimate() else { return };
-        let error = noise / (self.samples.len() as f64).sqrt();
-        if (mean - self.speed.ln()).abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error) {
-            self.speed = if mean.abs() < LEAST_CHANGE { 1.0 } else { mean.exp() };
-        }
+    }
+
+    /// Its speed, if that has changed beyond doubt. `noise` is the usual deviation of a sample.
+    fn revision(&self, noise: f64) -> Option<f64> {
+        let (mean, _) = self.estimate()?;
+        let (change, error) = (mean - self.speed.ln(), noise / (self.samples.len() as f64).sqrt());
+        let is_clear = change.abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error);
+        let is_timely =
+            change < 0.0 || is_far(mean.exp(), self.speed) || self.faster_for >= LASTING_SAMPLES;
+        (is_clear && is_timely).then(|| if mean.abs() < LEAST_CHANGE { 1.0 } else { mean.exp() })
     }
 
     /// The mean and the standard deviation of its samples, if there are enough.
@@ -231,6 +265,10 @@ impl Gait {
         self.mark = latest.clone();
         (is_working || cells > 0.0).then_some(effort)
     }
+}
+
+fn is_far(speed: f64, other: f64) -> bool {
+    speed.max(other) > speed.min(other) * PRESSING
 }
 
 fn commits(ledger: &Ledger) -> u64 {

@@ -73,6 +73,8 @@ impl Track {
         }
         let Some(plan) = self.planning.review(view, done) else { return };
         if run.plan.as_ref().is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
+            let blocks = plan.assignments.len();
+            tracing::info!(sim = view.sim().name, from = run.opened() + 1, blocks, "a new plan");
             decisions.push(Decision::Plan(id, plan));
         }
         if run.open.iter().skip((done - run.done) as usize).any(|open| !open.is_staffed()) {
