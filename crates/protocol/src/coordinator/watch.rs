@@ -8,17 +8,12 @@ use stratus_planner::NodeId;
 
 use super::flushes::Flushes;
 use super::pace::Pace;
+use super::patience::{self, Patience};
+use super::quarrels::{self, Quarrel};
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::message::Report;
 use crate::{Ledger, Time};
 
-/// A takeover costs about an iteration, so a report may be overdue by that long, within these
-/// limits, and by a multiple of what is now usual on top.
-const LEAST_GRACE: Duration = Duration::from_millis(300);
-const MOST_GRACE: Duration = Duration::from_secs(5);
-const GRACE_IN_USUAL_DELAYS: u32 = 3;
-/// This many nodes, or a twentieth of a larger cluster, are unlikely to fall silent together.
-const LEAST_CROWD: usize = 12;
 /// Time for every node to find a new leader.
 const FIRST_GRACE: Duration = Duration::from_millis(700);
 const FIRST_GRACE_PER_MEMBER: Duration = Duration::from_millis(3);
@@ -40,9 +35,7 @@ pub(super) struct Watch {
     since: Time,
     last_look: Time,
     nodes: BTreeMap<NodeId, Watched>,
-    /// How late reports have been in the present second, and the usual delay from earlier ones.
-    delays: Vec<Duration>,
-    usual_delay: (Duration, Time),
+    patience: Patience,
     /// The usual time of an iteration, when one was last under way.
     iteration: Duration,
     pace: Pace,
@@ -65,14 +58,13 @@ pub(super) struct Watched {
 
 impl Watch {
     pub fn new(own: SocketAddr, now: Time) -> Watch {
-        let (nodes, delays, pace, flushes) = Default::default();
+        let (nodes, patience, pace, flushes) = Default::default();
         Watch {
             own,
             since: now,
             last_look: now,
             nodes,
-            delays,
-            usual_delay: (Duration::ZERO, now),
+            patience,
             iteration: Duration::from_secs(1),
             pace,
             flushes,
@@ -83,7 +75,7 @@ impl Watch {
         self.flushes.heard(&report, now);
         let watched = self.nodes.entry(report.from.0).or_insert_with(|| Watched::new(now));
         if watched.report.as_ref().is_some_and(|(old, _)| old.from == report.from) {
-            self.delays.push(now.saturating_sub(watched.due));
+            self.patience.heard(report.from.0, now.saturating_sub(watched.due), now);
         }
         watched.due = now + report.next_in;
         watched.vanished = false;
@@ -187,30 +179,17 @@ impl Watch {
                 .take_if(|(cause, _)| *cause == Cause::Slow && self.pace.stutters(member.id));
         }
         self.nodes.retain(|&node, _| ledger.member(node).is_alive());
-        if now >= self.usual_delay.1 + Duration::from_secs(1) {
-            // A high quantile, but one that a few slow nodes cannot set.
-            self.delays.sort_unstable();
-            let high = self.delays.get(self.delays.len() * 9 / 10).copied().unwrap_or_default();
-            self.usual_delay = (high.max(self.usual_delay.0 * 3 / 4), now);
-            self.delays.clear();
-        }
+        self.patience.review(now);
     }
 
     fn grace(&self) -> Duration {
-        (self.iteration.max(LEAST_GRACE) + self.usual_delay.0 * GRACE_IN_USUAL_DELAYS)
-            .min(MOST_GRACE)
+        self.patience.grace(self.iteration)
     }
 
-    /// By how much a whole crowd of working nodes is overdue. Machines fail a few at a time, so
-    /// their reports are more likely queued here; if not, they are found down a little later.
     fn backlog(&self, ledger: &Ledger, now: Time) -> Duration {
         let working = self.nodes.iter().filter(|(node, _)| ledger.member(**node).works());
-        let mut overdue: Vec<_> = working.filter_map(|(_, w)| now.checked_sub(w.due)).collect();
-        let crowd = LEAST_CROWD.max(self.nodes.len() / 20);
-        overdue
-            .len()
-            .checked_sub(crowd)
-            .map_or(Duration::ZERO, |at| *overdue.select_nth_unstable(at).1)
+        let overdue = working.filter_map(|(_, watched)| now.checked_sub(watched.due));
+        patience::backlog(overdue.collect(), self.nodes.len())
     }
 
     fn verdict(&self, ledger: &Ledger, member: &Member, backlog: Duration, now: Time) -> Presence {
@@ -233,9 +212,8 @@ impl Watch {
         }
     }
 
-    /// Of the working nodes that cannot reach each other, the one with the most such quarrels.
     fn most_cut_off(&self, ledger: &Ledger, now: Time) -> Option<NodeId> {
-        let mut quarrels = BTreeMap::<NodeId, usize>::new();
+        let mut quarrels = Vec::new();
         for (report, at) in self.reports() {
             for &(other, lasted) in &report.unreachable {
                 // A node that had stopped or restarted meanwhile was not cut off.
@@ -251,12 +229,11 @@ impl Watch {
                     })
                 };
                 if was_up(other) && was_up(report.from.0) {
-                    *quarrels.entry(other).or_default() += 1;
-                    *quarrels.entry(report.from.0).or_default() += 1;
+                    quarrels.push(Quarrel { between: [report.from.0, other], lasted });
                 }
             }
         }
-        quarrels.into_iter().max_by_key(|&(node, count)| (count, node)).map(|(node, _)| node)
+        quarrels::culprit(quarrels, self.nodes.len())
     }
 }
 

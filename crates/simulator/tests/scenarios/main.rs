@@ -7,3 +7,4 @@ mod faults;
 mod rules;
 mod scene;
 mod sharing;
+mod stragglers;

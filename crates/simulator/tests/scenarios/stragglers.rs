@@ -1,0 +1,64 @@
+//! Nodes that are slow, or stop for a moment, and what the leader makes of them.
+
+use stratus_protocol::ledger::{Cause, Presence};
+use stratus_simulator::HostId;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+/// Stops a host most of the time, until it is found slow. The period is not round, or the
+/// simulated voters would find it stopped at every look.
+fn stutter_until_slow(scene: &mut Scene, host: HostId) {
+    for _ in 0..100 {
+        scene.world.set_paused(host, true);
+        scene.world.pass(SECOND * 48 / 1000);
+        scene.world.set_paused(host, false);
+        scene.world.pass(SECOND * 15 / 1000);
+        if scene.member(host).presence == Presence::Late(Cause::Slow) {
+            return;
+        }
+    }
+    panic!("it was never found slow");
+}
+
+#[test]
+fn a_node_that_is_mostly_stopped_is_found_without_work_and_taken_back_afterwards() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        stutter_until_slow(&mut scene, host);
+        scene.world.until("all work", |it| it.ledger().machines(|member| member.works()) == 5);
+    });
+}
+
+#[test]
+fn a_slow_leader_of_many_sheds_its_work_at_once_and_its_office_only_later() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 25, |_| {});
+        scene.world.pass(5 * SECOND);
+        let leader = scene.world.leader().unwrap();
+        stutter_until_slow(&mut scene, leader);
+        // A verdict takes longer than this to wear off, and a hand-over much less.
+        scene.world.pass(SECOND / 2);
+        assert_eq!(scene.member(leader).presence, Presence::Late(Cause::Slow));
+        assert_eq!(scene.world.leader(), Some(leader));
+        scene.world.until("it hands over", |it| it.leader().is_some_and(|heir| heir != leader));
+    });
+}
+
+#[test]
+fn pauses_that_keep_ending_by_themselves_are_waited_out() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 12, |_| {});
+        let voters = scene.world.ledger().voters.clone();
+        let mut hosts = scene.world.hosts();
+        hosts.retain(|host| !voters.contains(&host.address()));
+        for &host in &hosts {
+            scene.world.set_paused(host, true);
+            scene.world.pass(2 * SECOND);
+            scene.world.set_paused(host, false);
+            scene.world.pass(SECOND);
+        }
+        let were_late = hosts.iter().map(|&host| scene.member(host).times_late > 0);
+        assert_eq!(were_late.collect::<Vec<_>>(), [true, true, false, false, false, false, false]);
+    });
+}
