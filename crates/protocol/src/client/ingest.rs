@@ -209,7 +209,9 @@ fn homes(ledger: &Ledger, me: NodeId, parcel: ParcelId, bytes: usize) -> Vec<Nod
         (all + parcel.holders.len(), mine + usize::from(parcel.holders.contains(&me)))
     });
     if mine <= 1 + all * 3 / 2 / nodes.len() {
-        nodes.sort_by_key(|&node| node != me);
+        // The other copies follow in the ring, so that every third node has one of each parcel.
+        let own_place = nodes.iter().position(|&node| node == me).unwrap_or(0);
+        nodes.rotate_left(own_place);
     }
     nodes
 }

@@ -23,6 +23,9 @@ use crate::{Iteration, Ledger, Name, ParcelId, RunId, SimId};
 
 /// Rows outlive their last use by this many iterations, since a late node soon has its blocks back.
 const GRACE_ITERATIONS: u64 = 8;
+const MANY_MEMBERS: usize = 64;
+/// Three times as many large parcels still fit in a node's spare memory.
+const FEW_PARCELS_EACH: usize = 5;
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -46,6 +49,9 @@ struct Collection {
     areas: Vec<Area>,
     /// The likely size of these areas' part of a parcel, for each of its rows.
     bytes_per_row: f64,
+    /// Asking only one holder of each parcel spares the others from reading it; but in a large
+    /// cluster links cost more, and with few parcels that holder is swamped.
+    uses_every_copy: bool,
     runs: RefCell<Vec<Vec<Bytes>>>,
 }
 
@@ -72,12 +78,15 @@ impl Observations {
                 continue;
             }
             let format = stage.definition.row_format();
+            let members = ledger.members.len();
             let collection = Collection {
                 cx: stage.cx.clone(),
                 sim: sim.id,
                 first,
                 bytes_per_row: format.row_bytes() as f64 * missing.len() as f64
                     / stage.plan.assignments.len() as f64,
+                uses_every_copy: portions.len() * 3 < members
+                    || members > MANY_MEMBERS && portions.len() <= members * FEW_PARCELS_EACH,
                 runs: vec![Vec::new(); missing.len()].into(),
                 areas: missing.clone(),
             };
@@ -134,11 +143,10 @@ impl Errand for Collection {
 
     fn sources(&self, ledger: &Ledger, &parcel: &ParcelId) -> Holders {
         let mut holders = ledger.holders(Name::Parcel(parcel));
-        // With many parcels, one holder of each spreads the load and only one has to read it.
-        if let Some((me, _)) =
-            self.cx.me.get().filter(|_| ledger.parcels.len() * 3 < ledger.members.len())
-        {
-            let turn = me.0 as usize % holders.len().max(1);
+        if let Some((me, _)) = self.cx.me.get().filter(|_| self.uses_every_copy) {
+            // Holders are neighbours in the ring, so a node needs links to only a third of them.
+            let alike = holders.iter().position(|holder| holder.0 % 3 == me.0 % 3);
+            let turn = alike.unwrap_or(me.0 as usize % holders.len().max(1));
             holders.rotate_left(turn);
         }
         holders
