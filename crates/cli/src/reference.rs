@@ -8,8 +8,8 @@ use std::io::{self, BufRead, Read, Write};
 use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Cells, Digest, Grid, Origin};
-use stratus_kernel::{Input, Model};
+use stratus_grid::{Cells, Digest, Grid, RowFormat};
+use stratus_kernel::{Input, Model, Observations};
 
 #[derive(Deserialize)]
 struct Job {
@@ -43,9 +43,11 @@ pub fn run() -> anyhow::Result<()> {
     let Job { model, grid, start, until, batches } = serde_json::from_str(&line)?;
     let region = grid.whole();
     let mut cells = Cells::new(region, take(&mut input, region.volume() * model.state.bytes())?);
-    let row_bytes = Origin::BYTES + model.observation.bytes();
-    let rows = batches.iter().map(|batch| take(&mut input, batch.rows * row_bytes));
-    let rows = rows.collect::<anyhow::Result<Vec<Bytes>>>()?;
+    let format = RowFormat::new(grid, &model.observation);
+    let rows = batches.iter().map(|batch| {
+        Ok(Observations::sort(format, &[take(&mut input, batch.rows * format.row_bytes())?]))
+    });
+    let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
 
     let kernel = match stratus_kernel::load(&model) {
         Ok(kernel) => kernel,

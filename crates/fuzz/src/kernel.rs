@@ -3,8 +3,8 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use stratus_grid::{Cells, Grid, Origin};
-use stratus_kernel::{Input, Model, load};
+use stratus_grid::{Cells, Grid, Origin, RowFormat};
+use stratus_kernel::{Input, Model, Observations, load};
 
 static SPECIMEN: LazyLock<Model> = LazyLock::new(|| {
     let json = include_str!("../../kernel/tests/specimens/mixed.json");
@@ -30,7 +30,9 @@ fn try_out(model: &Model) {
     let (region, cell_bytes) = (grid.whole(), model.state.bytes());
     let state = &[Cells::new(region, vec![0; region.volume() * cell_bytes])];
     let row = [&Origin::new(0, 0).to_bytes()[..], &vec![0; model.observation.bytes()]].concat();
-    let input = Input { grid, region, iteration: 1, state, observations: &[row.into()] };
+    let observations =
+        &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row.into()])];
+    let input = Input { grid, region, iteration: 1, state, observations };
     let shards = if model.ordered { None } else { kernel.totals(&input).ok() };
     let Ok(outcome) = kernel.step(&input, shards.as_slice()) else { return };
     assert_eq!((outcome.cells.region(), outcome.cells.cell_bytes()), (region, cell_bytes));

@@ -8,13 +8,10 @@
 
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
-use stratus_grid::{Cells, Grid, Origin, Region};
-use stratus_kernel::{Input, Kernel, Model};
+use stratus_grid::{Cells, Grid, Origin, Region, RowFormat};
+use stratus_kernel::{Input, Kernel, Model, Observations};
 
-/// As many as the main job has batches in a cycle.
-const RUNS: usize = 12;
 /// Observations to a cell in the main job.
 const IN_THE_STORM: f64 = 6.0;
 const IN_THE_CALM: f64 = 0.03;
@@ -62,8 +59,8 @@ fn fastest_step_ns(
         .flat_map(|_| (20.0 * random()).to_le_bytes());
     let state = &[Cells::new(grid.whole(), Vec::from_iter(values))];
     let near = grid.surroundings(&region, [2; 3])[0];
-    let count = (density * grid.whole().volume() as f64) as usize / RUNS;
-    let observations = &[(); RUNS].map(|()| run(model, grid, near, count, &mut random));
+    let count = (density * grid.whole().volume() as f64) as usize;
+    let observations = &[scatter(model, grid, near, count, &mut random)];
 
     let (input, started) =
         (Input { grid, region, iteration: 1, state, observations }, Instant::now());
@@ -80,14 +77,14 @@ fn processor_time() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-/// Those of `count` uniform observations that lie in `near`, in key order.
-fn run(
+/// Those of `count` uniform observations that lie in `near`.
+fn scatter(
     model: &Model,
     grid: &Grid,
     near: Region,
     count: usize,
     random: &mut impl FnMut() -> f32,
-) -> Bytes {
+) -> Observations {
     let mut rows = Vec::new();
     for _ in 0..count {
         let place = grid.shape().map(|cells| random() * (cells - 1) as f32);
@@ -96,9 +93,8 @@ fn run(
         let fields = fields.take(model.observation.0.len());
         let row = Origin::new(0, 0).to_bytes().into_iter().chain(fields.flat_map(f32::to_le_bytes));
         if near.contains(cell) {
-            rows.push((grid.key(cell), Vec::from_iter(row)));
+            rows.extend(row);
         }
     }
-    rows.sort();
-    rows.into_iter().flat_map(|(_, row)| row).collect()
+    Observations::sort(RowFormat::new(*grid, &model.observation), &[rows.into()])
 }

@@ -4,10 +4,9 @@ use std::collections::HashSet;
 
 use stratus_grid::Schema;
 
+use crate::model::MOST_REACH;
 use crate::{Failure, Fold, Model};
 
-/// The longest reach along one axis, in cells.
-pub(crate) const MOST_REACH: u32 = 128;
 const MOST_FIELDS: usize = 256;
 const MOST_NAME_BYTES: usize = 64;
 const MOST_MODULE_BYTES: usize = 8 << 20;

@@ -8,12 +8,19 @@
 
 mod check;
 mod model;
+mod observations;
 mod step;
 #[cfg(feature = "wasm")]
 mod wasm;
 
 pub use check::check;
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
+pub use observations::Observations;
 pub use step::{Failure, Input, Kernel, Outcome, Totals};
+
+/// Checks a model and compiles it for this processor, which takes some tens of milliseconds.
 #[cfg(feature = "wasm")]
-pub use wasm::load;
+pub fn load(model: &Model) -> Result<std::sync::Arc<dyn Kernel>, Failure> {
+    check(model)?;
+    Ok(std::sync::Arc::new(wasm::WasmKernel::new(model)?))
+}

@@ -4,6 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cells, Grid, Region};
 
+use crate::Observations;
+
 /// What a step starts from.
 #[derive(Clone, Copy, Debug)]
 pub struct Input<'a> {
@@ -16,10 +18,10 @@ pub struct Input<'a> {
     /// The state of the iteration before. The parts cover every cell within the model's halo of
     /// the region. They may overlap, and may extend further.
     pub state: &'a [Cells],
-    /// Runs of rows: each observation whose nearest cell is within the model's emit reach of the
-    /// region, once. Their order does not matter, even to an ordered model, and rows from further
-    /// away are ignored.
-    pub observations: &'a [Bytes],
+    /// Between them, each observation whose nearest cell is within the model's emit reach of the
+    /// region, once. How they are divided does not matter, even to an ordered model, and rows from
+    /// further away are ignored.
+    pub observations: &'a [Observations],
 }
 
 /// What a step ends with.

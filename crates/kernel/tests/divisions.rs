@@ -4,10 +4,9 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use proptest::prelude::*;
 use stratus_grid::{Block, Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
-use stratus_kernel::{Failure, Input, Kernel, Model, Outcome, load};
+use stratus_kernel::{Failure, Input, Kernel, Model, Observations, Outcome, load};
 
 struct Specimen {
     model: Model,
@@ -93,7 +92,9 @@ impl Specimen {
 
     fn whole(&self, case: &Case) -> Result<Outcome, Failure> {
         let (state, rows) = (case.state(&self.model), case.rows(&self.model).concat());
-        let (grid, state, observations) = (&case.grid, &[state], &[rows.into()]);
+        let rows =
+            Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
+        let (grid, state, observations) = (&case.grid, &[state], &[rows]);
         self.kernel
             .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
     }
@@ -110,7 +111,7 @@ impl Specimen {
             let cell = format.nearest(&row[Origin::BYTES..]).expect("it is on the grid");
             if near.iter().any(|part| part.contains(cell)) {
                 let share = number % shares.len();
-                shares[share].push(Bytes::from(row));
+                shares[share].push(Observations::sort(format, &[row.into()]));
             }
         }
         let input = |observations| Input { grid, region, iteration: 7, state, observations };

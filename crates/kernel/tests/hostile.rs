@@ -2,8 +2,8 @@
 #![cfg(feature = "wasm")]
 
 use proptest::prelude::*;
-use stratus_grid::{Cells, Dtype, Field, Grid, Origin};
-use stratus_kernel::{Failure, Input, Model, Outcome, check, load};
+use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
+use stratus_kernel::{Failure, Input, Model, Observations, Outcome, check, load};
 
 const IMPORTS: &str = r#"
     (@custom "stratus" "\01\00\00\00")
@@ -29,7 +29,8 @@ fn module(extra: &str, trigger: &str, aggregate: &str) -> Model {
 fn step(model: &Model) -> Result<Outcome, Failure> {
     let grid = &Grid::new([3, 4, 5], [false, false, true]).expect("the shape is small");
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
-    let observations = &[[&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into()];
+    let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
+    let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
     load(model)?.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
 }
 

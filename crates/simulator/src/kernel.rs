@@ -5,10 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use stratus_grid::{Cell, Cells, Origin};
-use stratus_kernel::{Failure, Input, Kernel, Outcome, Totals};
+use stratus_kernel::{Failure, Input, Kernel, Observations, Outcome, Totals};
 use stratus_protocol::Loader;
 
-use crate::model::{ENDLESS, FIELD_BYTES, POISON, Rule, around, parse};
+use crate::model::{ENDLESS, POISON, Rule, around, parse};
 
 /// What passes between a process's kernels and the simulator.
 #[derive(Default)]
@@ -55,9 +55,7 @@ impl Hashing {
             return Err(Failure::uncertain("the machine was starved"));
         }
         let Input { grid, region, .. } = *input;
-        let runs = input.observations.iter();
-        let mut rows: Vec<_> =
-            runs.flat_map(|run| run.chunks(Origin::BYTES + FIELD_BYTES)).collect();
+        let mut rows = Vec::from_iter(input.observations.iter().flat_map(Observations::rows));
         rows.sort_by_key(|row| Origin::of(row));
         let mut totals = vec![0; region.volume() + 1];
         for row in rows {

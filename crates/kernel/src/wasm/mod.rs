@@ -6,17 +6,18 @@
 //! which WebAssembly cannot.
 
 mod abi;
-mod arrivals;
+mod engine;
 mod fold;
 mod math;
 mod sandbox;
 mod sweep;
+mod vetting;
 mod watchdog;
 mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
-pub(crate) use abi::check_module;
+pub(crate) use vetting::check_module;
 
 use crate::{Failure, Input, Kernel, Model, Outcome, Totals};
 use sweep::Workspace;
@@ -24,15 +25,7 @@ use sweep::Workspace;
 /// A workspace that an unusual step made larger than this is not kept.
 const MOST_IDLE_BYTES: usize = 256 << 20;
 
-/// Checks a model and compiles it for this processor, which takes some tens of milliseconds.
-pub fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
-    crate::check(model)?;
-    let (model, module) = (Arc::new(model.clone()), sandbox::compile(&model.module)?);
-    let first = Workspace::new(&model, &module)?;
-    Ok(Arc::new(WasmKernel { model, module, idle: Mutex::new(vec![first]) }))
-}
-
-struct WasmKernel {
+pub(crate) struct WasmKernel {
     model: Arc<Model>,
     module: wasmtime::Module,
     /// At most one for each thread that has been in a step at the same time.
@@ -40,6 +33,13 @@ struct WasmKernel {
 }
 
 impl WasmKernel {
+    /// Compiles a model that has been checked.
+    pub fn new(model: &Model) -> Result<WasmKernel, Failure> {
+        let (model, module) = (Arc::new(model.clone()), engine::compile(&model.module)?);
+        let first = Workspace::new(&model, &module)?;
+        Ok(WasmKernel { model, module, idle: Mutex::new(vec![first]) })
+    }
+
     fn idle(&self) -> MutexGuard<'_, Vec<Workspace>> {
         self.idle.lock().expect("nothing panics while it holds the list")
     }

@@ -1,15 +1,17 @@
 //! One instance of a module, with its memory and its limits.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use wasmtime::{
-    Caller, Config, Engine, Extern, ExternType, Func, Global, Instance, Memory, MemoryType, Module,
-    Ref, ResourceLimiter, Store, Table, Trap, TypedFunc, UpdateDeadline, Val,
+    Caller, Extern, ExternType, Func, Global, Instance, Memory, MemoryType, Module, Ref,
+    ResourceLimiter, Store, Table, Trap, TypedFunc, UpdateDeadline, Val,
 };
 
 use super::abi::{PAGE_BYTES, fault, record, slot};
+use super::engine::engine;
 use super::fold::Collector;
 use super::math;
+use super::vetting::MOST_TABLE_ENTRIES;
 use super::watchdog::{MOST_ITEM_TIME, Stopwatch};
 use crate::{Failure, Model};
 
@@ -18,21 +20,6 @@ const ARENA_BYTES: usize = 32 << 20;
 /// Small enough to be read back from the first-level cache.
 const LOG_BYTES: usize = 12 << 10;
 const MOST_MEMORY_BYTES: usize = 2 << 30;
-
-pub(super) fn engine() -> &'static Engine {
-    static ENGINE: LazyLock<Engine> = LazyLock::new(|| {
-        let mut config = Config::new();
-        config.epoch_interruption(true).memory_init_cow(false).wasm_backtrace_max_frames(None);
-        config.wasm_relaxed_simd(false).wasm_multi_memory(false).wasm_memory64(false);
-        Engine::new(&config).expect("the configuration is valid")
-    });
-    &ENGINE
-}
-
-pub(super) fn compile(module: &[u8]) -> Result<Module, Failure> {
-    Module::from_binary(engine(), module)
-        .map_err(|error| Failure::certain(format!("the model cannot be compiled: {error:#}")))
-}
 
 /// Why a call did not return.
 pub(super) enum Stop {
@@ -242,6 +229,6 @@ impl ResourceLimiter for Host {
         to: usize,
         _: Option<usize>,
     ) -> wasmtime::Result<bool> {
-        Ok(from == 0 && to <= super::abi::MOST_TABLE_ENTRIES as usize)
+        Ok(from == 0 && to <= MOST_TABLE_ENTRIES as usize)
     }
 }

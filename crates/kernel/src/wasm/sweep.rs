@@ -4,13 +4,13 @@
 //! is one emit reach behind, so it aggregates that plane and reuses the space. Only a few planes
 //! of state and of totals exist at once, and they stay in the processor's cache.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use stratus_grid::{Cells, Dtype, Origin, Region};
 
 use super::abi::slot;
-use super::arrivals::{Arrival, Arrivals};
-use super::fold::{Item, MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
+use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
 use crate::{Failure, Input, Model, Outcome, Totals};
@@ -21,7 +21,6 @@ const MOST_ITEMS: usize = 64;
 pub(super) struct Workspace {
     model: Arc<Model>,
     sandbox: Sandbox,
-    arrivals: Arrivals,
     /// For each 32-bit word of a patch of cells, the bits that are all set if it is not finite.
     exponents: Vec<u32>,
 }
@@ -36,11 +35,11 @@ impl Workspace {
         });
         let exponents = Vec::from_iter(cell.copied()).repeat(MOST_PATCH_CELLS);
         let sandbox = Sandbox::new(model, module)?;
-        Ok(Workspace { model: model.clone(), sandbox, arrivals: Arrivals::default(), exponents })
+        Ok(Workspace { model: model.clone(), sandbox, exponents })
     }
 
     pub fn bytes(&self) -> usize {
-        self.sandbox.bytes() + self.arrivals.bytes()
+        self.sandbox.bytes()
     }
 
     pub fn step(&mut self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
@@ -70,14 +69,13 @@ impl Workspace {
         input: &Input<'_>,
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
     ) -> Result<(), Failure> {
-        let Workspace { model, sandbox, arrivals, exponents } = self;
+        let Workspace { model, sandbox, exponents } = self;
         let mut sweep = Sweep::start(model, sandbox, exponents, input)?;
-        arrivals.sort(model, input)?;
         let lag = i64::from(model.reach.emit[0]);
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
             sweep.window.advance(z, sweep.sandbox.parts().0);
-            sweep.trigger_plane(z, arrivals.in_plane(z))?;
+            sweep.trigger_plane(z)?;
             if planes.contains(&(z - lag)) {
                 finish(&mut sweep, (z - lag) as u32)?;
             }
@@ -95,6 +93,9 @@ struct Sweep<'a> {
     /// The addresses of a call's items, and of the cells that it makes.
     items: usize,
     output: usize,
+    row_bytes: usize,
+    /// The size of the items that wait for the next call.
+    staged: usize,
 }
 
 impl<'a> Sweep<'a> {
@@ -105,10 +106,10 @@ impl<'a> Sweep<'a> {
         input: &'a Input<'a>,
     ) -> Result<Sweep<'a>, Failure> {
         check_laps(model, input.grid)?;
-        let rows_bytes = MOST_ITEMS * (Origin::BYTES + model.observation.bytes());
+        let row_bytes = Origin::BYTES + model.observation.bytes();
         let totals_bytes = (MOST_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = sandbox.free;
-        let output = (items + rows_bytes.max(totals_bytes)).next_multiple_of(64);
+        let output = (items + totals_bytes.max(MOST_ITEMS * row_bytes)).next_multiple_of(64);
         let window = Window::new(model, input, output + MOST_PATCH_CELLS * model.state.bytes());
         sandbox.reserve(window.end())?;
         sandbox.parts().1.begin(input.region)?;
@@ -121,7 +122,7 @@ impl<'a> Sweep<'a> {
         sandbox.set(slot::REGION_HIGH, input.region.high.map(i64::from));
         sandbox.set(slot::ITEMS, [items as i64]);
         sandbox.set(slot::WINDOW_ROW_BYTES, [window.row_bytes() as i64]);
-        Ok(Sweep { model, sandbox, exponents, input, window, items, output })
+        Ok(Sweep { model, sandbox, exponents, input, window, items, output, row_bytes, staged: 0 })
     }
 
     fn show_planes(&mut self, z: i64, reach: u32) {
@@ -130,36 +131,64 @@ impl<'a> Sweep<'a> {
         self.sandbox.set(slot::PLANES - reach as usize, planes);
     }
 
-    fn trigger_plane(&mut self, z: i64, arrivals: &[Arrival]) -> Result<(), Failure> {
+    /// Triggers the observations whose nearest cell the region sees in plane `z`.
+    fn trigger_plane(&mut self, z: i64) -> Result<(), Failure> {
+        let Input { grid, region, observations, .. } = *self.input;
+        let (span, shape) = (around(grid, &region, self.model.reach.emit), grid.shape());
+        if !span[0].contains(&z) {
+            return Ok(());
+        }
         self.show_planes(z, self.model.reach.read[0]);
         self.sandbox.set(slot::FIRST, [z]);
-        let (runs, row_bytes) =
-            (self.input.observations, Origin::BYTES + self.model.observation.bytes());
-        let row = |at: &Arrival| &runs[at.run as usize][at.row as usize * row_bytes..][..row_bytes];
-        for (number, call) in arrivals.chunks(MOST_ITEMS).enumerate() {
-            arrivals
-                .iter()
-                .skip((number + 1) * MOST_ITEMS)
-                .take(MOST_ITEMS)
-                .map(row)
-                .for_each(prefetch);
-            let (memory, collector) = self.sandbox.parts();
-            let places = memory[self.items..].chunks_exact_mut(row_bytes);
-            collector.expect(call.iter().zip(places).map(
-                |(arrival @ &Arrival { y, x, .. }, place)| {
-                    place.copy_from_slice(row(arrival));
-                    place[..4].copy_from_slice(&y.to_le_bytes());
-                    place[4..8].copy_from_slice(&x.to_le_bytes());
-                    Item { origin: Origin::of(row(arrival)), cell: [z, y.into(), x.into()] }
-                },
-            ));
-            self.sandbox.set(slot::COUNT, [call.len() as i64]);
-            let name = |item: usize| {
-                let origin = Origin::of(row(&call[item.min(call.len() - 1)]));
-                format!("the trigger of {}", name_observation(origin))
-            };
-            self.sandbox.trigger().map_err(|stop| blame(stop, name))?;
+        for run in observations {
+            for (cell, rows) in run.in_plane(z.rem_euclid(shape[0].into()) as u32) {
+                prefetch_after(rows);
+                for y in images(cell[1], &span[1], shape[1]) {
+                    for x in images(cell[2], &span[2], shape[2]) {
+                        self.stage([z, y, x], rows)?;
+                    }
+                }
+            }
         }
+        self.trigger_staged()
+    }
+
+    /// Makes items of rows that share a nearest cell, and triggers them whenever there are enough.
+    #[inline]
+    fn stage(&mut self, cell @ [_, y, x]: [i64; 3], mut rows: &[u8]) -> Result<(), Failure> {
+        let row_bytes = self.row_bytes;
+        let header = (x << 32 | y & 0xffff_ffff).to_le_bytes();
+        while !rows.is_empty() {
+            let (memory, collector) = self.sandbox.parts();
+            let space = &mut memory[self.items..][self.staged..MOST_ITEMS * row_bytes];
+            let taken;
+            (taken, rows) = rows.split_at(rows.len().min(space.len()));
+            let items = &mut space[..taken.len()];
+            items.copy_from_slice(taken);
+            let origins =
+                items.chunks_mut(row_bytes).zip(taken.chunks(row_bytes)).map(|(item, row)| {
+                    item[..Origin::BYTES].copy_from_slice(&header);
+                    Origin::of(row)
+                });
+            collector.expect(cell, origins);
+            self.staged += taken.len();
+            if self.staged == MOST_ITEMS * row_bytes {
+                self.trigger_staged()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn trigger_staged(&mut self) -> Result<(), Failure> {
+        if self.staged == 0 {
+            return Ok(());
+        }
+        self.sandbox.set(slot::COUNT, [(std::mem::take(&mut self.staged) / self.row_bytes) as i64]);
+        let triggered = self.sandbox.trigger();
+        let collector = self.sandbox.parts().1;
+        let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
+        triggered.map_err(|stop| blame(stop, name))?;
+        collector.expect_none();
         Ok(())
     }
 
@@ -204,17 +233,31 @@ impl<'a> Sweep<'a> {
     }
 }
 
-/// Rows lie in key order, so the sweep jumps about among them.
+/// Where in `span` a region sees `index`, of an axis that is `length` long. Round a periodic axis
+/// it may see it several times; along any other the span is too short for that.
 #[inline(always)]
-fn prefetch(row: &[u8]) {
+fn images(index: u32, span: &Range<i64>, length: u32) -> impl Iterator<Item = i64> {
+    let (mut next, length, end) = (i64::from(index), i64::from(length), span.end);
+    if !(span.start..span.start + length).contains(&next) {
+        next = span.start + (next - span.start).rem_euclid(length);
+    }
+    std::iter::from_fn(move || {
+        next += length;
+        Some(next - length).filter(|&image| image < end)
+    })
+}
+
+/// Asks for as much again as `rows`, from a call further on, so that it comes during this call.
+#[inline(always)]
+fn prefetch_after(rows: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    for byte in [row.first(), row.last()].into_iter().flatten() {
+    for offset in (0..rows.len()).step_by(64) {
         use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 processor has the instruction, and it only reads.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) };
+        // SAFETY: every x86-64 processor has the instruction, and no address can make it fail.
+        unsafe { _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(4096 + offset).cast()) };
     }
     #[cfg(not(target_arch = "x86_64"))]
-    let _ = row;
+    let _ = rows;
 }
 
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {

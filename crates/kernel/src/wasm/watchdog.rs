@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
 
-use super::sandbox;
+use super::engine::engine;
 
 /// For one observation or cell, so that the limit does not depend on the layout.
 pub(super) const MOST_ITEM_TIME: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ fn tick_while_needed() {
             thread::park();
         }
         thread::sleep(TICK);
-        sandbox::engine().increment_epoch();
+        engine().increment_epoch();
     }
 }
 

@@ -97,18 +97,6 @@ impl SortedRows {
             }
         }
     }
-
-    /// Joins runs of rows in the C order of their cells, in which a kernel's caches work best.
-    pub fn merge(format: RowFormat, runs: &[Bytes]) -> Bytes {
-        let (whole, size) = (format.grid().whole(), format.row_bytes());
-        let rows = runs.iter().flat_map(|run| run.chunks_exact(size));
-        let mut order: Vec<_> =
-            rows.map(|row| (whole.index_of(cell_of(&format, row)), row)).collect();
-        order.sort_unstable_by_key(|&(place, _)| place);
-        let mut merged = Vec::with_capacity(order.len() * size);
-        order.into_iter().for_each(|(_, row)| merged.extend_from_slice(row));
-        merged.into()
-    }
 }
 
 fn cell_of(format: &RowFormat, row: &[u8]) -> Cell {

@@ -10,6 +10,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use stratus_grid::RowFormat;
+use stratus_kernel::Observations as Sorted;
 use stratus_planner::NodeId;
 
 use super::Stage;
@@ -18,7 +19,6 @@ use crate::fetch::{Errand, call, fetch_all};
 use crate::ledger::Holders;
 use crate::message::{Answer, Area, Want};
 use crate::runtime::{Signal, Task};
-use crate::shelf::SortedRows;
 use crate::{Iteration, Ledger, Name, ParcelId, RunId, SimId};
 
 /// Rows outlive their last use by this many iterations, since a late node soon has its blocks back.
@@ -35,7 +35,7 @@ pub(crate) struct Observations {
 }
 
 struct Slot {
-    rows: Option<Bytes>,
+    rows: Option<Sorted>,
     /// It is dropped once the run has committed this iteration.
     keep_until: Iteration,
     _fetching: Rc<Task>,
@@ -100,7 +100,7 @@ impl Observations {
     }
 
     /// Waits for an area's rows, which have been requested.
-    pub(super) async fn rows(&self, stage: &Stage, area: Option<Area>) -> Vec<Bytes> {
+    pub(super) async fn rows(&self, stage: &Stage, area: Option<Area>) -> Vec<Sorted> {
         let Some(area) = area else { return Vec::new() };
         let all = || {
             let (ledger, slots) = (stage.cx.ledger(), self.slots.borrow());
@@ -126,8 +126,8 @@ impl Collection {
         let (cx, first) = (&self.cx, self.first);
         let merge = async |(&area, runs): (&Area, Vec<Bytes>)| {
             let rows = match runs.is_empty() {
-                true => Bytes::new(),
-                false => cx.urgently(move || SortedRows::merge(format, &runs)).await,
+                true => Sorted::default(),
+                false => cx.urgently(move || Sorted::sort(format, &runs)).await,
             };
             if let Some(slot) = cx.observations.slots.borrow_mut().get_mut(&(run, first, area)) {
                 slot.rows = Some(rows);

@@ -3,10 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures_util::future::{join_all, try_join_all};
 use stratus_grid::{Block, Cells, Digest};
-use stratus_kernel::{Failure, Input, Kernel, Totals};
+use stratus_kernel::{Failure, Input, Kernel, Observations, Totals};
 
 use super::{Duty, Stage};
 use crate::fetch::{Gather, Purpose, fetch_one};
@@ -24,7 +23,7 @@ const RETRY: Duration = Duration::from_millis(500);
 struct Inputs {
     kernel: Arc<dyn Kernel>,
     state: Vec<Cells>,
-    observations: Vec<Bytes>,
+    observations: Vec<Observations>,
     interior: bool,
 }
 
@@ -186,8 +185,7 @@ impl Stage {
     ) -> T {
         let (cx, definition, iteration) = (&self.cx, self.definition.clone(), self.state.iteration);
         let Inputs { kernel, state, observations, interior } = inputs;
-        let row_bytes = definition.row_format().row_bytes();
-        let rows: usize = observations.iter().map(|run| run.len() / row_bytes).sum();
+        let rows: usize = observations.iter().map(Observations::count).sum();
         let _busy = cx.meter.steps.enter();
         let job = move || {
             let (grid, state, observations) = (&definition.grid, &state, &observations);

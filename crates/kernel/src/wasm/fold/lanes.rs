@@ -9,11 +9,16 @@ use std::collections::BTreeMap;
 
 use stratus_grid::{Cell, Region};
 
+use super::refusal::{MOST_TOTALS_BYTES, Refusal, too_many_totals};
+use super::shard::{Shard, ShardWriter};
 use super::sums::{Sums, Target};
 use super::vectors::{LINE_LANES, SMALL, round_small};
-use super::{MOST_PATCH_CELLS, MOST_TOTALS_BYTES, Refusal, Shard, ShardWriter, Word};
+use crate::wasm::abi::Word;
 use crate::wasm::abi::record::ABSENT;
 use crate::{Failure, Fold, Model};
+
+/// Cells are aggregated in patches whose totals fit the first-level cache.
+pub(in crate::wasm) const MOST_PATCH_CELLS: usize = 256;
 
 /// The integer nearest to `scaled`, if it is finite and fits.
 #[inline(always)]
@@ -73,7 +78,7 @@ impl Lanes {
         let (plane_lanes, depth) = (((ny * row_lines) | 1) * LINE_LANES, self.depth.min(nz));
         let lanes = depth * plane_lanes + LINE_LANES;
         if lanes > MOST_TOTALS_BYTES / 8 {
-            return Err(super::too_many_totals());
+            return Err(too_many_totals());
         }
         if self.ring.len() < lanes {
             self.ring = vec![0; lanes];

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use stratus_grid::{Cell, Origin, Region};
 
-use super::{MOST_TOTALS_BYTES, Refusal};
+use super::refusal::{MOST_TOTALS_BYTES, Refusal};
 use crate::Model;
 
 /// The derived order is the documented one: by cell, then by origin, then as emitted.

@@ -1,7 +1,7 @@
 //! The records of a trigger's log, as [`record`](crate::wasm::abi::record) lays them out.
 
-use super::Word;
 use crate::Model;
+use crate::wasm::abi::Word;
 use crate::wasm::abi::record::BOX_PADDING_WORDS;
 
 pub(super) struct Record<'a> {

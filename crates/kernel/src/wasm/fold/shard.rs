@@ -3,7 +3,7 @@
 
 use stratus_grid::{Cell, Region};
 
-use super::Word;
+use crate::wasm::abi::Word;
 use crate::{Failure, Model, Totals};
 
 /// z, y, x, field and carry, as i64.

@@ -1,0 +1,55 @@
+//! Observations in the order in which a step meets them.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratus_grid::{Cell, Origin, RowFormat};
+
+/// Rows in the C order of their nearest cells. They are sorted once, and serve many steps.
+#[derive(Clone, Debug, Default)]
+pub struct Observations {
+    rows: Bytes,
+    row_bytes: usize,
+    /// Each cell that has any rows, and the number of rows up to and including its own.
+    cells: Arc<[(Cell, u32)]>,
+}
+
+impl Observations {
+    /// Sorts runs of rows together, leaving out any that lie off the grid.
+    pub fn sort(format: RowFormat, runs: &[Bytes]) -> Observations {
+        let (whole, row_bytes) = (format.grid().whole(), format.row_bytes());
+        let nearest = |row: &[u8]| format.nearest(&row[Origin::BYTES..]);
+        let mut order = Vec::with_capacity(runs.iter().map(|run| run.len() / row_bytes).sum());
+        let rows = runs.iter().flat_map(|run| run.chunks_exact(row_bytes));
+        order.extend(rows.filter_map(|row| Some((whole.index_of(nearest(row)?), row))));
+        order.sort_unstable_by_key(|&(place, _)| place);
+
+        let (mut rows, mut cells) = (Vec::with_capacity(order.len() * row_bytes), Vec::new());
+        for group in order.chunk_by(|a, b| a.0 == b.0) {
+            group.iter().for_each(|(_, row)| rows.extend_from_slice(row));
+            let count = u32::try_from(rows.len() / row_bytes).expect("there are under 2^32 rows");
+            cells.extend(nearest(group[0].1).map(|cell| (cell, count)));
+        }
+        Observations { rows: rows.into(), row_bytes, cells: cells.into() }
+    }
+
+    /// The number of rows.
+    pub fn count(&self) -> usize {
+        self.cells.last().map_or(0, |&(_, count)| count as usize)
+    }
+
+    /// Every row.
+    pub fn rows(&self) -> impl Iterator<Item = &[u8]> {
+        self.rows.chunks_exact(self.row_bytes.max(1))
+    }
+
+    /// The cells of plane `z` that have any rows, each with its rows.
+    pub fn in_plane(&self, z: u32) -> impl Iterator<Item = (Cell, &[u8])> {
+        let (before, cells) = self.cells.split_at(self.cells.partition_point(|it| it.0[0] < z));
+        let mut start = before.last().map_or(0, |&(_, count)| count as usize * self.row_bytes);
+        cells.iter().take_while(move |(cell, _)| cell[0] == z).map(move |&(cell, count)| {
+            let end = count as usize * self.row_bytes;
+            (cell, &self.rows[std::mem::replace(&mut start, end)..end])
+        })
+    }
+}

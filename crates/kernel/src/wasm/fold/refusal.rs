@@ -1,0 +1,58 @@
+//! Why transitions were not folded, and how to tell the user.
+
+use stratus_grid::{Cell, Origin};
+
+use crate::{Failure, Model};
+
+pub(super) const MOST_TOTALS_BYTES: usize = 2 << 30;
+
+/// Why a record was not folded.
+pub(super) enum Refusal {
+    /// This field's value is not finite, or is too large to count in its quanta.
+    Value(usize, f64),
+    /// Likewise, for a statistic.
+    Statistic(usize, f64),
+    /// No compiled Python writes such a record.
+    Malformed,
+    OutOfMemory,
+}
+
+impl Refusal {
+    #[cold]
+    pub fn explain(self, model: &Model, origin: Origin, site: u32) -> Failure {
+        let (name, value) = match self {
+            Refusal::Value(field, value) => (&model.transition[field].name, value),
+            Refusal::Statistic(index, value) => (&model.statistics[index].name, value),
+            Refusal::Malformed => return malformed(),
+            Refusal::OutOfMemory => return too_many_totals(),
+        };
+        let why = match value.is_finite() {
+            true => "overflows its sum. Give that `Sum` a larger quantum",
+            false => "is not finite",
+        };
+        Failure::certain(format!(
+            "the trigger of {} emitted {name}={value:e}, which {why}{}",
+            name_observation(origin),
+            model.source.cite(site)
+        ))
+    }
+}
+
+pub(in crate::wasm) fn name_observation(origin: Origin) -> String {
+    format!("the observation in row {} of batch {}", origin.row(), origin.sequence())
+}
+
+pub(in crate::wasm) fn name_cell([z, y, x]: Cell) -> String {
+    format!("cell (z={z}, y={y}, x={x})")
+}
+
+pub(super) fn malformed() -> Failure {
+    Failure::certain("the model wrote a malformed transition")
+}
+
+pub(super) fn too_many_totals() -> Failure {
+    Failure::uncertain(format!(
+        "the model ran out of memory: a few planes of one block's transitions take over {} GiB",
+        MOST_TOTALS_BYTES >> 30
+    ))
+}

@@ -1,0 +1,73 @@
+//! What a module from a client must satisfy before it is compiled.
+
+use wasmtime::wasmparser::{Parser, Payload, TypeRef};
+
+use super::abi::VERSION;
+use super::engine::engine;
+use super::math;
+
+const MOST_DATA_PAGES: u64 = 256;
+pub(super) const MOST_TABLE_ENTRIES: u64 = 1024;
+/// Bounds the time that compiling takes.
+const MOST_CODE_BYTES: u32 = 1 << 20;
+
+/// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.
+pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
+    wasmtime::Module::validate(engine(), module).map_err(|error| format!("{error:#}"))?;
+    check_version(module)?;
+    let mut exported = Vec::new();
+    for payload in Parser::new(0).parse_all(module) {
+        match payload.map_err(|error| error.to_string())? {
+            Payload::ImportSection(imports) => {
+                for import in imports.into_imports().flatten() {
+                    if import.module != "env" || !is_offered(import.name, import.ty) {
+                        return Err(format!("it calls {}, which nodes do not offer", import.name));
+                    }
+                }
+            }
+            Payload::ExportSection(exports) => {
+                exported.extend(exports.into_iter().flatten().map(|export| export.name));
+            }
+            Payload::MemorySection(_)
+            | Payload::TableSection(_)
+            | Payload::GlobalSection(_)
+            | Payload::StartSection { .. } => {
+                return Err("it has a memory, table, global or start function of its own".into());
+            }
+            Payload::CodeSectionStart { size, .. } if size > MOST_CODE_BYTES => {
+                return Err("its code takes over 1 MiB".into());
+            }
+            _ => {}
+        }
+    }
+    match ["trigger", "aggregate"].iter().find(|name| !exported.contains(name)) {
+        Some(name) => Err(format!("it has no {name}")),
+        None => Ok(()),
+    }
+}
+
+fn check_version(module: &[u8]) -> Result<(), String> {
+    let version = Parser::new(0).parse_all(module).find_map(|payload| match payload {
+        Ok(Payload::CustomSection(section)) if section.name() == "stratus" => {
+            section.data().try_into().ok().map(u32::from_le_bytes)
+        }
+        _ => None,
+    });
+    match version.unwrap_or(0) {
+        VERSION => Ok(()),
+        other => Err(format!(
+            "it was compiled for version {other} of the kernel interface, but this node has \
+             version {VERSION}. Use the same release of Stratus for Python and for the nodes"
+        )),
+    }
+}
+
+fn is_offered(name: &str, kind: TypeRef) -> bool {
+    match (name, kind) {
+        ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MOST_DATA_PAGES,
+        ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MOST_TABLE_ENTRIES,
+        ("__stack_pointer", TypeRef::Global(_)) | ("flush" | "fail", TypeRef::Func(_)) => true,
+        (name, TypeRef::Func(_)) => math::NAMES.contains(&name),
+        _ => false,
+    }
+}
