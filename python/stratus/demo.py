@@ -65,12 +65,13 @@ def _draw(
         height_ratios=(3, 2),
         layout="constrained",
     )
+    half = round(1.4 * storm.radius)
+    centre = np.clip(storm.centre(0), half, np.array(SHAPE[1:]) - 1 - half).astype(int)
+    y, x = (np.arange(middle - half, middle + half + 1) for middle in centre)
     _draw_observations(axes["seen"], batches)
-    _draw_analysis(axes["found"], state)
+    _draw_analysis(axes["found"], state, y, x)
     for ax in axes["seen"], axes["found"]:
-        half = 1.4 * storm.radius
-        y, x = np.clip(storm.centre(0), half, np.array(SHAPE[1:]) - 1 - half)
-        ax.set(xlim=(x - half, x + half), ylim=(y - half, y + half), aspect="equal")
+        ax.set(xlim=(x[0], x[-1]), ylim=(y[0], y[-1]), aspect="equal")
         ax.set(xlabel="x (cells)", ylabel="y (cells)", facecolor="#14101f")
     plot.convergence(sim, ax=axes["misses"])
     axes["misses"].set_title("The radial wind's miss falls to the noise, 1 m/s", loc="left")
@@ -86,11 +87,11 @@ def _draw_observations(ax: Axes, batches: Sequence[Columns]) -> None:
     ax.set_title("In: noisy, scattered gates from four radars", loc="left")
 
 
-def _draw_analysis(ax: Axes, state: xr.Dataset) -> None:
-    u, v, dbz = (state[name][_LEVEL].to_numpy() for name in ("u", "v", "dbz"))
-    image = ax.imshow(dbz, origin="lower", interpolation="bicubic", **_ECHO)
+def _draw_analysis(ax: Axes, state: xr.Dataset, y: np.ndarray, x: np.ndarray) -> None:
+    u, v, dbz = (state[name][_LEVEL, y, x].to_numpy() for name in ("u", "v", "dbz"))
+    extent = x[0] - 0.5, x[-1] + 0.5, y[0] - 0.5, y[-1] + 0.5
+    image = ax.imshow(dbz, origin="lower", extent=extent, interpolation="bicubic", **_ECHO)
     ax.figure.colorbar(image, ax=ax, label="reflectivity (dBZ)", shrink=0.85)
-    y, x = (np.arange(cells) for cells in dbz.shape)
     width = 0.2 + np.hypot(u, v) / 30
-    ax.streamplot(x, y, u, v, density=9, color="white", linewidth=width, arrowsize=0.7)
+    ax.streamplot(x, y, u, v, density=1.8, color="white", linewidth=width, arrowsize=0.7)
     ax.set_title(f"Out: wind and reflectivity after {ITERATIONS} iterations", loc="left")
