@@ -25,7 +25,7 @@ from stratus.errors import (
 )
 
 if TYPE_CHECKING:
-    from stratus import models, plot
+    from stratus import models, plot, radar, synthetic
     from stratus.client.cluster import Cluster, connect
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
@@ -61,7 +61,9 @@ __all__ = [
     "models",
     "nearby",
     "plot",
+    "radar",
     "reference",
+    "synthetic",
 ]
 
 # Numba, Arrow and xarray take seconds to import, and `stratus status` needs none of them.
@@ -75,13 +77,15 @@ _HOMES = {
     "model": ["Max", "Min", "Model", "Ordered", "Sum", "nearby"],
     "reference": ["reference"],
 }
-_SUBMODULES = ["models", "plot"]
+_SUBMODULES = ["models", "plot", "radar", "synthetic"]
 
 
 class _Package(ModuleType):
     """Imports each public name when it is first used."""
 
     def __getattr__(self, name: str) -> Any:
+        if name == "__version__":
+            return importlib.import_module("importlib.metadata").version("stratus")
         if name in _SUBMODULES:
             return importlib.import_module(f"stratus.{name}")
         for home, names in _HOMES.items():

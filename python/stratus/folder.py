@@ -16,6 +16,8 @@ class ClusterFolder:
     """`ca.pem`, `ca.key` and `token` from `stratus-node init`, and `nodes.json` from a launcher."""
 
     def __init__(self, path: StrPath) -> None:
+        if "://" in os.fspath(path):
+            raise InvalidError(f"{path} is a URL, and this needs a cluster folder.")
         self.path = Path(path).expanduser().resolve()
         self.ca = self.path / "ca.pem"
         self._nodes = self.path / "nodes.json"

@@ -51,6 +51,8 @@ class Grid:
         if np.ndim(shape) != 1 or not 1 <= len(shape) <= 3 or min(shape) < 1:
             raise InvalidError(f"A grid has 1 to 3 axes of at least one cell, not {shape}.")
         self.shape = tuple(int(cells) for cells in shape)
+        if self.shape != tuple(shape):
+            raise InvalidError(f"A grid's shape counts whole cells, unlike {shape}.")
         self.axes = AXES[-len(shape) :]
         self.origin = tuple(map(float, self._each("origin", origin)))
         self.spacing = tuple(map(float, self._each("spacing", spacing)))
@@ -72,6 +74,8 @@ class Grid:
         bottom: float = 0.0,
     ) -> Self:
         """An azimuthal equidistant grid centred on a place, with its lowest level at `bottom`."""
+        if not abs(latitude) <= 90:
+            raise InvalidError(f"{latitude} is no latitude. The latitude comes first.")
         plain = cls(shape, spacing=spacing)
         origin = [
             bottom if axis == "z" else -(cells - 1) * step / 2
@@ -110,7 +114,7 @@ class Grid:
         inside = np.asarray(True)
         for axis, length, wraps in zip(self.axes, self.shape, self.periodic, strict=True):
             at = np.asarray(cells[axis])
-            inside = inside & (at >= 0) & (at < length if wraps else at <= length - 1)
+            inside = inside & (at >= 0) & (at <= (length if wraps else length - 1))
         return inside
 
     def latitude_longitude(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:

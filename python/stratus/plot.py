@@ -48,6 +48,9 @@ def slice(
     cut = {axis: at for axis, at in {"z": z, "y": y, "x": x}.items() if at is not None}
     if absent := [axis for axis in cut if axis not in state.dims]:
         raise InvalidError(f"The state has no axis {absent[0]}; it has {list(state.dims)}.")
+    for axis, at in cut.items():
+        if not -state.sizes[axis] <= at < state.sizes[axis]:
+            raise InvalidError(f"{axis} is an index, below {state.sizes[axis]}, and not {at}.")
     if not cut and state[name].ndim == 3:
         cut = {"z": state.sizes["z"] // 2}
     plane = _in_kilometres(state).isel(cut)

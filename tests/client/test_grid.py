@@ -28,6 +28,8 @@ def test_a_geographic_grid_takes_longitudes_of_either_convention():
 def test_only_a_periodic_axis_goes_beyond_its_last_centre():
     inside = stratus.Grid((4,)).contains({"x": [-0.1, 0, 3, 3.1, np.nan]})
     assert inside.tolist() == [False, True, True, False, False]
+    inside = stratus.Grid((4,), periodic=True).contains({"x": [3.1, 4, 4.1]})
+    assert inside.tolist() == [True, True, False]
 
 
 def test_a_grid_survives_being_stored_with_a_simulation():
@@ -40,6 +42,7 @@ def test_a_grid_survives_being_stored_with_a_simulation():
     [
         {"shape": (2, 2, 2, 2)},
         {"shape": (0, 2)},
+        {"shape": (2.5, 2)},
         {"shape": (2, 2), "spacing": 0},
         {"shape": (2, 2), "origin": (1, 2, 3)},
         {"shape": (2, 2), "projection": "flat"},

@@ -73,3 +73,12 @@ def test_iterations_do_not_count_from_the_end(simulation):
 def test_waiting_for_what_nobody_asked_for_says_to_run(simulation):
     with pytest.raises(stratus.UnavailableError, match=r"`run\(3\)`"):
         simulation.wait(3, timeout_s=0)
+
+
+@pytest.mark.parametrize(
+    ("option", "advice"),
+    [({"retention": -1}, "retention: "), ({"grid": CASE.shape}, "shape=")],
+)
+def test_a_bad_option_is_named(cluster, name, option, advice):
+    with pytest.raises(stratus.InvalidError, match=advice):
+        cluster.simulation(name, nudging(), CASE.initial, **option)

@@ -1,5 +1,7 @@
 //! The parts of a request, refused with this interface's errors where they make no sense.
 
+use std::error::Error as _;
+
 use axum::extract::{self, FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
@@ -39,12 +41,16 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Shared> for Given<T> {
 
     async fn from_request(request: Request, server: &Shared) -> Result<Self> {
         let upload = server.uploads.receive(request.into_body(), MOST_JSON_BYTES).await?;
-        let refusal = |error: serde_json::Error| {
-            let why = error.to_string();
-            Kind::Invalid.says(format!("the body is not what this route takes: {why:.500}"))
-        };
-        aside(move || serde_json::from_slice(&upload.join()).map(Given).map_err(refusal)).await
+        aside(move || parse(&upload.join()).map(Given)).await
     }
+}
+
+/// axum's parser names the key whose value is wrong, where serde's gives only a column.
+fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    axum::Json::from_bytes(body).map(|json| json.0).map_err(|error| {
+        let why = error.source().map_or_else(|| error.body_text(), ToString::to_string);
+        Kind::Invalid.says(format!("the body is not what this route takes: {why:.500}"))
+    })
 }
 
 /// Checks the name of a simulation, tag, token or user. Such names are safe in a path or a log.

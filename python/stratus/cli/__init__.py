@@ -1,6 +1,7 @@
 """The `stratus` command. Its modules import heavy libraries only inside the commands."""
 
 import sys
+import warnings
 from pathlib import Path
 
 import click
@@ -36,7 +37,8 @@ for command in (*nodes.COMMANDS, job.run, *simulations.COMMANDS, tokens.token, s
 
 def main() -> None:
     """Runs the command line. The exit status is 1 for an error and 2 for bad usage."""
+    warnings.formatwarning = lambda message, *_, **__: f"stratus: warning: {message}\n"
     try:
         stratus(prog_name="stratus")
-    except Error as error:
+    except (Error, OSError) as error:
         sys.exit(f"stratus: {error}")

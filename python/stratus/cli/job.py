@@ -2,7 +2,6 @@
 
 import contextlib
 import importlib
-import os
 import runpy
 import sys
 from collections import Counter
@@ -13,8 +12,10 @@ from typing import TYPE_CHECKING, Any, Self
 
 import click
 
+from stratus.cli import login
 from stratus.cli.login import DEFAULT_FOLDER
-from stratus.client.cluster import Cluster, connect
+from stratus.cli.paths import Export, Picture
+from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError
 
 if TYPE_CHECKING:
@@ -38,16 +39,18 @@ class Job:
         """Runs a Python file, or takes a model of `stratus.models` by name."""
         from stratus.model import Model
 
-        if not Path(source).is_file():
-            stock = getattr(importlib.import_module("stratus.models"), source, None)
-            if not isinstance(stock, Model):
-                raise InvalidError(f"{source} is neither a file nor one of `stratus.models`.")
-            return cls(source, stock)
+        if not (source.endswith(".py") and Path(source).is_file()):
+            models = vars(importlib.import_module("stratus.models")).items()
+            stock = {name: model for name, model in models if isinstance(model, Model)}
+            if source not in stock:
+                names = ", ".join(stock)
+                raise InvalidError(f"{source} is neither a .py file nor a stock model ({names}).")
+            return cls(source, stock[source])
         sys.path.insert(0, str(Path(source).resolve().parent))
-        names = runpy.run_path(source)
-        if not isinstance(names.get("model"), Model):
+        defined = runpy.run_path(source)
+        if not isinstance(defined.get("model"), Model):
             raise InvalidError(f"{source} must define `model`, a `stratus.Model`.")
-        return cls(Path(source).stem, names["model"], names.get("grid"), names.get("initial"))
+        return cls(Path(source).stem, defined["model"], defined.get("grid"), defined.get("initial"))
 
 
 @click.command()
@@ -56,8 +59,8 @@ class Job:
 @click.option("--name", help="The simulation to create or resume.  [default: the file's name]")
 @click.option("--initial", metavar="PATH", help="Zarr, NetCDF or .npz.  [default: the file's]")
 @click.option("--until", type=int, help="[default: until every batch has had its lifetime]")
-@click.option("--output", "-o", metavar="PATH", help="Export the result to this Zarr folder.")
-@click.option("--plot", metavar="PATH", help="Draw the result's middle level in this picture.")
+@click.option("--output", "-o", type=Export(), help="Export the result to this Zarr folder.")
+@click.option("--plot", type=Picture(), help="Draw the result's middle level in this picture.")
 @click.option("--priority", type=int, help="Higher goes first.")
 @click.option(
     "--cluster",
@@ -71,17 +74,19 @@ class Job:
 @click.option(
     "--nodes", type=click.IntRange(min=2), help="Start that many for this job alone.  [default: 4]"
 )
+@login.credentials
 def run(
     model_file: str,
     observations: tuple[Path, ...],
     name: str | None,
     initial: str | None,
     until: int | None,
-    output: str | None,
-    plot: str | None,
+    output: Path | None,
+    plot: Path | None,
     priority: int | None,
     where: str | None,
     nodes: int | None,
+    **credentials: Any,
 ) -> None:
     """Run a model on Parquet or radar files, or folders of them.
 
@@ -92,7 +97,7 @@ def run(
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
         raise click.UsageError("Give --until: no batch's lifetime says when to stop.")
-    with _cluster(where, nodes) as cluster:
+    with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
             name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
         )
@@ -112,15 +117,16 @@ def run(
 
 
 @contextlib.contextmanager
-def _cluster(where: str | None, nodes: int | None) -> Iterator[Cluster]:
+def _cluster(
+    where: str | None, nodes: int | None, credentials: dict[str, Any]
+) -> Iterator[Cluster]:
     from stratus.local import LocalCluster
 
     if where and nodes:
         raise click.UsageError("--nodes starts a cluster of its own, so leave out --cluster.")
     if not where and not nodes and Path(DEFAULT_FOLDER).is_dir():
         where = DEFAULT_FOLDER
-    token = os.environ.get("STRATUS_TOKEN")
-    with connect(where, token) if where else LocalCluster(nodes) as cluster:
+    with login.log_in(where, **credentials) if where else LocalCluster(nodes) as cluster:
         yield cluster
 
 
@@ -155,6 +161,10 @@ def _gates(scans: Sequence[Path], grid: "Grid", dropped: Counter[str]) -> Iterat
     from stratus import radar
 
     for path in scans:
-        gates = radar.read(path, grid)
+        try:
+            gates = radar.read(path, grid)
+        except InvalidError as error:
+            lead = f"{path} does not end in .parquet, so it was taken for a radar volume."
+            raise InvalidError(f"{lead} {error}") from error
         dropped.update(gates.dropped)
         yield path.name, gates.table

@@ -8,7 +8,7 @@ from typing import Any
 
 import click
 
-from stratus.client.cluster import connect
+from stratus.client.cluster import Cluster, connect
 from stratus.client.transport import DEFAULT_TIMEOUT_S
 
 DEFAULT_FOLDER = "stratus-cluster"
@@ -32,21 +32,33 @@ def where(help: str) -> Callable[[Command], Command]:
     )
 
 
+def credentials(command: Command) -> Command:
+    """The options that `log_in` takes, beside the cluster."""
+    ca = click.option("--ca", envvar="STRATUS_CA", help="The certificate to trust for HTTPS.")
+    token = click.option(
+        "--token-file",
+        type=click.Path(path_type=Path),
+        help="A file that holds your token.  [default: $STRATUS_TOKEN, or the folder's]",
+    )
+    return token(ca(command))
+
+
+def log_in(
+    where: str, token_file: Path | None, ca: str | None, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> Cluster:
+    """Connects as a command's options say."""
+    return connect(where, token_file or os.environ.get("STRATUS_TOKEN"), ca=ca, timeout_s=timeout_s)
+
+
 def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:
     """Gives a command a `Cluster` as its first argument."""
 
     def decorate(command: Command) -> Command:
         @where("A cluster folder, or a node's URL.")
-        @click.option(
-            "--token-file",
-            type=click.Path(path_type=Path),
-            help="A file that holds your token.  [default: $STRATUS_TOKEN, or the folder's]",
-        )
-        @click.option("--ca", envvar="STRATUS_CA", help="The certificate to trust for HTTPS.")
+        @credentials
         @functools.wraps(command)
         def run(where: str, token_file: Path | None, ca: str | None, **arguments: Any) -> Any:
-            token = token_file or os.environ.get("STRATUS_TOKEN")
-            with connect(where, token, ca=ca, timeout_s=timeout_s) as cluster:
+            with log_in(where, token_file, ca, timeout_s) as cluster:
                 return command(cluster, **arguments)
 
         return run

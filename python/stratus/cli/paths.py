@@ -1,5 +1,6 @@
 """Paths that a command writes at its end, and that are checked before it does any work."""
 
+import os
 from pathlib import Path
 from typing import Any
 
@@ -8,16 +9,34 @@ import click
 PICTURES = (".png", ".pdf", ".svg", ".jpg", ".jpeg")
 
 
-class Picture(click.Path):
-    """A file for matplotlib to write."""
-
-    def __init__(self) -> None:
-        super().__init__(dir_okay=False, writable=True, path_type=Path)
+class _Output(click.ParamType):
+    name = "path"
 
     def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Path:
-        super().convert(value, param, ctx)
-        if (path := Path(value)).suffix.lower() not in PICTURES:
-            self.fail(f"{path} must end in one of {', '.join(PICTURES)}.", param, ctx)
-        if not path.parent.is_dir():
-            self.fail(f"There is no folder {path.parent}.", param, ctx)
+        path = Path(value)
+        if complaint := self.complaint(path):
+            self.fail(complaint, param, ctx)
+        if not (path.parent.is_dir() and os.access(path.parent, os.W_OK)):
+            self.fail(f"{path.parent} is not a folder that you can write in.", param, ctx)
         return path
+
+    def complaint(self, path: Path) -> str | None:
+        raise NotImplementedError
+
+
+class Picture(_Output):
+    """A file for matplotlib to write."""
+
+    def complaint(self, path: Path) -> str | None:
+        if path.suffix.lower() not in PICTURES:
+            return f"{path} must end in one of {', '.join(PICTURES)}."
+        return None
+
+
+class Export(_Output):
+    """A Zarr folder, which may replace an earlier export."""
+
+    def complaint(self, path: Path) -> str | None:
+        from stratus.client.state import export_obstacle
+
+        return export_obstacle(path)

@@ -52,7 +52,7 @@ def connect(
         token, ca = token or folder.token(), ca or folder.ca
     else:
         folder = None
-        urls = where.split(",") if isinstance(where, str) else list(where)
+        urls = where.split(",") if isinstance(where, str) else list(where or ())
         token, ca = token or os.environ.get("STRATUS_TOKEN"), ca or os.environ.get("STRATUS_CA")
     if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
         raise errors.InvalidError(f"A node's URL starts with http:// or https://, unlike {where}.")
@@ -154,7 +154,10 @@ class Cluster:
         with contextlib.suppress(errors.NotFoundError):
             existing = self._transport.json("GET", path)
         if source is None and (existing is None or existing["committed"] is None):
-            raise errors.InvalidError(f"{name} has no initial state yet. Give `initial=`.")
+            raise errors.InvalidError(
+                f"{name} has no initial state yet. Give `initial=`, or --initial."
+            )
+        readers = [readers] if isinstance(readers, str) else readers
         options = {"retention": retention, "priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}
         definition = define(model, source, existing, grid, shape, periodic, options, notes)

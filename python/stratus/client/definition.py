@@ -87,6 +87,8 @@ def _shape(
     existing: Sequence[int] | None,
 ) -> tuple[int, ...]:
     if grid is not None:
+        if not isinstance(grid, Grid):
+            raise InvalidError(f"`grid` is a `stratus.Grid`, not {grid!r}. Did you mean `shape=`?")
         if given is not None and tuple(given) != grid.shape:
             raise InvalidError(f"`shape` is {given}, but the grid's is {grid.shape}. Give one.")
         return grid.shape

@@ -169,11 +169,6 @@ class Simulation:
         progress: bool | None = None,
     ) -> Path:
         """Writes a commit to a Zarr folder. A folder that already holds it is left alone."""
-        if Path(path).suffix in (".nc", ".nc4", ".npz"):
-            raise errors.InvalidError(
-                f"An export is a Zarr folder, which {path} is not. For NetCDF, use "
-                "`sim.read().to_netcdf(path)`."
-            )
         self._state(iteration).export(Path(path), overwrite, progress)
         return Path(path)
 

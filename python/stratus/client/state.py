@@ -21,7 +21,7 @@ from xarray.core import indexing
 
 from stratus.client.overlap import overlapped
 from stratus.client.transport import Request, Transport
-from stratus.errors import ConflictError
+from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES
 from stratus.progress import bar
 
@@ -46,14 +46,12 @@ class State:
 
     def export(self, path: Path, overwrite: bool, progress: bool | None) -> None:
         """Writes it to a Zarr folder, which appears whole or not at all."""
-        if path.exists():
-            if _exported_digest(path) == self.digest and not overwrite:
+        if obstacle := export_obstacle(path):
+            raise (ConflictError if path.exists() else InvalidError)(obstacle)
+        if path.exists() and not overwrite:
+            if _exported_digest(path) == self.digest:
                 return
-            if not overwrite or _exported_digest(path) is None:
-                raise ConflictError(
-                    f"{path} holds something else. Choose another path, or pass `overwrite=True` "
-                    "if it is an earlier export."
-                )
+            raise ConflictError(f"{path} holds another commit. Choose another path, or overwrite.")
         draft = path.with_name(f"{path.name}.partial")
         try:
             self._write(draft, progress)
@@ -113,6 +111,18 @@ class State:
         with bar(progress, "export", total, "B", unit_scale=True) as shown:
             for written in overlapped(copy, jobs, THREADS):
                 shown.update(written)
+
+
+def export_obstacle(path: Path) -> str | None:
+    """Why no commit could be exported to `path`, even over an earlier export."""
+    if path.suffix in (".nc", ".nc4", ".npz"):
+        return (
+            f"An export is a Zarr folder, which {path} is not. For NetCDF, use "
+            "`sim.read().to_netcdf(path)`."
+        )
+    if path.exists() and _exported_digest(path) is None:
+        return f"{path} holds something that is not an export. Choose another path."
+    return None
 
 
 def as_coordinates(described: dict[str, Any]) -> dict[str, Any]:

@@ -272,7 +272,10 @@ def _labels(count: int, machines: int | Sequence[str] | None, kept: Sequence[str
 @contextlib.contextmanager
 def _starting(folder: ClusterFolder) -> Iterator[None]:
     """Keeps two processes from starting on one folder at once."""
-    folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    try:
+        folder.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    except OSError as error:
+        raise LaunchError(f"Cannot make the folder {folder.path}: {error.strerror}.") from error
     lock = os.open(folder.path, os.O_RDONLY)
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from numbers import Real
 from typing import Any
 
 import numpy as np
@@ -55,9 +56,10 @@ class Problem:
                 periodic=periodic,
             )
         cells = source.cells(record_dtype(model.state), shape, tuple(slice(0, n) for n in shape))
-        packed = []
+        packed: list[tuple[int, np.ndarray]] = []
         for sequence, batch in enumerate(batches):
-            if not (isinstance(batch, tuple | list) and len(batch) == 2 and int(batch[0]) >= 1):
+            is_pair = isinstance(batch, tuple | list) and len(batch) == 2
+            if not (is_pair and isinstance(batch[0], Real) and int(batch[0]) >= 1):
                 raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
             packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
         return Problem(model, grid, cells, packed, placed=described is not None)
