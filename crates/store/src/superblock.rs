@@ -10,6 +10,7 @@ use crate::{Disk, Error, PAGE_BYTES};
 pub const PAGES: u64 = 2;
 
 const MAGIC: [u8; 8] = *b"STRATUS\n";
+/// It stands for the node's whole folder, the voter's log included: the store is opened first.
 const FORMAT: u32 = 1;
 
 /// Every format keeps the magic, the format's number and a checksum of this many bytes where they
