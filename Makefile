@@ -55,8 +55,11 @@ planted:
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
 launchers: PACKAGES += --extra ray
 launchers: setup
-	which slurmd slurmctld || { apt-get update && apt-get install -y slurmctld slurmd slurm-client; }
+	which slurmd slurmctld ip || \
+		{ apt-get update && apt-get install -y slurmctld slurmd slurm-client iproute2; }
 	$(BIN)/pytest -m launchers $(ARGS)
+	STRATUS_TEST_NETWORK=192.0.2 unshare --net sh -c \
+		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
 
 ## Test the dashboard in Chromium, which must be installed.
 browser: PACKAGES += --group browser
@@ -82,7 +85,7 @@ dependencies: $(BIN)/uv
 
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies
-	@echo "Building the node. The first time takes about 2 minutes on 32 cores, and 12 on two."
+	@echo "Building the node. The first time takes a few minutes, or a quarter of an hour on two cores."
 	@UV_NO_CACHE=1 UV_OFFLINE=1 VIRTUAL_ENV=$(CURDIR)/.venv env -u CONDA_PREFIX \
 		maturin develop --uv --group build --release --strip --compression-method stored
 	@touch $@

@@ -1,12 +1,14 @@
 """The storm cycle that each launcher must carry through its faults."""
 
 import contextlib
-import subprocess
+import http.client
 
 import psutil
 
 import stratus
 from cluster.cases import assert_same_bits, eventually
+from launchers import NETWORK
+from serving.client import Client
 from stratus.synthetic import SyntheticStorm
 
 STORM = SyntheticStorm(shape=(20, 90, 140), observations=60_000, seed=3, batch_rows=20_000)
@@ -44,7 +46,14 @@ def crash_and_await_return(cluster, scratch, machine, victim=lambda node: node):
     eventually(lambda: machine in machines(cluster, "up"))
     # "up" may still describe the process that died. Only the node itself knows that it is back.
     (url,) = (node["url"] for node in cluster.status()["nodes"] if node["machine"] == machine)
-    eventually(lambda: subprocess.run(["curl", "-sf", f"{url}/v1/health"]).returncode == 0)
+    assert url.startswith("http:" if NETWORK.startswith("127.") else "https:")
+    trust = cluster.storage_options.get("ssl")
+    eventually(lambda: is_healthy(Client(url, None, trust)))
+
+
+def is_healthy(node):
+    with contextlib.suppress(OSError, http.client.HTTPException):
+        return node.send("GET", "/v1/health").status == 200
 
 
 def machines(cluster, status):

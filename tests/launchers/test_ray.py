@@ -1,4 +1,4 @@
-"""A private Ray cluster, with a raylet on a loopback address of its own for each machine."""
+"""A private Ray cluster, with a raylet on an address of its own for each machine."""
 
 import subprocess
 import sys
@@ -9,7 +9,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from launchers import cycle
+from launchers import NETWORK, cycle
 from stratus.local import ports
 
 pytestmark = pytest.mark.launchers
@@ -19,7 +19,7 @@ class Ray:
     def __init__(self, home):
         self.home, self.machines = home, {}
         self.port, _, head_port = ports.claim(home, 3, ())
-        self.address = f"127.0.0.2:{head_port}"
+        self.address = f"{NETWORK}.2:{head_port}"
         self.head = [f"--port={head_port}", f"--temp-dir={home}", "--include-dashboard=false"]
 
     def add(self, ip):
@@ -52,7 +52,7 @@ def machines(monkeypatch):
         machines = Ray(Path(home))
         try:
             for number in range(2, 6):
-                machines.add(f"127.0.0.{number}")
+                machines.add(f"{NETWORK}.{number}")
             yield machines
         finally:
             ray.shutdown()
@@ -68,12 +68,12 @@ def test_a_cycle_survives_a_crashed_node_a_crashed_actor_and_a_lost_machine(mach
         assert cycle.machines(cluster, "up") == machines.machines.keys()
         simulation = cycle.start(cluster)
         simulation.run(until=20, wait=False)
-        cycle.crash_and_await_return(cluster, disks, "127.0.0.2")
+        cycle.crash_and_await_return(cluster, disks, f"{NETWORK}.2")
         simulation.run(until=30, wait=False)
-        cycle.crash_and_await_return(cluster, disks, "127.0.0.3", lambda node: node.parent())
+        cycle.crash_and_await_return(cluster, disks, f"{NETWORK}.3", lambda node: node.parent())
         simulation.run(until=40, wait=False)
-        machines.cut_power("127.0.0.4")
+        machines.cut_power(f"{NETWORK}.4")
         cycle.finish(simulation)
-        machines.add("127.0.0.6")
+        machines.add(f"{NETWORK}.6")
         eventually(lambda: cycle.machines(cluster, "up") == machines.machines.keys())
     eventually(lambda: not cycle.nodes_in(disks))

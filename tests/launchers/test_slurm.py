@@ -1,4 +1,4 @@
-"""A private Slurm, with a slurmd on a loopback address of its own for each machine."""
+"""A private Slurm, with a slurmd on an address of its own for each machine."""
 
 import getpass
 import os
@@ -13,7 +13,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from launchers import cycle
+from launchers import NETWORK, cycle
 from stratus.folder import ClusterFolder
 from stratus.local import ports
 
@@ -49,7 +49,7 @@ class Slurm:
         text = CONFIGURATION.format(host=host, port=controller, user=getpass.getuser(), home=home)
         for number, (machine, port) in enumerate(zip(MACHINES, slurmds, strict=True), 2):
             text += (
-                f"NodeName={machine} NodeHostname={host} NodeAddr=127.0.0.{number} Port={port}\n"
+                f"NodeName={machine} NodeHostname={host} NodeAddr={NETWORK}.{number} Port={port}\n"
             )
         (home / "slurm.conf").write_text(text)
 
