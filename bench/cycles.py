@@ -143,14 +143,14 @@ class Day:
             self._crew.gather()
             timing.killed_s = timing.elapsed_s()
             timing.faults += self._saboteur.inflict([Fault(self._unlucky_node)])
-        timing.receipts = self._crew.gather_lists(senders.receipts())
+        timing.acks = self._crew.gather_lists(senders.acks())
         timing.ingested_s = timing.elapsed_s()
 
     def _iterate(
         self, cycle: int, scenario: Scenario, tally: Tally, timing: figures.Timing
     ) -> None:
         sim, before = self._sim, cycle * job.ITERATIONS
-        until = max(first for first, _, _ in timing.receipts) + job.ITERATIONS - 1
+        until = max(first for first, _, _ in timing.acks) + job.ITERATIONS - 1
         sim.run(until, wait=False)
 
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0

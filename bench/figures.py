@@ -25,7 +25,7 @@ class Timing:
     cycle_s: float = 0
     killed_s: float | None = None
     commits_s: list[float] = field(default_factory=list)
-    receipts: list = field(default_factory=list)
+    acks: list = field(default_factory=list)
     faults: list = field(default_factory=list)
 
     def elapsed_s(self) -> float:
@@ -40,7 +40,7 @@ def cycle(
     storm: SyntheticStorm, number: int, timing: Timing, tally: Tally, usages: tuple[list, list]
 ) -> dict:
     iterations_s = np.diff(timing.commits_s)
-    firsts = {first for first, _, _ in timing.receipts}
+    firsts = {first for first, _, _ in timing.acks}
     found = {
         "cycle_s": timing.cycle_s,
         "median_iteration_s": float(np.median(iterations_s)),
@@ -54,7 +54,7 @@ def cycle(
         **_resources(*usages, tally.leader, timing.cycle_s),
     }
     if timing.killed_s is not None:
-        found["acknowledgments"] = _acknowledgments(timing.receipts, timing.killed_s)
+        found["acknowledgments"] = _acknowledgments(timing.acks, timing.killed_s)
     return found
 
 
@@ -137,11 +137,11 @@ def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: floa
     }
 
 
-def _acknowledgments(receipts: Sequence[Sequence], killed_s: float) -> dict:
-    _, sent_s, acknowledged_s = np.array(receipts).T
+def _acknowledgments(acks: Sequence[Sequence], killed_s: float) -> dict:
+    _, sent_s, acknowledged_s = np.array(acks).T
     calm, taken_s = acknowledged_s <= killed_s, acknowledged_s - sent_s
     return {
-        "per_s": len(receipts) / float(acknowledged_s.max()),
+        "per_s": len(acks) / float(acknowledged_s.max()),
         "before_kill": {"per_s": int(calm.sum()) / killed_s, **_latency(taken_s[calm])},
         "after_kill": _latency(taken_s[~calm]),
     }

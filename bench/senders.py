@@ -23,7 +23,7 @@ _IN_FLIGHT = 4
 _SMALL_PROCESSES = 10
 
 
-class Receipt(NamedTuple):
+class TimedAck(NamedTuple):
     first_iteration: int
     #: Both since the clock started.
     sent_s: float
@@ -55,9 +55,9 @@ class Senders:
     def wait_half(self) -> None:
         self._hear()
 
-    def receipts(self) -> list[Receipt]:
+    def acks(self) -> list[TimedAck]:
         """Waits for the last acknowledgment. It follows `wait_half`."""
-        return [receipt for theirs in self._hear() for receipt in theirs]
+        return [ack for theirs in self._hear() for ack in theirs]
 
     def _hear(self) -> list:
         return [pipe.recv() for pipe in self._pipes]
@@ -83,13 +83,13 @@ def _send(pipe, sim, storm, cycle, part, small) -> None:
     pipe.recv()
     start = time.monotonic()
 
-    def observe(id: str) -> Receipt:
+    def observe(id: str) -> TimedAck:
         sent_s = time.monotonic() - start
         ack = sim.observe(tables[id], id=id)
-        return Receipt(ack.first_iteration, sent_s, time.monotonic() - start)
+        return TimedAck(ack.first_iteration, sent_s, time.monotonic() - start)
 
     with ThreadPoolExecutor(_IN_FLIGHT) as pool:
         answers = pool.map(observe, tables)
-        receipts = [next(answers) for _ in range(len(tables) // 2)]
+        acks = [next(answers) for _ in range(len(tables) // 2)]
         pipe.send("half")
-        pipe.send([*receipts, *answers])
+        pipe.send([*acks, *answers])
