@@ -22,8 +22,12 @@ own random timeouts are off, and the random ids are only ever compared for equal
 
 That is nearly enough, but not quite: of 834 seeds run twice, 831 gave the same history and 3 did not
 (25508, 26300 and 27572; the test `a_seed_replays_its_history`, which takes the first eight seeds
-and every twelfth). The wake order is still random, and is the suspect.
-Every failure below replayed at the first attempt.
+and every twelfth).
+
+The wake order is the cause. Of 1,000 later seeds run twice (from 40,000), 4 differed; with each runtime
+given a fixed `Builder::rng_seed`, none did. That call needs `--cfg tokio_unstable`, which would either
+reach the shipped node or cost a second build of everything, so it is not used. If a seed does not fail
+again, it is one of those few. Every failure below replayed at the first attempt.
 
 A seed names a run of one version of the code, so the kept seeds drift as the code changes. The
 lasting check is a scripted scenario.

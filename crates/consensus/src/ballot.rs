@@ -33,7 +33,7 @@ pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet
         })
     };
     let mut first = me.peers.gather(calls, FLUSH_DEADLINE, |r| settled(&granted(r))).await;
-    // But an old disk can bring the replaced voter back, and its vote may be the one that is needed.
+    // But an old disk can bring the replaced voter back, and its vote may be the one needed.
     let revenant = |(&at, reply): (&SocketAddr, &Reply)| {
         let id = reply.report()?.voter_in(me.peers.cluster)?;
         let was_passed_over = count.voters.get(&id) == Some(&at) && asked.get(&at) != Some(&id);

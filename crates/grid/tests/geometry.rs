@@ -98,8 +98,10 @@ proptest! {
         grid in grids(), choices: Vec<usize>, words in 1..5usize, flip: usize,
     ) {
         let whole = state(&grid, 4 * words);
-        let part = |block| Cells::assemble(grid.region(block), 4 * words, std::slice::from_ref(&whole));
-        let parts = layout(&grid, &choices).into_iter().map(|block| Digest::of(&grid, &part(block)));
+        let parts = layout(&grid, &choices).into_iter().map(|block| {
+            let part = Cells::assemble(grid.region(block), 4 * words, std::slice::from_ref(&whole));
+            Digest::of(&grid, &part)
+        });
         prop_assert_eq!(parts.sum::<Digest>(), Digest::of(&grid, &whole));
 
         let mut bytes = whole.bytes().to_vec();

@@ -27,7 +27,8 @@ export function duration(seconds) {
 
 export function bytes(amount) {
   const power = Math.min(Math.floor(Math.log10(Math.max(amount, 1)) / 3), 4);
-  return `${Number((amount / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+  const unit = ["B", "kB", "MB", "GB", "TB"][power];
+  return `${Number((amount / 1000 ** power).toPrecision(3))} ${unit}`;
 }
 
 export function median(values) {

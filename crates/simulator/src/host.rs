@@ -13,7 +13,7 @@ use crate::check::Promise;
 use crate::clock::Clock;
 use crate::disk::DiskQueue;
 use crate::processor::Processor;
-use crate::{World, kernel};
+use crate::{World, kernel, model};
 
 /// The id that every disk of the simulated cluster carries.
 pub(crate) const CLUSTER: u64 = 1;
@@ -265,7 +265,7 @@ impl World {
         }
         self.busy = id.host;
         let happened = now.as_nanos() as u64 ^ (effects.len() as u64) << 48;
-        self.fingerprint = kernel::mix(self.fingerprint, happened);
+        self.fingerprint = model::mix(self.fingerprint, happened);
         for effect in effects {
             if self.process(id).is_some() {
                 self.perform(id, effect);

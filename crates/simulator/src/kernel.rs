@@ -34,12 +34,6 @@ pub(crate) fn loader(gauge: Arc<Gauge>) -> Loader {
     Arc::new(move |model| Ok(Arc::new(Hashing { rule: Rule::of(model), gauge: gauge.clone() })))
 }
 
-/// A hash of two numbers, in which their order matters.
-pub(crate) fn mix(a: u64, b: u64) -> u64 {
-    let product = u128::from(a ^ 0x9e37_79b9_7f4a_7c15) * u128::from(b ^ 0xbf58_476d_1ce4_e5b9);
-    (product >> 64) as u64 ^ product as u64
-}
-
 /// The old state of `cell`, which has to be among the input's parts.
 fn old<'a>(input: &Input<'a>, cell: Cell) -> &'a [u8] {
     let part = input.state.iter().find(|part| part.region().contains(cell));

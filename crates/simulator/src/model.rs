@@ -7,8 +7,6 @@ use stratus_grid::{Cell, Dtype, Field, Grid, Margin, Schema};
 use stratus_kernel::{Fold, Model, Reach, Statistic, TransitionField};
 use stratus_protocol::ledger::Definition;
 
-use crate::kernel::mix;
-
 /// An observation of this value makes the trigger fail.
 pub const POISON: u32 = u32::MAX;
 /// An observation of this value makes the trigger run out of time, on every machine.
@@ -171,4 +169,10 @@ impl Rule {
 
 fn absorb(hash: u64, cell: &[u8]) -> u64 {
     cell.as_chunks().0.iter().fold(hash, |hash, &word| mix(hash, u32::from_le_bytes(word).into()))
+}
+
+/// A hash of two numbers, in which their order matters.
+pub(crate) fn mix(a: u64, b: u64) -> u64 {
+    let product = u128::from(a ^ 0x9e37_79b9_7f4a_7c15) * u128::from(b ^ 0xbf58_476d_1ce4_e5b9);
+    (product >> 64) as u64 ^ product as u64
 }

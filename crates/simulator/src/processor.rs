@@ -63,7 +63,7 @@ impl World {
     }
 
     /// Spends a job's time at the processor's present speed. A long job is looked at again, so that
-    /// one which began on a slow processor does not stay slow for minutes after the fault has healed.
+    /// one which began on a slow processor does not stay slow for minutes after it has healed.
     fn work(&mut self, id: ProcessId, left: Duration, spent: Duration, done: Finish) {
         let slowness = self[id.host].slowness.processor;
         let wall = (left * slowness).min(LONGEST_STRETCH);

@@ -16,16 +16,13 @@ import sys
 import tempfile
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.errors import ModelError
 from stratus.model.capture import capture
 from stratus.model.folds import Fold, Sum
 from stratus.model.layout import Layout, Margin
 from stratus.model.site import Site
-
-if TYPE_CHECKING:
-    from stratus.model.definition import Model
 
 
 @dataclass(frozen=True)
@@ -68,15 +65,9 @@ def _fold(fold: Fold) -> Any:
     return {"sum": float(fold.quantum)} if isinstance(fold, Sum) else type(fold).__name__.lower()
 
 
-def compile_model(model: "Model", layout: Layout) -> CompiledModel:
-    """Compiles `model`, or raises a `ModelError` that cites the line at fault."""
-    request = capture(
-        layout,
-        trigger=model.trigger_function,
-        aggregate=model.aggregate_function,
-        parameters=model.parameters,
-    )
-    answer = _answer(request)
+def compile_model(layout: Layout, lifetime: int | None, **code: Any) -> CompiledModel:
+    """Compiles a model's `code`, or raises a `ModelError` that cites the line at fault."""
+    answer = _answer(capture(layout, **code))
     if "error" in answer:
         place = f"\n{Site(*answer['site'])}" if answer["site"] else ""
         raise ModelError(f"The model does not compile: {answer['error']}{place}")
@@ -87,7 +78,7 @@ def compile_model(model: "Model", layout: Layout) -> CompiledModel:
         ],
     }
     module = base64.b64decode(answer["module"])
-    return CompiledModel(layout, model.lifetime, tuple(answer["read"]), module, source)
+    return CompiledModel(layout, lifetime, tuple(answer["read"]), module, source)
 
 
 def cache_folder() -> Path:

@@ -123,7 +123,13 @@ class Model:
         Whatever the functions take from outside, such as constants, tables and helper functions,
         is frozen as it is now.
         """
-        return compile_model(self, self.layout(ndim))
+        return compile_model(
+            self.layout(ndim),
+            self.lifetime,
+            trigger=self.trigger_function,
+            aggregate=self.aggregate_function,
+            parameters=self.parameters,
+        )
 
     def __repr__(self) -> str:
         own = {k: v for k, v in self.observation.items() if k not in AXES or v != "f4"}
