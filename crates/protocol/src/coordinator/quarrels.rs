@@ -20,15 +20,22 @@ pub(super) struct Quarrel {
     pub lasted: Duration,
 }
 
-/// The node with the most quarrels that have lasted.
-pub(super) fn culprit(quarrels: Vec<Quarrel>, members: usize) -> Option<NodeId> {
+/// The node with the most quarrels that have lasted; of several, the one most often late before.
+pub(super) fn culprit(
+    quarrels: Vec<Quarrel>,
+    members: usize,
+    times_late: impl Fn(NodeId) -> u32,
+) -> Option<NodeId> {
     let congestion = if are_scattered(&quarrels) { CONGESTION_PATIENCE } else { Duration::ZERO };
     let patience = congestion + PATIENCE_PER_MEMBER * members as u32;
     let mut counts = BTreeMap::<NodeId, usize>::new();
     for node in quarrels.iter().filter(|it| it.lasted >= patience).flat_map(|it| it.between) {
         *counts.entry(node).or_default() += 1;
     }
-    counts.into_iter().max_by_key(|&(node, count)| (count, node)).map(|(node, _)| node)
+    counts
+        .into_iter()
+        .max_by_key(|&(node, count)| (count, times_late(node), node))
+        .map(|(node, _)| node)
 }
 
 fn are_scattered(quarrels: &[Quarrel]) -> bool {
@@ -45,15 +52,23 @@ fn are_scattered(quarrels: &[Quarrel]) -> bool {
 mod tests {
     use super::*;
 
+    const OFTEN_LATE: u32 = 0;
+
     fn blamed(pairs: &[[u32; 2]], lasted_s: u64, members: usize) -> Option<u32> {
         let lasted = Duration::from_secs(lasted_s);
         let quarrels = pairs.iter().map(|pair| Quarrel { between: pair.map(NodeId), lasted });
-        culprit(quarrels.collect(), members).map(|node| node.0)
+        culprit(quarrels.collect(), members, |node| u32::from(node.0 == OFTEN_LATE))
+            .map(|node| node.0)
     }
 
     #[test]
     fn the_node_that_nobody_reaches_is_blamed_at_once() {
         assert_eq!(blamed(&[[1, 2], [3, 2], [4, 2], [2, 5]], 1, 16), Some(2));
+    }
+
+    #[test]
+    fn of_two_that_quarrel_the_one_with_a_record_is_blamed() {
+        assert_eq!(blamed(&[[OFTEN_LATE, 7]], 1, 16), Some(OFTEN_LATE));
     }
 
     #[test]

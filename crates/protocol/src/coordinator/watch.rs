@@ -23,8 +23,12 @@ const DOWN_AFTER_PER_MEMBER: Duration = Duration::from_millis(10);
 /// A silent node keeps its place in the plan for this many graces.
 const GRACES_TO_REPLAN: u32 = 3;
 /// Whether a link or a disk is well again only shows under work. So a node is tried again after
-/// this many graces, and twice as long each time that it fails soon afterwards.
+/// this many graces, and so many times as long whenever it fails soon afterwards.
 const GRACES_OF_PROBATION: u32 = 8;
+const PROBATION_GROWTH: u32 = 4;
+/// A node whose link is choked falls silent whenever it is given work. So one that does so this
+/// soon after its last silence serves a probation too.
+const SILENT_AGAIN: Duration = Duration::from_secs(10);
 /// A node that has been up for this long can be blamed for a link that has failed for longer.
 const SETTLED: Duration = Duration::from_secs(4);
 const LONGEST_PROBATION: Duration = Duration::from_secs(120);
@@ -51,6 +55,8 @@ pub(super) struct Watched {
     vanished: bool,
     /// Its presence at the last look, and since when it has had it.
     presence: (Presence, Time),
+    /// When its last silence ended.
+    heard_again: Option<Time>,
     /// Why and until when it is kept from work, and for how long it was last.
     benched: Option<(Cause, Time)>,
     probation: Duration,
@@ -233,7 +239,7 @@ impl Watch {
                 }
             }
         }
-        quarrels::culprit(quarrels, self.nodes.len())
+        quarrels::culprit(quarrels, self.nodes.len(), |node| ledger.member(node).times_late)
     }
 }
 
@@ -244,6 +250,7 @@ impl Watched {
             due,
             vanished: false,
             presence: (Presence::Down, Time::ZERO),
+            heard_again: None,
             benched: None,
             probation: Duration::ZERO,
         }
@@ -257,13 +264,18 @@ impl Watched {
         }
         // A new leader, too, starts a probation for whoever it finds late.
         let is_serving = self.benched.is_some_and(|(_, until)| now < until);
+        let is_silent_again = self.heard_again.is_some_and(|then| now < then + SILENT_AGAIN);
+        if was == Presence::Late(Cause::Silent) {
+            self.heard_again = Some(now);
+        }
         if let Presence::Late(cause) = presence
-            && cause != Cause::Silent
+            && (cause != Cause::Silent || is_silent_again)
             && !is_serving
         {
             let relapsed = now < since + LONGEST_PROBATION / 4;
-            let longer = if relapsed { self.probation * 2 } else { Duration::ZERO };
+            let longer = if relapsed { self.probation * PROBATION_GROWTH } else { Duration::ZERO };
             self.probation = longer.clamp(first_probation, LONGEST_PROBATION);
+            let cause = if cause == Cause::Silent { Cause::Slow } else { cause };
             self.benched = Some((cause, now + self.probation));
         }
         self.benched.take_if(|_| presence == Presence::Up);

@@ -62,3 +62,19 @@ fn pauses_that_keep_ending_by_themselves_are_waited_out() {
         assert_eq!(were_late.collect::<Vec<_>>(), [true, true, false, false, false, false, false]);
     });
 }
+
+#[test]
+fn a_node_that_keeps_falling_silent_is_not_given_its_work_back_at_once() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        for expected in [Presence::Up, Presence::Late(Cause::Slow)] {
+            scene.world.set_paused(host, true);
+            scene.world.pass(3 * SECOND);
+            scene.world.set_paused(host, false);
+            scene.world.pass(SECOND);
+            assert_eq!(scene.member(host).presence, expected);
+        }
+        scene.world.until("all work", |it| it.ledger().machines(|member| member.works()) == 5);
+    });
+}
