@@ -8,10 +8,12 @@ use serde::{Deserialize, Serialize};
 use stratus_planner::NodeId;
 
 use crate::runtime::OnDrop;
-use crate::{Activity, Counters};
+use crate::{Activity, Counters, Time};
 
 /// The time of a smaller answer says more about latency than about a link's speed.
 const TELLING_BYTES: usize = 32 << 10;
+/// What is left of the weight of a peer's earlier answers at each new one.
+const FADING: f32 = 0.75;
 /// A long pause is not a stutter, so no late timer counts for more than this.
 const LONGEST_LAG_S: f32 = 0.03;
 const NAMED_IN_ACTIVITY: usize = 8;
@@ -48,8 +50,17 @@ pub(crate) struct Meter {
     /// How long this node's thread has run or waited for a core.
     pub occupied: Cell<Duration>,
     asking: RefCell<BTreeMap<NodeId, usize>>,
-    /// Seconds and bytes of recent answers, by peer.
-    transfers: RefCell<BTreeMap<NodeId, (f32, f32)>>,
+    transfers: RefCell<BTreeMap<NodeId, Transfers>>,
+}
+
+/// One peer's recent answers.
+#[derive(Default)]
+struct Transfers {
+    seconds: f32,
+    bytes: f32,
+    last_end: Time,
+    /// Whether any has come since the last sample.
+    is_fresh: bool,
 }
 
 impl Gauge {
@@ -99,11 +110,15 @@ impl Meter {
         })
     }
 
-    pub fn transferred(&self, from: NodeId, bytes: usize, took: Duration) {
+    pub fn transferred(&self, from: NodeId, bytes: usize, took: Duration, now: Time) {
         if bytes >= TELLING_BYTES {
             let mut transfers = self.transfers.borrow_mut();
-            let (seconds, total) = transfers.entry(from).or_default();
-            (*seconds, *total) = (*seconds + took.as_secs_f32(), *total + bytes as f32);
+            let old = transfers.entry(from).or_default();
+            // Time spent behind earlier answers would make a link that is just full look broken.
+            let took_s = took.min(now - old.last_end).as_secs_f32();
+            let (seconds, bytes) =
+                (old.seconds * FADING + took_s, old.bytes * FADING + bytes as f32);
+            *old = Transfers { seconds, bytes, last_end: now, is_fresh: true };
         }
     }
 
@@ -117,9 +132,10 @@ impl Meter {
     /// The usage so far.
     pub fn sample(&self) -> Usage {
         let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
-        if transfers.len() >= 2 {
-            let costs = std::mem::take(&mut *transfers).into_values().map(|(s, bytes)| s / bytes);
-            let best = costs.fold(f32::INFINITY, f32::min);
+        let fresh = || transfers.values().filter(|peer| peer.is_fresh);
+        if fresh().count() >= 2 {
+            let best = fresh().map(|peer| peer.seconds / peer.bytes).fold(f32::INFINITY, f32::min);
+            transfers.values_mut().for_each(|peer| peer.is_fresh = false);
             usage.link_s_per_byte += (best - usage.link_s_per_byte) / 4.0;
         }
         *usage

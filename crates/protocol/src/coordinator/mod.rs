@@ -14,6 +14,7 @@ mod patience;
 mod planning;
 mod precedence;
 mod quarrels;
+mod ration;
 mod status;
 mod tally;
 mod track;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use stratus_planner::NodeId;
 
 use super::mix::{discount, median};
-use crate::ledger::{Cause, Presence};
+use crate::ledger::{Cause, Presence, Run};
 use crate::message::Report;
 use crate::{Activity, Ledger, Time};
 
@@ -108,6 +108,16 @@ impl Pace {
         }
     }
 
+    /// A cycle begins with every node fetching from every other, which says little of any.
+    fn await_first_commit(&mut self, ledger: &Ledger, now: Time) {
+        let are_batches_new =
+            |run: &Run| ledger.simulations[&run.sim].cohorts.contains_key(&(run.done + 1));
+        if ledger.runs.values().all(|run| run.open.is_empty()) {
+            let is_cycle_ahead = ledger.runs.values().any(are_batches_new);
+            self.disturbed_until = (commits(ledger) + u64::from(is_cycle_ahead), now + SETTLING.1);
+        }
+    }
+
     pub fn review<'a>(
         &mut self,
         ledger: &Ledger,
@@ -115,6 +125,7 @@ impl Pace {
         iteration: Duration,
         now: Time,
     ) {
+        self.await_first_commit(ledger, now);
         let usual_lag_s = median(reports.clone().map(|(report, _)| report.usage.lag_s.into()));
         let is_due = now >= self.next_review;
         let mut efforts = Vec::new();
@@ -133,7 +144,8 @@ impl Pace {
             // Once its open work has been taken over, it can come back to a smaller share.
             gait.collapsed &= ledger.member(node).works();
             let effort = is_due.then(|| gait.close_window(latest)).flatten();
-            efforts.extend(effort.filter(|_| !gait.stutters).map(|effort| (node, effort)));
+            let is_telling = !gait.stutters || ledger.member(node).works();
+            efforts.extend(effort.filter(|_| is_telling).map(|effort| (node, effort)));
         }
         if is_due {
             self.next_review = now + (iteration * 3).clamp(WINDOW[0], WINDOW[1]).max(iteration);
@@ -210,6 +222,7 @@ impl Gait {
         if let Some(earlier) = earlier.filter(|_| is_collapse) {
             *self = Gait { speed: speed.max(earlier), collapsed: true, ..Gait::new(&self.mark) };
         } else if is_steady && !is_collapse {
+            self.collapsed = false;
             self.samples.push_back(speed.ln());
             self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
             let is_faster = self.estimate().is_some_and(|(mean, _)| mean > self.speed.ln());

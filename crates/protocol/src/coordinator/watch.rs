@@ -10,6 +10,7 @@ use super::flushes::Flushes;
 use super::pace::Pace;
 use super::patience::{self, Patience};
 use super::quarrels::{self, Quarrel};
+use super::ration::Ration;
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::message::Report;
 use crate::{Ledger, Time};
@@ -44,6 +45,7 @@ pub(super) struct Watch {
     iteration: Duration,
     pace: Pace,
     flushes: Flushes,
+    ration: Ration,
 }
 
 pub(super) struct Watched {
@@ -64,7 +66,7 @@ pub(super) struct Watched {
 
 impl Watch {
     pub fn new(own: SocketAddr, now: Time) -> Watch {
-        let (nodes, patience, pace, flushes) = Default::default();
+        let (nodes, patience, pace, flushes, ration) = Default::default();
         Watch {
             own,
             since: now,
@@ -74,6 +76,7 @@ impl Watch {
             iteration: Duration::from_secs(1),
             pace,
             flushes,
+            ration,
         }
     }
 
@@ -138,6 +141,7 @@ impl Watch {
         let backlog = self.backlog(ledger, now);
         let mut verdicts: Vec<(&Member, Presence)> =
             alive().map(|member| (member, self.verdict(ledger, member, backlog, now))).collect();
+        self.spare_the_less_slow(&mut verdicts, now);
         if let Some(cut_off) = self.most_cut_off(ledger, now) {
             let verdict = verdicts.iter_mut().find(|(member, _)| member.id == cut_off);
             verdict
@@ -156,6 +160,16 @@ impl Watch {
             Decision::Presence(member.id, presence)
         };
         verdicts.into_iter().map(decide).collect()
+    }
+
+    fn spare_the_less_slow(&mut self, verdicts: &mut [(&Member, Presence)], now: Time) {
+        let (slow, members) = (Presence::Late(Cause::Slow), verdicts.len());
+        let benched = verdicts.iter().filter(|(member, _)| member.presence == slow).count();
+        let is_new = |it: &&mut (&Member, _)| it.0.presence == Presence::Up && it.1 == slow;
+        let mut new: Vec<_> = verdicts.iter_mut().filter(is_new).collect();
+        new.sort_by(|a, b| self.speed(a.0.id).total_cmp(&self.speed(b.0.id)));
+        let granted = self.ration.grant(new.len(), benched, members, now);
+        new.into_iter().skip(granted).for_each(|(_, presence)| *presence = Presence::Up);
     }
 
     fn keep_time(&mut self, ledger: &Ledger, now: Time) {

@@ -114,7 +114,7 @@ pub(crate) async fn call(
         let (reply, body) = result.ok()?;
         if address != cx.config.address {
             let took = (cx.rt.now() - asked_at).saturating_sub(reply.held);
-            cx.meter.transferred(node, body.len(), took);
+            cx.meter.transferred(node, body.len(), took, cx.rt.now());
             cx.meter.count(|counters| match (&want, &reply.answer) {
                 (_, Answer::Totals(totals)) => counters.halo_bytes += totals.0.len() as u64,
                 (Want::Copy(..), _) => counters.copy_bytes += body.len() as u64,
