@@ -1,5 +1,5 @@
 //! Prints what plans would cost, beside a static placement:
-//! `cargo run --release -p stratus-planner --example compare [designs|shapes|members|drift]`
+//! `cargo run --release -p stratus-planner --example compare [designs|shapes|members|day|drift]`
 
 #[path = "../tests/planning/figures.rs"]
 mod figures;
@@ -8,16 +8,21 @@ mod weather;
 
 use std::time::Instant;
 
-use figures::{Figures, moved};
-use stratus_planner::{Assignment, Capacity, MachineId, NodeId, Plan, Problem, plan};
-use weather::{Shape, Weather, nodes};
+use figures::{Figures, block_costs_s, moved};
+use stratus_planner::{Assignment, Capacity, MachineId, Measurement, NodeId, Plan, Problem, plan};
+use weather::{Random, Shape, Weather, nodes};
 
 type Design = fn(&Problem<'_>) -> Option<Plan>;
 
 fn main() {
     let wanted = std::env::args().nth(1);
-    let tables: [(&str, fn()); 4] =
-        [("designs", designs), ("shapes", shapes), ("members", members), ("drift", drift)];
+    let tables: [(&str, fn()); 5] = [
+        ("designs", designs),
+        ("shapes", shapes),
+        ("members", members),
+        ("day", day),
+        ("drift", drift),
+    ];
     for (name, table) in tables {
         if wanted.as_ref().is_none_or(|wanted| wanted == name) {
             println!(
@@ -80,6 +85,29 @@ fn members() {
     }
 }
 
+/// What befalls large shares in a day: real load on 16 and 400 nodes, and ten times that on 40.
+fn day() {
+    for (load, count) in [(16, 16), (400, 40), (400, 400)] {
+        let [clear, today, tomorrow] =
+            [Shape::Nothing, Shape::Storm(0), Shape::Storm(1)].map(|s| sized(true, load, s));
+        let mut history = History::new(plan, count);
+        history.advance(&clear);
+        history.show("the first storm", &today);
+        history.measure(&today);
+        history.show("measured, with noise", &today);
+        history.nodes.iter_mut().step_by(7).for_each(|node| node.speed = 0.7);
+        history.show("a seventh slow to 0.7", &today);
+        history.measure(&today);
+        let gone = history.nodes.remove(count / 2);
+        history.show("one leaves", &today);
+        history.measure(&today);
+        history.nodes.insert(count / 2, gone);
+        history.show("it returns", &today);
+        history.measurements.clear();
+        history.show("the storm moves", &tomorrow);
+    }
+}
+
 /// Many cycles, in each of which one node is lost and another joins.
 fn drift() {
     for (real, count) in [(false, 16), (false, 1000), (true, 40)] {
@@ -111,16 +139,31 @@ struct History {
     design: Design,
     nodes: Vec<Capacity>,
     plan: Option<Plan>,
+    measurements: Vec<Measurement>,
 }
 
 impl History {
     fn new(design: Design, count: usize) -> History {
-        History { design, nodes: nodes(count), plan: None }
+        History { design, nodes: nodes(count), plan: None, measurements: Vec::new() }
     }
 
     fn advance(&mut self, weather: &Weather) {
-        let problem = Problem { previous: self.plan.as_ref(), ..weather.problem(&self.nodes) };
+        let (previous, measurements) = (self.plan.as_ref(), &self.measurements[..]);
+        let problem = Problem { previous, measurements, ..weather.problem(&self.nodes) };
         self.plan = (self.design)(&problem).or(self.plan.take());
+    }
+
+    /// Each node's costs are off by up to 30%, and each block's by up to 10% more.
+    fn measure(&mut self, weather: &Weather) {
+        let plan = self.plan.as_ref().expect("there is a plan to measure");
+        let mut random = Random(plan.assignments.len() as u64);
+        let luck: Vec<f64> = (0..=self.nodes.len()).map(|_| 0.7 + 0.6 * random.unit()).collect();
+        let noisy = |(assignment, cost_s): (&Assignment, f64)| {
+            let noise = luck[assignment.nodes[0].0 as usize] * (0.9 + 0.2 * random.unit());
+            Measurement { block: assignment.block, cpu_s: cost_s * noise }
+        };
+        self.measurements =
+            plan.assignments.iter().zip(block_costs_s(plan, weather)).map(noisy).collect();
     }
 
     fn show(&mut self, label: &str, weather: &Weather) {

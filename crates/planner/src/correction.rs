@@ -3,7 +3,7 @@
 //! Following each measurement would move blocks after every report. So, from the root of the tree
 //! down, a block takes a factor of its own only if the measurements within it differ from the
 //! factor that it would inherit by more than their scatter can explain. Most of the scatter is
-//! between nodes, not blocks, so all that one node measured in a block counts as one witness.
+//! between nodes, not blocks, so all that one node measured counts as one witness.
 
 use std::collections::BTreeSet;
 

@@ -109,3 +109,8 @@ fn lot(seed: u64, node: NodeId) -> u64 {
     let z = (z ^ z >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     (z ^ z >> 27).wrapping_mul(0x94d0_49bb_1331_11eb)
 }
+
+/// Takes neighbouring numbers far apart.
+pub fn scatter(number: usize) -> usize {
+    (number as u32).wrapping_mul(0x9e37_79b9) as usize
+}

@@ -46,7 +46,7 @@ impl Density {
     }
 
     /// The number of observations whose nearest cell is in `region`. A branch with no more than
-    /// `negligible` of them is taken to be even, which spares the walk along a large region's faces.
+    /// `negligible` of them is taken to be even, which spares the walk along a large face.
     pub fn within(&self, region: &Region, negligible: f64) -> f64 {
         let (mut index, mut found) = (0, 0.0);
         while let Some(branch) = self.branches.get(index) {

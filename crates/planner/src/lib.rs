@@ -7,7 +7,7 @@
 //! 2. `crew` chooses as many nodes as the work deserves, and `grain` how finely to divide it.
 //! 3. `tiling` splits the blocks that have grown hot and merges those that have cooled.
 //! 4. `runners` shares out the calm by bytes, and then the storm by arithmetic: each a `layer`.
-//! 5. `partners` and `ranks` place the copies.
+//! 5. `packing`, `partners` and `ranks` place the copies.
 //! 6. `verdict` keeps the previous plan unless the new one is clearly better.
 //!
 //! ```
@@ -41,6 +41,7 @@ mod grain;
 mod heirs;
 mod layer;
 mod levelling;
+mod packing;
 mod partners;
 mod plan;
 mod pour;

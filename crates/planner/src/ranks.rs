@@ -7,6 +7,7 @@
 use crate::Assignment;
 use crate::copy::{Copy, MOST_FLUSHED, states_run};
 use crate::crew::Crew;
+use crate::packing::pack;
 use crate::partners::partners;
 use crate::tiling::{Piece, Tiler};
 
@@ -22,7 +23,8 @@ pub fn rank(tiler: &Tiler<'_>, pieces: &[Piece]) -> Vec<Assignment> {
     let crew = tiler.crew;
     let groups: Vec<&[Piece]> = pieces.chunk_by(|one, next| one.block == next.block).collect();
     let mut copies: Vec<Copy> = groups.iter().map(|group| Copy::of(tiler, &group[0])).collect();
-    let partners = &partners(crew, &mut copies);
+    pack(crew, &mut copies);
+    let partners = &partners(crew, &copies);
     Holdings::new(crew, partners, &copies).place(&mut copies);
 
     let mut standing_by = vec![0.0; crew.len()];

@@ -31,7 +31,8 @@ pub fn seat(tiler: &mut Tiler<'_>, inherited: Vec<Piece>) -> Vec<Piece> {
     pieces
 }
 
-/// Where a storm has passed, its small blocks lie with many nodes. Frees those that can merge.
+/// Where a storm has passed, its small blocks lie with many nodes. Frees those that can merge. The
+/// rest stay: where a share is hundreds of blocks, every one of them is as small.
 fn gather_cooled(tiler: &Tiler<'_>, mut pieces: Vec<Piece>) -> Vec<Piece> {
     let is_crumb = |p: &&mut Piece| !tiler.is_hot(p) && tiler.state(p) < tiler.tolerance() / 2.0;
     let crumbs = pieces.iter_mut().filter(is_crumb);

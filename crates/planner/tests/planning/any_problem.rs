@@ -51,7 +51,8 @@ proptest! {
             let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
                 Some(Capacity { node: NodeId(id), machine: MachineId(machine), speed: speed? })
             };
-            let nodes: &Vec<_> = &(0..count as u32).zip(speeds).zip(&machines).filter_map(member).collect();
+            let members = (0..count as u32).zip(speeds).zip(&machines);
+            let nodes: &Vec<_> = &members.filter_map(member).collect();
             let heap = |(place, weight, count): ([u32; 3], f32, usize)| {
                 let key = grid.key([0, 1, 2].map(|axis| place[axis] % shape[axis]));
                 vec![Sample { key, weight }; count]

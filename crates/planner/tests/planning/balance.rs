@@ -57,7 +57,7 @@ fn shares_follow_speeds() {
 #[test]
 fn machines_with_different_numbers_of_nodes_share_the_copies() {
     let weather = Weather::stand_in(Shape::Storm(0), 5);
-    for sizes in [&[8, 8][..], &[6, 5, 2, 1], &[16, 9, 8, 4, 2, 1]] {
+    for sizes in [&[8, 8][..], &[6, 5, 2, 1], &[16, 9, 8, 4, 2, 1], &[32, 32], &[28, 20, 16]] {
         let mut nodes = nodes(sizes.iter().sum());
         let machines = (0..).zip(sizes).flat_map(|(id, &size)| vec![MachineId(id); size]);
         nodes.iter_mut().zip(machines).for_each(|(node, machine)| node.machine = machine);

@@ -117,3 +117,15 @@ fn what_observations_were_measured_to_cost_is_remembered_in_the_next_cycle() {
     assert!(Figures::of(&second, &tomorrow, &nodes).work < 1.2);
     assert!(moved(&today.grid, &corrected, &second)[0] < 0.1);
 }
+
+#[test]
+fn shares_of_hundreds_of_blocks_stay_where_they_are_when_a_node_leaves() {
+    let (weather, mut nodes) = (Weather::real_load(400, Shape::Storm(0), 7), nodes(40));
+    let mut old = next(&weather, &nodes, None);
+    for leaver in [20, 3, 30] {
+        nodes.remove(leaver);
+        let new = next(&weather, &nodes, Some(&old));
+        assert!(moved(&weather.grid, &old, &new)[0] * 40.0 < 1.6);
+        old = new;
+    }
+}
