@@ -116,6 +116,7 @@ class Day:
         usage = crew.gather_lists(site.usage())
         tally = Tally(site, restarted) if crew.leads else None
 
+        job.say(f"starting cycle {cycle + 1}")
         crew.barrier()
         timing = figures.Timing(start=time.monotonic())
         self._ingest(senders, scenario, timing)

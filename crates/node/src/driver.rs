@@ -60,7 +60,12 @@ impl Driver {
         let mut alarm = pin!(sleep_until(self.started));
         loop {
             // tokio's own rationing would let the first source use up the turn of the others.
-            unconstrained(poll_fn(|context| self.gather(context, alarm.as_mut()))).await;
+            let gathered =
+                unconstrained(poll_fn(|cx| Poll::Ready(self.gather(cx, alarm.as_mut()))));
+            if gathered.await.is_pending() {
+                self.rest().await;
+                unconstrained(poll_fn(|context| self.gather(context, alarm.as_mut()))).await;
+            }
             if let Some(outcome) = self.advance() {
                 self.parts.consensus.stop().await;
                 return outcome;
@@ -71,6 +76,16 @@ impl Driver {
                 alarm.as_mut().reset(wake_at);
             }
             // The links may share this thread, and have messages to send now.
+            yield_now().await;
+        }
+    }
+
+    /// Where many processes share a core, each wakes to find its caches empty, and that costs more
+    /// than the message that woke it. So the whole thread, links and all, lets messages gather.
+    async fn rest(&mut self) {
+        if self.clients.is_empty() && self.occupancy.rest(self.node.slack()) {
+            // Each link reads what has come, so that one advance covers it all.
+            yield_now().await;
             yield_now().await;
         }
     }

@@ -12,32 +12,63 @@ use tokio::time::Instant;
 
 /// A look costs a system call, and no timer is judged more finely than this.
 const PERIOD: Duration = Duration::from_millis(5);
+/// A thread rests only if it usually waits this long for a core, and then for a multiple of that.
+const CROWDED: Duration = Duration::from_micros(500);
+const REST_IN_WAITS: u32 = 32;
 
 /// It belongs to the thread that made it.
 pub(crate) struct Occupancy {
     statistics: Option<File>,
     next_look: Instant,
+    /// The time spent waiting for a core, and how often it was given one, at the last look.
+    queued: (Duration, u32),
+    /// The recent mean of those waits.
+    usual_wait: Duration,
+    rested: Duration,
 }
 
 impl Occupancy {
     pub fn new() -> Self {
         let statistics = File::open("/proc/thread-self/schedstat").ok();
-        Self { statistics, next_look: Instant::now() }
+        let (queued, usual_wait, rested) = Default::default();
+        Self { statistics, next_look: Instant::now(), queued, usual_wait, rested }
     }
 
-    /// The total so far, unless it was given a moment ago.
+    /// The total so far, rests included, unless it was given a moment ago.
     pub fn look(&mut self, now: Instant) -> Option<Duration> {
         (now >= self.next_look).then(|| {
             self.next_look = now + PERIOD;
-            ThreadTime::now().as_duration() + self.queued().unwrap_or_default()
+            if let Some(queued) = self.read() {
+                self.note(queued);
+            }
+            ThreadTime::now().as_duration() + self.queued.0 + self.rested
         })
     }
 
-    fn queued(&self) -> Option<Duration> {
+    /// Blocks the thread for up to `most` if cores are scarce, and says whether it did.
+    pub fn rest(&mut self, most: Duration) -> bool {
+        let rest = most.min(self.usual_wait * REST_IN_WAITS);
+        let pays = self.usual_wait >= CROWDED && !rest.is_zero();
+        if pays {
+            std::thread::sleep(rest);
+            self.rested += rest;
+        }
+        pays
+    }
+
+    fn note(&mut self, (waited, turns): (Duration, u32)) {
+        let (waited_before, turns_before) = std::mem::replace(&mut self.queued, (waited, turns));
+        if let Some(wait) = (waited - waited_before).checked_div(turns.wrapping_sub(turns_before)) {
+            self.usual_wait = (self.usual_wait * 31 + wait) / 32;
+        }
+    }
+
+    fn read(&self) -> Option<(Duration, u32)> {
         let mut line = [0; 64];
         let length = self.statistics.as_ref()?.read_at(&mut line, 0).ok()?;
-        let queued_ns = str::from_utf8(&line[..length]).ok()?.split(' ').nth(1)?;
-        queued_ns.parse().ok().map(Duration::from_nanos)
+        let fields = str::from_utf8(&line[..length]).ok()?.split_whitespace();
+        let mut fields = fields.skip(1).map(|field| field.parse::<u64>().ok());
+        Some((Duration::from_nanos(fields.next()??), fields.next()?? as u32))
     }
 }
 
@@ -52,5 +83,19 @@ mod tests {
         let began = ThreadTime::now();
         while began.elapsed() < work {}
         assert!(occupancy.look(Instant::now()).unwrap() >= before + work);
+    }
+
+    #[test]
+    fn it_rests_only_while_cores_are_scarce_and_events_can_wait() {
+        let mut occupancy = Occupancy::new();
+        let mut rests_after = |wait: Duration, most| {
+            for _ in 0..200 {
+                occupancy.note((occupancy.queued.0 + wait, occupancy.queued.1 + 1));
+            }
+            occupancy.rest(most)
+        };
+        assert!(rests_after(CROWDED * 2, CROWDED));
+        assert!(!rests_after(CROWDED * 2, Duration::ZERO));
+        assert!(!rests_after(CROWDED / 2, CROWDED));
     }
 }

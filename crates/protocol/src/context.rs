@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::client::{Intake, Leases};
 use crate::coordinator::Coordinator;
 use crate::fetch::{self, Doubts};
-use crate::ledger::{Feed, Witness};
+use crate::ledger::{Feed, News, Witness};
 use crate::member::{Leadership, Outbox};
 use crate::message::{self, Answer, Question, Reply};
 use crate::meter::Meter;
@@ -29,6 +29,8 @@ pub(crate) struct Context {
     ledger: RefCell<Ledger>,
     /// Notified when the ledger has moved on, and when this node has joined.
     pub changed: Signal,
+    /// Notified when that was more than routine.
+    pub shaken: Signal,
     /// Who this node last joined as. Until it has, its ledger may be older than its disk.
     pub me: Cell<Option<Witness>>,
     pub leadership: Leadership,
@@ -51,6 +53,7 @@ impl Context {
             rt,
             ledger: RefCell::default(),
             changed: Signal::default(),
+            shaken: Signal::default(),
             me: Cell::default(),
             coordinator: RefCell::default(),
             outbox: Outbox::default(),
@@ -69,8 +72,12 @@ impl Context {
     }
 
     pub fn absorb(&self, feed: Feed) {
-        if self.ledger.borrow_mut().absorb(feed) {
+        let news = self.ledger.borrow_mut().absorb(feed);
+        if news >= News::Routine {
             self.changed.notify();
+        }
+        if news == News::Upheaval {
+            self.shaken.notify();
         }
     }
 

@@ -226,10 +226,6 @@ impl Signal {
         self.0.listen()
     }
 
-    pub fn is_awaited(&self) -> bool {
-        self.0.total_listeners() > 0
-    }
-
     /// Checks now and after each notification, until `check` gives something.
     pub async fn until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
         loop {

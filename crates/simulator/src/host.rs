@@ -314,11 +314,10 @@ impl World {
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
         if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
-            let staying = ledger.machines(|it| it.is_alive() && !it.draining);
+            let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);
             let is_gone =
                 process.node.id().is_some_and(|me| ledger.member(me).presence == Presence::Gone);
-            Promise::Progress
-                .require(staying < 2 && !is_gone, format_args!("{id} gave up draining"));
+            Promise::Progress.require(!can_go && !is_gone, format_args!("{id} gave up draining"));
         }
         self.kill(id.host);
         let mut members = self.ledger().members.iter().filter(|it| it.address == id.host.address());

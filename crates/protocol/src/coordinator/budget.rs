@@ -16,7 +16,10 @@ pub(super) struct Budget {
 }
 
 /// A wide window hides the time that a commit takes, which only matters when iterations are short.
-const WIDEST_WINDOW: u64 = 6;
+pub(super) const USUAL_WINDOW: u64 = 6;
+/// A commit takes longer in a large cluster, so each this many members add an iteration.
+const MEMBERS_PER_ITERATION: u64 = 250;
+pub(super) const WIDEST_WINDOW: u64 = 12;
 const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
 const LONGEST_CHAIN: u64 = 12;
 /// The fewest and the most commits that readers hold at once.
@@ -50,7 +53,9 @@ impl Budget {
         let anchors = sim.lasting().count().max(2) as u64 + 1;
         let spare_pairs = disk.saturating_sub(3 * anchors) / 2;
         // A chain needs room for two whole blocks and its differences, beside the open iterations.
-        let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, WIDEST_WINDOW);
+        let widest = USUAL_WINDOW + ledger.members.len() as u64 / MEMBERS_PER_ITERATION;
+        let widest = widest.min(WIDEST_WINDOW);
+        let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, widest);
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };

@@ -12,6 +12,7 @@ use std::time::Duration;
 use stratus_grid::Block;
 use stratus_planner::{Capacity, Measurement, Plan, Problem};
 
+use super::budget::WIDEST_WINDOW;
 use super::outlines::samples;
 use super::tally::Tally;
 use super::track::View;
@@ -120,7 +121,7 @@ impl Planning {
     /// The last iteration, of the next few, whose observations are still those that were planned.
     pub fn holds_until(&self, view: &View) -> Iteration {
         let Some(basis) = &self.basis else { return view.run.opened() };
-        let ahead = (view.run.opened() + 1..).take(8);
+        let ahead = (view.run.opened() + 1..).take(WIDEST_WINDOW as usize);
         let planned =
             ahead.take_while(|&iteration| !differ(&basis.cohorts, &cohorts(view, iteration)));
         planned.last().unwrap_or(view.run.opened())

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::budget::WIDEST_WINDOW;
 use crate::Ledger;
 use crate::ledger::Run;
 
@@ -13,7 +14,7 @@ use crate::ledger::Run;
 const GAP_PER_NODE: Duration = Duration::from_millis(1000);
 /// Runs divide this many open iterations. Each one that is open has tasks that look at every new
 /// entry, and a crowd of runs needs no windows to keep the nodes busy.
-const SHARED_WINDOW: usize = 12;
+const SHARED_WINDOW: usize = WIDEST_WINDOW as usize;
 
 /// The priorities of the runs that have iterations to go, highest first.
 pub(super) struct Precedence {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Coordinator;
-use super::budget::Budget;
+use super::budget::{Budget, USUAL_WINDOW};
 use super::planning::Planning;
 use super::precedence::Allowance;
 use super::tally::Tally;
@@ -68,7 +68,7 @@ impl Track {
         {
             return;
         }
-        if ledger.machines(Member::works) < 2 {
+        if !ledger.has_machines(2, Member::works) {
             return;
         }
         let Some(plan) = self.planning.review(view, done) else { return };
@@ -80,10 +80,16 @@ impl Track {
         if run.open.iter().skip((done - run.done) as usize).any(|open| !open.is_staffed()) {
             decisions.push(Decision::Replace(id));
         }
-        let Budget { window, chain_blocks, .. } = Budget::of(ledger, view.sim());
-        let window = window.min(view.allowance.window);
+        let budget = Budget::of(ledger, view.sim());
+        let (window, chain_blocks) =
+            (budget.window.min(view.allowance.window), budget.chain_blocks);
         let last = ledger.goal(run).min(done + window).min(self.planning.holds_until(view));
-        let count = self.admit(view, done, last.saturating_sub(run.opened()) as u32);
+        let room = last.saturating_sub(run.opened());
+        // What a window has beyond the usual is opened at once, so that questions share packets.
+        if last == done + window && room < window.saturating_sub(USUAL_WINDOW) {
+            return;
+        }
+        let count = self.admit(view, done, room as u32);
         decisions.extend((0..count).map(|_| Decision::Open { run: id, chain_blocks }));
     }
 

@@ -61,13 +61,17 @@ async fn call_the_lost(cx: Cx, term: Term, address: SocketAddr) {
 }
 
 async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: SocketAddr) {
-    let has_work = |ledger: &Ledger| !ledger.simulations.is_empty();
+    let until_work_is = |there: bool| {
+        let cx = &cx;
+        cx.shaken.until(move || (cx.ledger().simulations.is_empty() != there).then_some(()))
+    };
     let (mut question, mut was_closed) =
         (Question::Lead(coordinator.term, cx.config.address), false);
     loop {
         let is_vigil = matches!(question, Question::Vigil);
         let asking = context::ask(&cx, address, question, Bytes::new());
-        let ended = unless(cx.when(|ledger| is_vigil && !has_work(ledger)), asking).await;
+        let ended =
+            if is_vigil { unless(until_work_is(false), asking).await } else { Some(asking.await) };
         let error = ended.and_then(Result::err);
         // A node that refuses this link for good, but still reports, has not ended again and again.
         let is_closed = error == Some(LinkError::Closed);
@@ -77,7 +81,7 @@ async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: S
         if error.is_some() {
             cx.rt.sleep(RETRY).await;
         }
-        cx.when(has_work).await;
+        until_work_is(true).await;
         (question, was_closed) = (Question::Vigil, is_closed);
     }
 }

@@ -52,19 +52,19 @@ pub(crate) async fn await_value<T, F: Future<Output = Option<T>>>(
 ) -> Option<T> {
     loop {
         let (touched, seen) = (cx.shelf.next(name), cx.ledger().index);
+        let was_open = cx.ledger().is_coming(name);
         if let Some(value) = look().await {
             return Some(value);
         }
-        let is_open = |ledger: &crate::Ledger| match name {
-            Name::Block(id) => ledger.is_open(id.sim, id.iteration),
-            Name::Parcel(_) => false,
-        };
-        if seen >= index && !is_open(&cx.ledger()) {
+        if was_open {
+            // The shelf also says when an iteration is no longer open.
+            touched.await;
+        } else if seen < index {
+            // Having caught up may itself make the value readable, so that too is worth a look.
+            unless(cx.when(|ledger| ledger.index >= index), touched).await;
+        } else if !cx.ledger().is_coming(name) {
             return None;
         }
-        // Having caught up may itself make the value readable, so that too is worth a look.
-        let news = cx.when(|ledger| ledger.index >= index && (seen < index || !is_open(ledger)));
-        unless(news, touched).await;
     }
 }
 

@@ -163,19 +163,17 @@ async fn attempt<E: Errand>(
     failures: u32,
     items: &[E::Item],
 ) -> Option<()> {
-    let wrong_for = |ledger: &Ledger, item| {
-        let (sources, responds) = (errand.sources(ledger, item), |&n| ledger.member(n).responds());
-        match source {
-            None => !sources.is_empty(),
-            Some(source) => {
-                !sources.contains(&source)
-                    || !ledger.member(source).responds() && sources.iter().any(responds)
-            }
-        }
+    let Some(source) = source else {
+        cx.when(|ledger| items.iter().any(|item| !errand.sources(ledger, item).is_empty())).await;
+        return None;
     };
-    let wrong = cx.when(|ledger| items.iter().any(|item| wrong_for(ledger, item)));
+    let is_wrong = |item| {
+        let ledger = cx.ledger();
+        let (sources, responds) = (errand.sources(&ledger, item), |&n| ledger.member(n).responds());
+        !sources.contains(&source) || !responds(&source) && sources.iter().any(responds)
+    };
+    let wrong = cx.shaken.until(|| items.iter().any(is_wrong).then_some(()));
     let asking = async {
-        let Some(source) = source else { return std::future::pending().await };
         if failures > 0 {
             cx.rt.sleep((FIRST_RETRY * (1 << failures.min(8))).min(SLOWEST_RETRY)).await;
         }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Decision, Ledger, Outcome};
+use super::{Command, Decision, Ledger, News, Outcome};
 use crate::message::encode;
 use crate::{Index, Term};
 
@@ -88,24 +88,25 @@ impl Log {
 }
 
 impl Ledger {
-    /// Catches up by a feed from any leader, past or present. Returns whether anything was new.
-    pub(crate) fn absorb(&mut self, feed: Feed) -> bool {
-        let before = self.index;
+    /// Catches up by a feed from any leader, past or present.
+    pub(crate) fn absorb(&mut self, feed: Feed) -> News {
+        let (before, mut news) = (self.index, News::Nothing);
         match feed {
             Feed::Entries { after, entries } => {
                 let known = before.0.checked_sub(after.0).map_or(entries.len(), |n| n as usize);
                 // To pass over a garbled entry would make the replica wrong, and not just behind.
                 for entry in entries.iter().skip(known).map_while(|entry| Entry::decode(entry)) {
+                    news = news.max(self.news_in(&entry));
                     self.apply(entry);
                 }
             }
             Feed::Whole(bytes) => {
                 let whole = postcard::from_bytes::<Ledger>(&bytes).ok();
                 if let Some(whole) = whole.filter(|whole| whole.index > before) {
-                    *self = whole;
+                    (*self, news) = (whole, News::Upheaval);
                 }
             }
         }
-        self.index > before
+        news
     }
 }

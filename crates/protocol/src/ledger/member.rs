@@ -107,6 +107,11 @@ impl Member {
         self.presence < Presence::Down
     }
 
+    /// Whether its copies can be counted on to last.
+    pub fn stays(&self) -> bool {
+        self.is_alive() && !self.draining
+    }
+
     /// Whether a question is likely to be answered.
     pub fn responds(&self) -> bool {
         self.presence < Presence::Late(Cause::Silent)
@@ -129,22 +134,25 @@ impl Ledger {
         self.members.iter().rev().find(|member| member.disk == disk)
     }
 
-    /// How many machines have a member that satisfies `wanted`.
-    pub fn machines(&self, wanted: impl Fn(&Member) -> bool) -> usize {
-        let members = self.members.iter().filter(|member| wanted(member));
-        members.map(|member| member.machine_id).collect::<BTreeSet<_>>().len()
+    /// Whether at least `count` machines have a member that satisfies `wanted`.
+    pub fn has_machines(&self, count: usize, wanted: impl Fn(&Member) -> bool) -> bool {
+        let (members, mut seen) = (self.members.iter().filter(|it| wanted(it)), BTreeSet::new());
+        members.filter(|member| seen.insert(member.machine_id)).take(count).count() == count
     }
 
     /// On how many machines data that cannot be recomputed is kept: three, unless only two can
     /// take it and the cluster has no more than three.
     pub fn copies_wanted(&self) -> usize {
-        let staying = self.machines(|member| member.is_alive() && !member.draining);
-        if staying > 3 || self.machines(Member::works) >= 3 { 3 } else { 2 }
+        if self.has_machines(4, Member::stays) || self.has_machines(3, Member::works) {
+            3
+        } else {
+            2
+        }
     }
 
     /// Refuses new work if two copies cannot be made.
     pub fn check_durability(&self) -> Result<(), Error> {
-        if self.machines(Member::works) >= 2 && self.voters.len() >= 2 {
+        if self.has_machines(2, Member::works) && self.voters.len() >= 2 {
             return Ok(());
         }
         let troubled = self.members.iter().find(|m| m.presence == Presence::Late(Cause::Disk));

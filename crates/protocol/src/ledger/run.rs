@@ -12,7 +12,7 @@ use stratus_grid::Block;
 use stratus_planner::{NodeId, Plan};
 
 use super::Ledger;
-use crate::{Iteration, RunId, SimId};
+use crate::{Iteration, Name, RunId, SimId};
 
 /// A simulation being computed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +102,11 @@ impl Ledger {
     /// Whether some run has `iteration` of `sim` open.
     pub(crate) fn is_open(&self, sim: SimId, iteration: Iteration) -> bool {
         self.runs_of(sim).any(|(_, run)| run.placement(iteration).is_some())
+    }
+
+    /// Whether this value may yet be computed.
+    pub(crate) fn is_coming(&self, name: Name) -> bool {
+        matches!(name, Name::Block(id) if self.is_open(id.sim, id.iteration))
     }
 
     /// The placement that an iteration would get if it were opened now under `plan`.

@@ -10,7 +10,7 @@ use crate::context::{self, Cx};
 use crate::ledger::{Command, Outcome};
 use crate::message::{Answer, Petition, Question};
 use crate::runtime::{Signal, unless};
-use crate::{Config, Effect, LinkError, Term};
+use crate::{Config, Effect, Ledger, LinkError, Term};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
@@ -127,6 +127,10 @@ pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
     }
 }
 
+pub(crate) fn feed_gap(ledger: &Ledger) -> Duration {
+    FEED_GAP * (ledger.members.len() as u32).max(10)
+}
+
 /// Keeps this node's ledger up to date.
 pub(super) async fn follow(cx: &Cx) {
     loop {
@@ -134,7 +138,7 @@ pub(super) async fn follow(cx: &Cx) {
         if let Answer::Feed(feed) = petition(cx, || Petition::Follow(cx.ledger().index)).await {
             cx.absorb(feed);
         }
-        let gap = FEED_GAP * (cx.ledger().members.len() as u32).max(10);
+        let gap = feed_gap(&cx.ledger());
         if let Some(rest) = gap.checked_sub(cx.rt.now() - asked_at) {
             cx.rt.sleep(rest).await;
         }

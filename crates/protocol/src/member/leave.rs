@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{petition, propose};
 use crate::context::Cx;
-use crate::ledger::{Command, Presence, Witness};
+use crate::ledger::{Command, Member, Presence, Witness};
 use crate::message::Petition;
 use crate::{Effect, Ledger, Quit};
 
@@ -22,8 +22,7 @@ pub(super) async fn leave(cx: &Cx) {
         let draining = |ledger: &Ledger| cx.me.get().filter(|&(me, _)| ledger.member(me).draining);
         let me = cx.until(draining).await;
         // With no one to take over, its data is better left where the next start will find it.
-        let staying = cx.ledger().machines(|member| member.is_alive() && !member.draining);
-        if staying < 2 && !has_left(cx, me) {
+        if !cx.ledger().has_machines(2, Member::stays) && !has_left(cx, me) {
             return cx.rt.emit(Effect::Stop(Err(Quit::Stranded)));
         }
         if is_dispensable(&cx.ledger(), me) {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::{join3, join4};
 
-pub(crate) use leader::{Leadership, petition, propose};
+pub(crate) use leader::{Leadership, feed_gap, petition, propose};
 pub(crate) use leave::start_draining;
 pub(crate) use report::Outbox;
 

@@ -32,10 +32,10 @@ const PAUSE_PER_PARCEL: Duration = Duration::from_micros(20);
 
 pub(super) async fn repair(cx: &Cx, me: Witness) {
     loop {
-        let changed = cx.changed.next();
+        let shaken = cx.shaken.next();
         let mine = my_part(cx, me);
         if mine.is_empty() {
-            changed.await;
+            cx.rt.within(ROUND, shaken).await;
         } else {
             // A round starts nothing after its time, so that what it has made is soon claimed.
             let end = cx.rt.now() + ROUND;

@@ -44,7 +44,7 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
-    /// Ends when anything next happens to the value `name`.
+    /// Ends when anything next happens to the value `name`, or soon after it is no longer coming.
     pub fn next(&self, name: Name) -> impl Future<Output = ()> + use<> {
         self.signals.borrow_mut().entry(name).or_default().next()
     }
@@ -66,7 +66,13 @@ pub(crate) async fn tidy(cx: &Cx) {
         cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), memory_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
         cx.shelf.attempts.borrow_mut().retain(|(id, _), _| is_open(id));
-        cx.shelf.signals.borrow_mut().retain(|_, signal| signal.is_awaited());
+        cx.shelf.signals.borrow_mut().retain(|&name, signal| {
+            let is_coming = cx.ledger().is_coming(name);
+            if !is_coming {
+                signal.notify();
+            }
+            is_coming
+        });
         // A pass looks at every record, so a long catalog is passed over less often.
         let records = cx.shelf.catalog.borrow().len() as u32;
         cx.rt.sleep(Duration::from_millis(5) + Duration::from_micros(20) * records).await;

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use futures_util::future::{join, join_all};
 use stratus_grid::Block;
-use stratus_planner::{NodeId, Plan};
+use stratus_planner::{Assignment, NodeId, Plan};
 
 pub(crate) use kernels::Kernels;
 pub(crate) use observations::Observations;
@@ -36,6 +36,8 @@ struct Stage {
     /// The state before, and the blocks that it is in.
     before: (StateId, Arc<Plan>),
     definition: Arc<Definition>,
+    /// The positions in the plan that name this node, in any rank.
+    seats: Rc<[usize]>,
     chain_blocks: u8,
     /// Among steps, the lower rank runs first.
     rank: i64,
@@ -89,7 +91,11 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
             };
             let mut shift =
                 previous.remove(&(id, iteration)).filter(unchanged).unwrap_or_else(|| {
+                    let mut others = shifts.values().chain(previous.values()).map(|it| &it.stage);
+                    let alike = others.find(|other| Arc::ptr_eq(&other.plan, &placement.plan));
                     let stage = Stage {
+                        seats: alike
+                            .map_or_else(|| seats(&placement.plan, me), |it| it.seats.clone()),
                         cx: cx.clone(),
                         run: id,
                         state: sim.state(iteration),
@@ -122,7 +128,7 @@ impl Shift {
             return;
         }
         self.absent = Some(placement.absent.clone());
-        let mut new = duties(placement, me);
+        let mut new = duties(placement, &self.stage.seats, me);
         new.retain(|&duty| self.duties.insert(duty));
         if !new.is_empty() {
             let stage = self.stage.clone();
@@ -131,9 +137,15 @@ impl Shift {
     }
 }
 
-fn duties(placement: &Placement, me: NodeId) -> Vec<Duty> {
+fn seats(plan: &Plan, me: NodeId) -> Rc<[usize]> {
+    let names_me = |it: &Assignment| it.nodes.contains(&me) || it.shards.contains(&me);
+    (0..plan.assignments.len()).filter(|&position| names_me(&plan.assignments[position])).collect()
+}
+
+fn duties(placement: &Placement, seats: &[usize], me: NodeId) -> Vec<Duty> {
     let mut duties = Vec::new();
-    for (position, assignment) in placement.plan.assignments.iter().enumerate() {
+    for &position in seats {
+        let assignment = &placement.plan.assignments[position];
         let (block, of) = (assignment.block, assignment.shards.len() as u32);
         match placement.acting(position).position(|node| node == me) {
             Some(0) => duties.push(Duty::Step(block, of)),

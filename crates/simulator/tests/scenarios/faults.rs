@@ -89,7 +89,9 @@ fn leadership_stays_put_when_every_voter_is_late() {
             .hosts()
             .into_iter()
             .for_each(|it| scene.world.fail_disk(it, Some(Failure::Flushes)));
-        scene.world.until("two are late", |it| it.ledger().machines(|member| member.works()) < 2);
+        scene
+            .world
+            .until("two are late", |it| !it.ledger().has_machines(2, |member| member.works()));
         scene.world.pass(10 * SECOND);
         let leader = scene.world.leader();
         for _ in 0..100 {

@@ -1,0 +1,50 @@
+//! How much an entry can matter to whoever is waiting on the ledger.
+//!
+//! A node has hundreds of questions open, and every entry would have each of them look again at
+//! whom it should be asking. But most entries only commit an iteration where it was placed and
+//! open another, which moves no value and leaves none short of copies.
+
+use super::{ANCHOR_INTERVAL, Command, Decision, Entry, Ledger};
+use crate::RunId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum News {
+    Nothing,
+    /// Runs have gone on as they were placed.
+    Routine,
+    /// Who works, who holds what, or what has to last may have changed.
+    Upheaval,
+}
+
+impl Ledger {
+    /// What applying `entry` next would be.
+    pub(super) fn news_in(&self, entry: &Entry) -> News {
+        let commits = |of: RunId| {
+            let is_its = |it: &&Decision| matches!(it, Decision::Commit(run, _) if *run == of);
+            entry.decisions.iter().filter(is_its).count() as u64
+        };
+        let decision_is_routine = |decision: &Decision| match decision {
+            Decision::Open { .. } | Decision::Plan(..) | Decision::Unpin(..) => true,
+            Decision::Commit(run, commit) => {
+                commit.exceptions.is_empty() && self.only_passes(*run, commits(*run))
+            }
+            _ => false,
+        };
+        let command_is_routine = |it: &Command| matches!(it, Command::Sync | Command::Pin { .. });
+        match entry.decisions.iter().all(decision_is_routine)
+            && entry.commands.iter().all(command_is_routine)
+        {
+            true => News::Routine,
+            false => News::Upheaval,
+        }
+    }
+
+    /// Whether a run's next `count` commits are all new, and will all be superseded.
+    fn only_passes(&self, id: RunId, count: u64) -> bool {
+        self.runs.get(&id).is_some_and(|run| {
+            self.simulations[&run.sim].committed == Some(run.done)
+                && run.done + count < self.goal(run)
+                && run.done % ANCHOR_INTERVAL + count < ANCHOR_INTERVAL
+        })
+    }
+}
