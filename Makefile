@@ -69,6 +69,7 @@ browser: setup
 ## Fuzz the HTTP interface and every decoder, each for FUZZ_S seconds. It needs a C++ compiler.
 FUZZ_S ?= 600
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares
+fuzz: PACKAGES += --group fuzz
 fuzz: setup
 	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" \
 	CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked -p stratus-fuzz \
@@ -94,7 +95,7 @@ dependencies: $(BIN)/uv
 ## Choose versions for what pyproject.toml asks for.
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev --group peers \
-		--group browser --no-annotate --custom-compile-command "make lock" -o constraints.txt
+		--group browser --group fuzz --no-annotate --custom-compile-command "make lock" -o constraints.txt
 
 $(BIN)/uv: | tools
 	@$(PYTHON) -m venv .venv

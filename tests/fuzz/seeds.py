@@ -1,4 +1,4 @@
-"""Sound inputs for the fuzzers to start from."""
+"""Inputs for the fuzzers to start from: sound ones, and ones that mean harm."""
 
 import base64
 import io
@@ -8,9 +8,27 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from serving import bombs
 from serving.client import arrow, parquet, table
+from stratus.model.compiler import abi
 
 ROOT = Path(__file__).parents[2]
+
+_OUTPUT = f"(i32.load offset={8 * abi.Slot.OUTPUT} (local.get 0))"
+#: What a module's trigger or aggregate may do that no compiler of ours would write.
+DEEDS = [
+    "unreachable",
+    "(i32.store (i32.const -4) (i32.const 1))",
+    "(drop (call $trigger (local.get 0)))",
+    "(drop (memory.grow (i32.const 65535)))",
+    "(call $flush (i32.const -1))",
+    "(memory.fill (local.get 0) (i32.const 255) (i32.const 4096))",
+    f"(f32.store {_OUTPUT} (f32.const nan))",
+    f"(i64.store {_OUTPUT} (i64.const -1)) (call $flush (i32.add {_OUTPUT} (i32.const 64)))",
+    "(call $fail (i32.const 99) (i32.const -1) (i64.const -1) (i64.const 0) (i64.const 0))",
+]
+#: It takes seconds to stop, so it is tried only on the live cluster.
+ENDLESS = "(loop (br 0))"
 
 
 def tables() -> list[bytes]:
@@ -33,6 +51,29 @@ def tables() -> list[bytes]:
     return bodies
 
 
+def hostile_tables() -> list[bytes]:
+    rows = [bombs.too_many_rows(encode) for encode in (parquet, lambda rows: arrow(rows, "zstd"))]
+    return [*rows, bombs.gigabytes(), bombs.claiming_a_terabyte(), bombs.nested_beyond_any_stack()]
+
+
+def hostile_modules(deeds: list[str]) -> list[bytes]:
+    """Each deed in a trigger, and in an aggregate, of a module that is well formed."""
+    from wasmtime import wat2wasm
+
+    version = "".join(f"\\{byte:02x}" for byte in struct.pack("<I", abi.VERSION))
+    texts = [
+        f"""(module (@custom "{abi.VERSION_SECTION.decode()}" "{version}")
+            (import "env" "__linear_memory" (memory 0))
+            (import "env" "flush" (func $flush (param i32)))
+            (import "env" "fail" (func $fail (param i32 i32 i64 i64 i64)))
+            (func $trigger (export "trigger") (param i32) (result i32) {trigger} {_OUTPUT})
+            (func (export "aggregate") (param i32) {aggregate}))"""
+        for deed in deeds
+        for trigger, aggregate in [(deed, ""), ("", deed)]
+    ]
+    return [bytes(wat2wasm(text)) for text in texts]
+
+
 def for_target(target: str) -> list[bytes]:
     specimens = sorted((ROOT / "crates/kernel/tests/specimens").glob("*.json"))
     models = [json.loads(path.read_text()) for path in specimens]
@@ -40,7 +81,7 @@ def for_target(target: str) -> list[bytes]:
         case "table":
             return tables()
         case "module":
-            return [base64.b64decode(model["module"]) for model in models]
+            return [base64.b64decode(model["module"]) for model in models] + hostile_modules(DEEDS)
         case "model":
             bare = {"module": "", "source": {"sites": [], "assignments": []}}
             return [json.dumps(model | bare).encode() for model in models]

@@ -1,6 +1,7 @@
 """Mutates sound requests to a live cluster, as a user who may make simulations of their own.
 
 No node may die, every answer must be a documented one, and another user's commits must not change.
+Among the inputs are compression bombs, and modules that loop, trap or lie to their host.
 """
 
 import base64
@@ -35,6 +36,9 @@ class Fuzzer:
     def __init__(self, clients, seed):
         self.clients, self.random = clients, random.Random(seed)
         self.tables, self.answers, self.runs = seeds.tables(), Counter(), Counter()
+        self.bombs = seeds.hostile_tables()
+        self.modules = seeds.hostile_modules([*seeds.DEEDS, seeds.ENDLESS])
+        self.hostile = Counter()
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
@@ -117,11 +121,19 @@ class Fuzzer:
     def episode(self):
         """Makes a simulation, usually an odd one, abuses it, and deletes all that it made."""
         asked = self.random.choice([self.definition, *3 * [self.mutate(self.definition)]])
+        if is_hostile := self.random.random() < 0.2:
+            module = base64.b64encode(self.random.choice(self.modules)).decode()
+            asked = self.definition | {"model": self.definition["model"] | {"module": module}}
         made = self.send("PUT", "/v1/simulations/odd", json.dumps(asked))
         if made.status != 200:
             return
         name = f"~{made.json['id']}"
         self.load(name, made.json)
+        self.hostile["modules"] += is_hostile
+        if self.random.random() < 0.2:
+            bomb = self.scramble(self.random.choice(self.bombs))
+            self.send("POST", f"/v1/simulations/{name}/batches/bomb", bomb)
+            self.hostile["bombs"] += 1
         self.send("POST", f"/v1/simulations/{name}/batches/0", self.tables[0])
         self.send("POST", f"/v1/simulations/{name}/run", {"until": 3})
         self.send("GET", f"/v1/simulations/{name}/wait?until=3&timeout_s=1")
@@ -157,9 +169,15 @@ def test_no_request_crashes_a_node_or_changes_anothers_commit():
             while time.monotonic() < end:
                 fuzzer.episode()
         finally:
-            print("http", dict(fuzzer.runs), dict(sorted(fuzzer.answers.items())))
+            print(
+                "http",
+                dict(fuzzer.runs),
+                dict(fuzzer.hostile),
+                dict(sorted(fuzzer.answers.items())),
+            )
             dead = [node.log.read_text()[-2000:] for node in cluster.nodes if not node.running]
             assert not dead, dead[0]
         assert fuzzer.runs["loading"] < fuzzer.runs.total() / 2, "few models got to run"
+        assert fuzzer.hostile["modules"], "no hostile module got past the check of its form"
         assert [admin.send("GET", bystander + path).body for path in paths] == before
         admin.run(bystander, 6)

@@ -1,13 +1,13 @@
 """Requests that would crash or exhaust a careless server. Each must leave no trace."""
 
 import socket
-import struct
 from urllib.parse import urlsplit
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from serving import bombs
 from serving.client import SHAPE, arrow, definition, initial, parquet, table
 
 MOST_BATCH_BYTES = 256 << 20
@@ -39,33 +39,24 @@ def test_a_batch_in_another_format_is_the_same_batch(admin, sim):
 
 @pytest.mark.parametrize("encode", [parquet, lambda rows: arrow(rows, "zstd")])
 def test_a_small_body_of_too_many_rows_is_refused(admin, sim, encode):
-    zeros = pa.chunked_array([np.zeros(1 << 20, "u1")] * 20)
-    bomb = encode(pa.table({"y": zeros, "x": zeros, "t": zeros}))
+    bomb = bombs.too_many_rows(encode)
     assert len(bomb) < 1 << 20
     assert admin.send("POST", f"{sim}/batches/bomb", bomb).error == (413, "too_large")
 
 
 def test_columns_that_really_hold_gigabytes_stop_only_their_decoder(admin, sim):
-    zeros = np.zeros(1 << 27)
-    bomb = arrow(pa.table({"y": zeros, "x": zeros, "t": zeros}), "zstd")
+    bomb = bombs.gigabytes()
     assert len(bomb) < 1 << 20
     assert admin.send("POST", f"{sim}/batches/bomb", bomb).error == (400, "invalid")
 
 
 def test_a_buffer_that_claims_a_terabyte_is_refused(admin, sim):
-    zeros = np.zeros(12_345)
-    honest = arrow(pa.table({"y": zeros, "x": zeros, "t": zeros}), "zstd")
-    lying = honest.replace(struct.pack("<q", zeros.nbytes), struct.pack("<q", 1 << 40))
-    assert lying != honest
+    lying = bombs.claiming_a_terabyte()
     assert admin.send("POST", f"{sim}/batches/bomb", lying).error == (400, "invalid")
 
 
 def test_a_schema_nested_beyond_any_stack_stops_only_its_decoder(admin, sim):
-    # Thrift's compact form of a list of 200,000 groups, each the only child of the one before.
-    group = b"\x35\x00\x18\x01a\x15\x02\x00"
-    leaf = b"\x15\x08\x25\x00\x18\x01t\x00"
-    footer = b"\x15\x02\x19\xfc\xc1\x9a\x0c" + group * 200_000 + leaf + b"\x16\x00\x19\x0c\x00"
-    body = b"PAR1" + footer + struct.pack("<I", len(footer)) + b"PAR1"
+    body = bombs.nested_beyond_any_stack()
     assert admin.send("POST", f"{sim}/batches/deep", body).error == (400, "invalid")
 
 

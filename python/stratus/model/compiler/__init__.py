@@ -1,7 +1,7 @@
 """Python to WebAssembly, by way of Numba and LLVM.
 
-This package runs only as `python -m stratus.model.compiler`: importing its modules changes Numba
-for the whole process.
+This package runs only as `python -m stratus.model.compiler`: importing its modules, other than
+`abi`, changes Numba for the whole process.
 
     harness    makes Numba give unoptimised LLVM and nothing else
     views      types `obs`, `state`, `emit`, `cell` and `total`
