@@ -9,7 +9,7 @@ use stratus_planner::NodeId;
 use super::flushes::Flushes;
 use super::pace::Pace;
 use super::patience::{self, Patience};
-use super::quarrels::{self, Quarrel};
+use super::quarrels::{Quarrel, Quarrels};
 use super::ration::Ration;
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::message::Report;
@@ -46,6 +46,7 @@ pub(super) struct Watch {
     pace: Pace,
     flushes: Flushes,
     ration: Ration,
+    quarrels: Quarrels,
 }
 
 pub(super) struct Watched {
@@ -66,7 +67,7 @@ pub(super) struct Watched {
 
 impl Watch {
     pub fn new(own: SocketAddr, now: Time) -> Watch {
-        let (nodes, patience, pace, flushes, ration) = Default::default();
+        let (nodes, patience, pace, flushes, ration, quarrels) = Default::default();
         Watch {
             own,
             since: now,
@@ -77,6 +78,7 @@ impl Watch {
             pace,
             flushes,
             ration,
+            quarrels,
         }
     }
 
@@ -232,7 +234,7 @@ impl Watch {
         }
     }
 
-    fn most_cut_off(&self, ledger: &Ledger, now: Time) -> Option<NodeId> {
+    fn most_cut_off(&mut self, ledger: &Ledger, now: Time) -> Option<NodeId> {
         let mut quarrels = Vec::new();
         for (report, at) in self.reports() {
             for &(other, lasted) in &report.unreachable {
@@ -253,7 +255,8 @@ impl Watch {
                 }
             }
         }
-        quarrels::culprit(quarrels, self.nodes.len(), |node| ledger.member(node).times_late)
+        let times_late = |node| ledger.member(node).times_late;
+        self.quarrels.culprit(&quarrels, self.nodes.len(), times_late, now)
     }
 }
 
