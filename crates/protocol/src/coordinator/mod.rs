@@ -15,6 +15,7 @@ mod planning;
 mod precedence;
 mod quarrels;
 mod ration;
+mod speed;
 mod status;
 mod tally;
 mod track;

@@ -3,18 +3,14 @@
 //! For its processor, its disk and its link, the question is the same: how long would this node
 //! take over a typical node's share, compared with what holds up a typical node? So a node that
 //! has shed work is still known to be slow, and a slow disk that nobody waits for is left alone.
-//!
-//! A new speed moves blocks, so it is believed only where noise cannot explain it, and all are
-//! revised together. A node that is given too much holds up everybody, while one that is given too
-//! little wastes only itself: so speeds fall readily and rise slowly. A collapse is believed at
-//! once, and has the node's open work taken over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratus_planner::NodeId;
 
 use super::mix::{discount, median};
+use super::speed::Speed;
 use crate::ledger::{Cause, Presence, Run};
 use crate::message::Report;
 use crate::{Activity, Ledger, Time};
@@ -24,19 +20,9 @@ use crate::{Activity, Ledger, Time};
 const WINDOW: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(1)];
 /// An observation is taken to cost as much as this many cells, until `mix` finds otherwise.
 const CELLS_PER_OBSERVATION: u64 = 6;
-/// A speed is the mean of this many windows at least and at most.
-const SAMPLES: [usize; 2] = [4, 12];
-/// It is believed if it differs from the old by this many standard errors, and by this share.
-const STANDARD_ERRORS: f64 = 4.0;
-const LEAST_CHANGE: f64 = 0.3;
-/// A change by less than this factor can wait: a rise until it has lasted for this many samples,
-/// and any until this many commits after the last revision.
-const PRESSING: f64 = 2.0;
-const LASTING_SAMPLES: u32 = 40;
+/// Each revision may make a plan, so they are this many commits apart unless one is pressing.
 const REVISION_GAP: u64 = 10;
 const SPEEDS: [f64; 2] = [0.05, 1.5];
-/// A node has collapsed if it runs below this share of its speed for two windows.
-const COLLAPSE: f64 = 0.2;
 /// A takeover slows the nodes that take over and those that feed them. To judge them meanwhile
 /// would lead to further takeovers, so the cluster gets this long to settle.
 const SETTLING: (u64, Duration) = (6, Duration::from_secs(30));
@@ -58,14 +44,7 @@ struct Gait {
     /// The report that began the present window, and when it came.
     mark: (Report, Time),
     /// What the planner is told.
-    speed: f64,
-    /// The logarithms of its speeds in recent steady windows.
-    samples: VecDeque<f64>,
-    /// For how many samples in a row their mean has been above its speed.
-    faster_for: u32,
-    /// Its speed in the last window, if that was a collapse.
-    suspicion: Option<f64>,
-    collapsed: bool,
+    speed: Speed,
     stutters: bool,
     load: f64,
 }
@@ -84,12 +63,12 @@ struct Effort {
 
 impl Pace {
     pub fn speed(&self, node: NodeId) -> f64 {
-        self.nodes.get(&node).map_or(1.0, |gait| gait.speed)
+        self.nodes.get(&node).map_or(1.0, |gait| gait.speed.get())
     }
 
     /// Whether the others would do better to take over its work than to wait for it.
     pub fn is_slow(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(|gait| gait.collapsed || gait.stutters)
+        self.nodes.get(&node).is_some_and(|gait| gait.speed.collapsed || gait.stutters)
     }
 
     pub fn stutters(&self, node: NodeId) -> bool {
@@ -104,7 +83,7 @@ impl Pace {
     pub fn disturb(&mut self, ledger: &Ledger, now: Time) {
         if ledger.runs.values().any(|run| !run.open.is_empty()) {
             self.disturbed_until = (commits(ledger) + SETTLING.0, now + SETTLING.1);
-            self.nodes.values_mut().for_each(|gait| gait.suspicion = None);
+            self.nodes.values_mut().for_each(|gait| gait.speed.suspicion = None);
         }
     }
 
@@ -142,7 +121,7 @@ impl Pace {
             gait.stutters =
                 f64::from(report.usage.lag_s) > if was_slow { line_s / 2.0 } else { line_s };
             // Once its open work has been taken over, it can come back to a smaller share.
-            gait.collapsed &= ledger.member(node).works();
+            gait.speed.collapsed &= ledger.member(node).works();
             let effort = is_due.then(|| gait.close_window(latest)).flatten();
             let is_telling = !gait.stutters || ledger.member(node).works();
             efforts.extend(effort.filter(|_| is_telling).map(|effort| (node, effort)));
@@ -163,17 +142,15 @@ impl Pace {
     }
 
     fn revise(&mut self, commits: u64) {
-        let noise = median(self.nodes.values().filter_map(|gait| Some(gait.estimate()?.1)));
-        let is_pressing =
-            |gait: &Gait| gait.revision(noise).is_some_and(|new| is_far(new, gait.speed));
+        let noise = median(self.nodes.values().filter_map(|gait| gait.speed.noise()));
         let is_soon = self.revised.is_some_and(|last| commits.abs_diff(last) < REVISION_GAP);
-        if is_soon && !self.nodes.values().any(is_pressing) {
+        if is_soon && !self.nodes.values().any(|gait| gait.speed.is_pressing(noise)) {
             return;
         }
         for (node, gait) in &mut self.nodes {
-            if let Some(speed) = gait.revision(noise) {
-                tracing::info!(node = node.0, was = gait.speed, speed, "a new speed");
-                (gait.speed, gait.faster_for, self.revised) = (speed, 0, Some(commits));
+            if gait.speed.revise(noise) {
+                tracing::info!(node = node.0, speed = gait.speed.get(), "a new speed");
+                self.revised = Some(commits);
             }
         }
     }
@@ -191,61 +168,23 @@ impl Pace {
             speed.clamp(SPEEDS[0], SPEEDS[1])
         };
         // Machines break one at a time. Many that slow at once are all waiting for something else.
-        let collapsing =
-            |(node, effort): &&(NodeId, Effort)| speed(effort) < self.speed(*node) * COLLAPSE;
+        let collapsing = |(node, effort): &&(NodeId, Effort)| {
+            self.nodes[node].speed.is_collapse(speed(effort), true)
+        };
         if efforts.iter().filter(collapsing).count() > 1 + efforts.len() / 16 {
-            return self.nodes.values_mut().for_each(|gait| gait.suspicion = None);
+            return self.nodes.values_mut().for_each(|gait| gait.speed.suspicion = None);
         }
         for (node, effort) in efforts {
-            self.nodes.entry(*node).and_modify(|gait| gait.learn(speed(effort), effort.is_steady));
+            self.nodes
+                .entry(*node)
+                .and_modify(|gait| gait.speed.learn(speed(effort), effort.is_steady));
         }
     }
 }
 
 impl Gait {
     fn new(mark: &(Report, Time)) -> Gait {
-        Gait {
-            mark: mark.clone(),
-            speed: 1.0,
-            samples: VecDeque::new(),
-            faster_for: 0,
-            suspicion: None,
-            collapsed: false,
-            stutters: false,
-            load: 0.0,
-        }
-    }
-
-    fn learn(&mut self, speed: f64, is_steady: bool) {
-        let is_collapse = speed < self.speed * if is_steady { COLLAPSE } else { COLLAPSE * 0.75 };
-        let earlier = std::mem::replace(&mut self.suspicion, is_collapse.then_some(speed));
-        if let Some(earlier) = earlier.filter(|_| is_collapse) {
-            *self = Gait { speed: speed.max(earlier), collapsed: true, ..Gait::new(&self.mark) };
-        } else if is_steady && !is_collapse {
-            self.collapsed = false;
-            self.samples.push_back(speed.ln());
-            self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
-            let is_faster = self.estimate().is_some_and(|(mean, _)| mean > self.speed.ln());
-            self.faster_for = if is_faster { self.faster_for + 1 } else { 0 };
-        }
-    }
-
-    /// Its speed, if that has changed beyond doubt. `noise` is the usual deviation of a sample.
-    fn revision(&self, noise: f64) -> Option<f64> {
-        let (mean, _) = self.estimate()?;
-        let (change, error) = (mean - self.speed.ln(), noise / (self.samples.len() as f64).sqrt());
-        let is_clear = change.abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error);
-        let is_timely =
-            change < 0.0 || is_far(mean.exp(), self.speed) || self.faster_for >= LASTING_SAMPLES;
-        (is_clear && is_timely).then(|| if mean.abs() < LEAST_CHANGE { 1.0 } else { mean.exp() })
-    }
-
-    /// The mean and the standard deviation of its samples, if there are enough.
-    fn estimate(&self) -> Option<(f64, f64)> {
-        let count = Some(self.samples.len()).filter(|&count| count >= SAMPLES[0])? as f64;
-        let mean = self.samples.iter().sum::<f64>() / count;
-        let squares: f64 = self.samples.iter().map(|sample| (sample - mean).powi(2)).sum();
-        Some((mean, (squares / (count - 1.0)).sqrt()))
+        Gait { mark: mark.clone(), speed: Speed::default(), stutters: false, load: 0.0 }
     }
 
     /// Its effort since the mark, if it has finished enough to tell.
@@ -278,10 +217,6 @@ impl Gait {
         self.mark = latest.clone();
         (is_working || cells > 0.0).then_some(effort)
     }
-}
-
-fn is_far(speed: f64, other: f64) -> bool {
-    speed.max(other) > speed.min(other) * PRESSING
 }
 
 fn commits(ledger: &Ledger) -> u64 {

@@ -1,8 +1,8 @@
 //! The leader's line to every node.
 //!
-//! It first says who leads, so that no node goes on waiting for a leader that is paused. Then, while
-//! there are simulations, it keeps a question open. That ends the moment that the node's process
-//! does, which silence would take long to show.
+//! It first says who leads, so that no node goes on waiting for a leader that is paused. Then,
+//! while there are simulations, it keeps a question open. That ends the moment that the node's
+//! process does, which silence would take long to show.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

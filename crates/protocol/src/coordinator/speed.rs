@@ -1,0 +1,134 @@
+//! One node's speed, from noisy samples of it.
+//!
+//! A new speed moves blocks, so it is believed only where noise cannot explain it. A node that is
+//! given too much holds up everybody, while one that is given too little wastes only itself: so a
+//! speed falls readily and rises slowly. A collapse is believed at once.
+
+use std::collections::VecDeque;
+
+/// A speed is the mean of this many samples at least and at most.
+const SAMPLES: [usize; 2] = [4, 12];
+/// It is believed if its logarithm has moved by this many standard errors, and by this much.
+const STANDARD_ERRORS: f64 = 4.0;
+const LEAST_CHANGE: f64 = 0.3;
+/// A change by less than this factor can wait; a rise, until it has lasted for this many samples.
+const PRESSING: f64 = 2.0;
+const LASTING_SAMPLES: u32 = 40;
+/// A node has collapsed if two samples in a row are below this share of its speed; or the second
+/// share, while it is also moving data.
+const COLLAPSE: [f64; 2] = [0.2, 0.15];
+
+#[derive(Default)]
+pub(super) struct Speed {
+    /// The logarithm of what is believed.
+    believed: f64,
+    /// The logarithms of recent steady samples.
+    samples: VecDeque<f64>,
+    /// For how many samples in a row their mean has been well above what is believed.
+    faster_for: u32,
+    /// The last sample, if it was a collapse.
+    pub suspicion: Option<f64>,
+    pub collapsed: bool,
+}
+
+impl Speed {
+    /// As a multiple of a typical node's.
+    pub fn get(&self) -> f64 {
+        self.believed.exp()
+    }
+
+    pub fn is_collapse(&self, sample: f64, is_steady: bool) -> bool {
+        sample < self.get() * COLLAPSE[usize::from(!is_steady)]
+    }
+
+    pub fn learn(&mut self, sample: f64, is_steady: bool) {
+        let is_collapse = self.is_collapse(sample, is_steady);
+        let earlier = std::mem::replace(&mut self.suspicion, is_collapse.then_some(sample));
+        if let Some(earlier) = earlier.filter(|_| is_collapse) {
+            *self = Speed { believed: sample.max(earlier).ln(), collapsed: true, ..<_>::default() };
+        } else if is_steady && !is_collapse {
+            self.collapsed = false;
+            self.samples.push_back(sample.ln());
+            self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
+            let is_faster =
+                self.mean().is_some_and(|mean| mean > self.believed + LEAST_CHANGE / 2.0);
+            self.faster_for = if is_faster { self.faster_for + 1 } else { 0 };
+        }
+    }
+
+    /// The standard deviation of its samples, if there are enough.
+    pub fn noise(&self) -> Option<f64> {
+        let mean = self.mean()?;
+        let squares: f64 = self.samples.iter().map(|sample| (sample - mean).powi(2)).sum();
+        Some((squares / (self.samples.len() - 1) as f64).sqrt())
+    }
+
+    /// Whether a revision would be a large one. `noise` is the usual node's.
+    pub fn is_pressing(&self, noise: f64) -> bool {
+        self.change(noise).is_some_and(|change| change.abs() > PRESSING.ln())
+    }
+
+    /// Believes its samples if they leave no doubt, and says whether it did.
+    pub fn revise(&mut self, noise: f64) -> bool {
+        let Some(new) = self.change(noise).map(|change| self.believed + change) else {
+            return false;
+        };
+        (self.believed, self.faster_for) = (if new.abs() < LEAST_CHANGE { 0.0 } else { new }, 0);
+        true
+    }
+
+    fn change(&self, noise: f64) -> Option<f64> {
+        let change = self.mean()? - self.believed;
+        let error = noise / (self.samples.len() as f64).sqrt();
+        let is_clear = change.abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error);
+        let must_last = (0.0..PRESSING.ln()).contains(&change);
+        (is_clear && (!must_last || self.faster_for >= LASTING_SAMPLES)).then_some(change)
+    }
+
+    fn mean(&self) -> Option<f64> {
+        let count = self.samples.len();
+        (count >= SAMPLES[0]).then(|| self.samples.iter().sum::<f64>() / count as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes in `sample` this many times, and gives the number of revisions.
+    fn run(speed: &mut Speed, sample: f64, times: usize) -> usize {
+        let revised = |_: &usize| {
+            speed.learn(sample, true);
+            speed.revise(0.1)
+        };
+        (0..times).filter(revised).count()
+    }
+
+    #[test]
+    fn a_machine_whose_neighbour_comes_and_goes_is_revised_once() {
+        let mut speed = Speed::default();
+        let revisions: usize =
+            (0..10).map(|_| run(&mut speed, 0.6, 15) + run(&mut speed, 1.0, 15)).sum();
+        assert_eq!(revisions, 1);
+        assert!(speed.get() < 0.7 && !speed.collapsed);
+    }
+
+    #[test]
+    fn a_small_recovery_is_believed_once_it_has_lasted() {
+        let mut speed = Speed::default();
+        run(&mut speed, 0.6, SAMPLES[1]);
+        run(&mut speed, 1.0, SAMPLES[1] + LASTING_SAMPLES as usize);
+        assert_eq!(speed.get(), 1.0);
+    }
+
+    #[test]
+    fn a_collapse_takes_two_samples_and_its_end_few_more() {
+        let mut speed = Speed::default();
+        run(&mut speed, 0.1, 1);
+        assert!(!speed.collapsed);
+        run(&mut speed, 0.1, 1);
+        assert!(speed.collapsed && speed.get() < 0.11);
+        run(&mut speed, 1.0, SAMPLES[0]);
+        assert_eq!(speed.get(), 1.0);
+    }
+}
