@@ -26,7 +26,7 @@ fn a_node_that_is_mostly_stopped_is_found_without_work_and_taken_back_afterwards
         let mut scene = Scene::new(seed, 5, |_| {});
         let host = scene.follower();
         stutter_until_slow(&mut scene, host);
-        scene.world.until("all work", |it| it.ledger().machines(|member| member.works()) == 5);
+        scene.world.until("all work", |it| it.ledger().has_machines(5, |member| member.works()));
     });
 }
 
@@ -75,6 +75,6 @@ fn a_node_that_keeps_falling_silent_is_not_given_its_work_back_at_once() {
             scene.world.pass(SECOND);
             assert_eq!(scene.member(host).presence, expected);
         }
-        scene.world.until("all work", |it| it.ledger().machines(|member| member.works()) == 5);
+        scene.world.until("all work", |it| it.ledger().has_machines(5, |member| member.works()));
     });
 }
