@@ -19,6 +19,8 @@ COLUMNS = {
     "slowest_iteration_s": ("slowest_iteration_s", 1),
     "planning_s": ("time_s.planning", 1),
     "step_s": ("time_s.mean_node.step", 1),
+    "trigger_s": ("time_s.mean_node.trigger", 1),
+    "aggregate_s": ("time_s.mean_node.aggregate", 1),
     "other_s": ("time_s.mean_node.other", 1),
     "halo_wait_s": ("time_s.mean_node.halo_wait", 1),
     "copy_wait_s": ("time_s.mean_node.copy_wait", 1),

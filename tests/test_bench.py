@@ -33,6 +33,10 @@ def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
     assert result["correct"]
     assert all(result[key] > 0 for key in KEYS)
+    spent = result["time_s"]["mean_node"]
+    assert spent.keys() >= {"halo_wait", "copy_wait", "flush_wait", "commit_wait"}
+    assert min(spent["trigger"], spent["aggregate"]) > 0
+    assert spent["trigger"] + spent["aggregate"] < spent["step"]
 
 
 def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):

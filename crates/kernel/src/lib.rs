@@ -10,6 +10,7 @@ mod check;
 mod model;
 mod observations;
 mod step;
+mod stopwatch;
 #[cfg(feature = "wasm")]
 mod wasm;
 
@@ -17,6 +18,7 @@ pub use check::check;
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
 pub use observations::Observations;
 pub use step::{Failure, Input, Kernel, Outcome, Totals};
+pub use stopwatch::Spent;
 
 /// Checks a model and compiles it for this processor, which takes some tens of milliseconds.
 #[cfg(feature = "wasm")]

@@ -61,6 +61,10 @@ pub struct Counters {
     pub observations: u64,
     /// Processor time in trigger and aggregate, and in the digests and coding that follow them.
     pub step_s: f64,
+    /// The part of that in trigger.
+    pub trigger_s: f64,
+    /// The part in aggregate.
+    pub aggregate_s: f64,
     /// Processor time in all other jobs: sorting, selecting, decoding.
     pub other_s: f64,
     /// Time with a step running or queued. While an iteration is open, a moment counts towards

@@ -13,7 +13,7 @@ use super::abi::slot;
 use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
-use crate::{Failure, Input, Model, Outcome, Totals};
+use crate::{Failure, Input, Model, Outcome, Spent, Totals};
 
 const MOST_ITEMS: usize = 64;
 
@@ -75,9 +75,9 @@ impl Workspace {
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
             sweep.window.advance(z, sweep.sandbox.parts().0);
-            sweep.trigger_plane(z)?;
+            Spent::on(|spent| &mut spent.trigger, || sweep.trigger_plane(z))?;
             if planes.contains(&(z - lag)) {
-                finish(&mut sweep, (z - lag) as u32)?;
+                Spent::on(|spent| &mut spent.aggregate, || finish(&mut sweep, (z - lag) as u32))?;
             }
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::future::{join_all, try_join_all};
 use stratus_grid::{Block, Cells, Digest};
-use stratus_kernel::{Failure, Input, Kernel, Observations, Totals};
+use stratus_kernel::{Failure, Input, Kernel, Observations, Spent, Totals};
 
 use super::{Duty, Stage};
 use crate::fetch::{Gather, Purpose, fetch_one};
@@ -190,18 +190,22 @@ impl Stage {
         let job = move || {
             let (grid, state, observations) = (&definition.grid, &state, &observations);
             let input = Input { grid, region: grid.region(block), iteration, state, observations };
-            work(&*kernel, &input, &definition)
+            (work(&*kernel, &input, &definition), Spent::take())
         };
         let timed =
             cx.rt.compute(Priority::Step { rank: self.rank, iteration, interior }, job).await;
         cx.meter.usage.borrow_mut().stepping_s +=
             timed.wall.as_secs_f64() / cx.config.threads as f64;
+        let (value, spent) = timed.value;
+        let running = timed.cpu.div_duration_f64(timed.wall).min(1.0);
         cx.meter.count(|counters| {
+            counters.trigger_s += spent.trigger.as_secs_f64() * running;
+            counters.aggregate_s += spent.aggregate.as_secs_f64() * running;
             counters.observations += rows as u64;
             counters.step_s += timed.cpu.as_secs_f64();
         });
         self.report(BlockResult::Cost(block, timed.cpu.as_secs_f32()));
-        timed.value
+        value
     }
 }
 

@@ -1,0 +1,33 @@
+//! How a thread's steps divided their time. Trigger and aggregate alternate plane by plane, so
+//! nobody outside could tell them apart.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+thread_local!(static SPENT: Cell<Spent> = Cell::default());
+
+/// Wall time, since asking for processor time at every plane would take a system call.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Spent {
+    /// In triggering observations and combining their transitions.
+    pub trigger: Duration,
+    /// In aggregating cells.
+    pub aggregate: Duration,
+}
+
+impl Spent {
+    /// What this thread has spent since it last asked.
+    pub fn take() -> Spent {
+        SPENT.take()
+    }
+
+    /// Runs `work`, and adds its time to one `part`.
+    pub(crate) fn on<T>(part: fn(&mut Spent) -> &mut Duration, work: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let value = work();
+        let mut spent = SPENT.get();
+        *part(&mut spent) += start.elapsed();
+        SPENT.set(spent);
+        value
+    }
+}
