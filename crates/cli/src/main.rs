@@ -23,7 +23,7 @@ enum Command {
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
-    /// Decode one batch for the node that started this process.
+    /// Decode batches for the node that started this process.
     #[command(name = clients::DECODE, hide = true)]
     Decode,
     /// Run a model on the whole grid in this one process, as `stratus.reference` does.

@@ -90,7 +90,7 @@ pub(super) async fn observe(
         dimensions: sim.notes.dimensions,
         schema: sim.definition.model.observation.clone(),
     };
-    let rows = server.decoder.decode(&target, &parts).await.map_err(|error| {
+    let rows = server.decoder.decode(sim.id, &target, &parts).await.map_err(|error| {
         tracing::warn!(%error, "a decoder could not run");
         Kind::Unavailable.says(format!("this node could not run a decoder: {error}"))
     })??;
