@@ -150,12 +150,16 @@ def hoards(cell, total):
     ("function", "saying"),
     [
         (never_returns, "row 2 of batch 1 did not return"),
-        (overflows_in_total, "total of `t` at cell (z=0, y=0, x=5) overflowed"),
+        (overflows_in_total, "total of `t` at cell (x=5) overflowed"),
         (hoards, "x=5) made over 32 MiB of arrays"),
     ],
 )
 def test_a_model_that_exceeds_a_limit_is_stopped(function, saying):
     assert saying in failure_of(function)
+
+
+def test_a_failure_names_only_the_axes_that_the_grid_has():
+    assert "beyond its reach of (x=1)" in failure_of(emits_too_far)
 
 
 def misspells(obs, state, emit):
@@ -202,6 +206,31 @@ def reads_the_clock(cell, total):
     cell.t = time.time()  # !
 
 
+def looks_up_a_field(obs, state, emit):
+    emit(0, t=obs["t"])  # !
+
+
+def looks_up_a_field_of_the_state(obs, state, emit):
+    emit(0, t=state.interpolate(obs)["t"])  # !
+
+
+def assigns_by_key(cell, total):
+    cell["t"] = total.t  # !
+
+
+def keeps_a_dict(obs, state, emit):
+    weights = {1: 0.5, 2: 0.25}  # !
+    emit(0, t=weights[int(obs.t)])
+
+
+def emits_a_dict(obs, state, emit):
+    emit(0, {"t": obs.t})  # !
+
+
+def unpacks_a_dict(obs, state, emit):
+    emit(0, **{"t": obs.t})  # !
+
+
 def numbers_the_cells(obs, state, emit):
     for number, i in enumerate(nearby(obs)):  # !
         emit(i, t=number)
@@ -226,6 +255,12 @@ def unpacks_too_many(obs, state, emit):
         (opens_a_file, "open"),
         (misspells_a_parameter, "`parameters` has no `rate`"),
         (reads_the_clock, "cannot call `time.time`"),
+        (looks_up_a_field, "as in `obs.t`"),
+        (looks_up_a_field_of_the_state, "an attribute of a cell"),
+        (assigns_by_key, "as in `cell.t`"),
+        (keeps_a_dict, "no dicts"),
+        (emits_a_dict, "as a keyword"),
+        (unpacks_a_dict, "as a keyword"),
         (numbers_the_cells, "what a `for` loops over"),
         (unpacks_too_many, "one index for each of the grid's"),
     ],

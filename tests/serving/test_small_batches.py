@@ -26,11 +26,12 @@ def test_small_batches_share_a_decoder_only_within_their_simulation(cluster, adm
         return children(pid)
 
     # A decoder lives for only a moment, and a round tells nothing unless the first outlives it.
-    while True:
+    for _ in range(30):
         while children(pid):
             time.sleep(0.05)
         first, again, other = after_a_batch(ours), after_a_batch(ours), after_a_batch(theirs)
         if first and first <= other:
             break
+    assert len(first) == 1
     assert again == first
     assert len(other - first) == 1

@@ -7,7 +7,7 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use stratus_codec::{HISTORY, decode, encode};
+use stratus_codec::{HISTORY, decode_chain, encode};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -29,13 +29,11 @@ fn main() -> Result<(), Box<dyn Error>> {
         let start = Instant::now();
         let coded: Vec<_> = (0..).zip(chain).map(|(k, it)| encode(it, &schema, &past(k))).collect();
         encoding += start.elapsed();
-        for (index, (cells, coded)) in chain.iter().zip(&coded).enumerate() {
-            let start = Instant::now();
-            let decoded = decode(coded, cells.region(), &schema, &past(index))?;
-            decoding += start.elapsed();
-            assert_eq!(&decoded, cells);
-            coded_bytes += coded.len();
-        }
+        let start = Instant::now();
+        let decoded = decode_chain(&coded, chain[0].region(), &schema, &[])?;
+        decoding += start.elapsed();
+        assert_eq!(decoded, past(chain.len()));
+        coded_bytes += coded.iter().map(|coded| coded.len()).sum::<usize>();
     }
     let [encoding, decoding] = [encoding, decoding].map(|time| time.as_nanos() as f64 / values);
     let bits = coded_bytes as f64 * 8.0 / values;

@@ -5,7 +5,7 @@
 //! A group is turned on its side: byte `n` holds bit `n` of all eight words. Its upper bytes are
 //! then zero and are left off. The widths come first, half a byte each.
 
-use crate::TILE_CELLS;
+use crate::tile::TILE_CELLS;
 
 /// The widths that half a byte can name: finest where most residuals are.
 const WIDTHS: [u8; 16] = [0, 1, 2, 3, 4, 5, 6, 7, 8, 10, 12, 14, 17, 20, 24, 32];
@@ -20,6 +20,9 @@ const WIDTH_FOR: [u8; 33] = {
     }
     table
 };
+
+/// The greatest width that two planes hold.
+const NARROW_BITS: usize = 14;
 
 const GROUPS: usize = TILE_CELLS / 8;
 
@@ -123,6 +126,21 @@ fn pack_column(
     stage: &mut [u8; STAGE_BYTES],
     out: &mut Vec<u8>,
 ) {
+    // Most columns need only their lower planes.
+    match groups.as_flattened().iter().fold(0, |all, word| all | word) >> NARROW_BITS {
+        0 => pack_planes::<2>(groups, planes, stage, out),
+        _ => pack_planes::<4>(groups, planes, stage, out),
+    }
+}
+
+#[inline(always)]
+fn pack_planes<const PLANES: usize>(
+    groups: &[[u32; 8]],
+    planes: &mut Planes,
+    stage: &mut [u8; STAGE_BYTES],
+    out: &mut Vec<u8>,
+) {
+    let planes = &mut planes[..PLANES];
     for (at, word) in (0..TILE_CELLS).zip(groups.as_flattened()) {
         for (plane, byte) in planes.iter_mut().zip(word.to_le_bytes()) {
             plane[at] = byte;
@@ -161,6 +179,22 @@ fn unpack_column(
     planes: &mut Planes,
     column: &mut [u32; TILE_CELLS],
 ) {
+    match widths.iter().fold(0, |most, pair| most.max(pair & 15).max(pair >> 4)) {
+        widest if widest <= WIDTH_FOR[NARROW_BITS] => {
+            unpack_planes::<2>(widths, stage, planes, column)
+        }
+        _ => unpack_planes::<4>(widths, stage, planes, column),
+    }
+}
+
+#[inline(always)]
+fn unpack_planes<const PLANES: usize>(
+    widths: &[u8],
+    stage: &[u8; STAGE_BYTES],
+    planes: &mut Planes,
+    column: &mut [u32; TILE_CELLS],
+) {
+    let planes = &mut planes[..PLANES];
     let mut masks = [0; GROUPS];
     let mut start = 0;
     for (pair, &widths) in (0..GROUPS / 2).zip(widths) {
@@ -174,7 +208,8 @@ fn unpack_column(
     }
     transpose_bits(planes);
     for (at, word) in column.iter_mut().enumerate() {
-        *word = u32::from_le_bytes([planes[0][at], planes[1][at], planes[2][at], planes[3][at]]);
+        *word =
+            u32::from_le_bytes(std::array::from_fn(|n| planes.get(n).map_or(0, |plane| plane[at])));
     }
     // Above its width, a group has picked up the bytes of the groups after it.
     for (group, mask) in column.as_chunks_mut::<8>().0.iter_mut().zip(masks) {
@@ -184,7 +219,7 @@ fn unpack_column(
 
 /// Transposes every eight bytes as an 8 by 8 matrix of bits (Hacker's Delight, 7-3).
 #[inline(always)]
-fn transpose_bits(planes: &mut Planes) {
+fn transpose_bits(planes: &mut [[u8; TILE_CELLS]]) {
     let swap = |matrix: u64, distance: u32, mask: u64| {
         let differing = (matrix ^ matrix >> distance) & mask;
         matrix ^ differing ^ differing << distance

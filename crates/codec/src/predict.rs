@@ -6,7 +6,8 @@
 
 use stratus_grid::{Dtype, Field, Schema};
 
-use crate::HISTORY;
+/// The most previous iterations that a block is coded against.
+pub const HISTORY: usize = 3;
 
 /// The cells of a tile on which the predictors compete.
 const SAMPLE_CELLS: usize = 16;
@@ -108,10 +109,11 @@ macro_rules! float_guess {
             Predictor::Constant => $a,
             Predictor::Linear => $a + change,
             Predictor::Geometric => {
-                // Near convergence both changes are rounding noise, and their ratio is anything.
+                // Where a change passes through zero the ratio is anything. So it scales only the
+                // change's own change, which is small, and the guess is from linear to quadratic.
                 let ratio = change / change_before;
                 let ratio = if ratio > 0.0 { ratio } else { 0.0 };
-                $a + change * if ratio < 1.0 { ratio } else { 1.0 }
+                $a + (change + (change - change_before) * if ratio < 1.0 { ratio } else { 1.0 })
             }
             Predictor::Quadratic => $a + (change + (change - change_before)),
         };

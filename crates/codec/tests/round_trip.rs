@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use proptest::prelude::*;
-use stratus_codec::{DecodeError, HISTORY, decode, encode};
+use stratus_codec::{DecodeError, Encoder, HISTORY, decode, decode_chain, encode};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
 
 fn schema_of(dtypes: &[Dtype]) -> Schema {
@@ -67,6 +67,34 @@ proptest! {
     }
 
     #[test]
+    fn coding_cells_as_they_are_made_gives_the_same_bytes(
+        (schema, iterations) in iterations(),
+        step in 1..9000usize,
+    ) {
+        let (cells, past) = (&iterations[0], &iterations[1..]);
+        let mut encoder = Encoder::new(cells.region(), &schema, past);
+        (0..cells.bytes().len()).step_by(step).for_each(|end| encoder.advance(&cells.bytes()[..end]));
+        prop_assert_eq!(encoder.finish(cells), encode(cells, &schema, past));
+    }
+
+    #[test]
+    fn a_chain_ends_where_its_iterations_did_from_whichever_it_starts(
+        (schema, iterations) in iterations(),
+        raw in prop::collection::vec(prop::bool::weighted(0.2), 1..9),
+        known in 0..=HISTORY,
+    ) {
+        let mut past = iterations[..known].to_vec();
+        let mut chain = Vec::new();
+        for (cells, raw) in iterations.iter().rev().cycle().zip(raw) {
+            chain.push(encode(cells, &schema, if raw { &[] } else { &past }));
+            past.insert(0, cells.clone());
+        }
+        past.truncate(HISTORY);
+        let decoded = decode_chain(&chain, past[0].region(), &schema, &iterations[..known]);
+        prop_assert_eq!(decoded, Ok(past));
+    }
+
+    #[test]
     fn damaged_bytes_never_crash_the_decoder(
         (schema, iterations) in iterations(),
         damage in prop::collection::vec(any::<(usize, u8)>(), 0..5),
@@ -110,9 +138,12 @@ fn too_short_a_past_is_an_error() {
 #[test]
 fn the_format_is_stable() {
     let schema = schema_of(&[Dtype::F4, Dtype::F8, Dtype::I4]);
-    let at = |k: i32, cell| f64::from(cell) * 1.1 + 1.0 / f64::from(k + 20);
+    let turn = |k: i32, cell: u32| f64::from((k - cell as i32 % 50).pow(2)) * 1e-4;
+    let at = |k: i32, cell| {
+        f64::from(cell) * 1.1 + f64::from(1 << (3 - k)) * 0.01 * f64::from(cell % 7) + turn(k, cell)
+    };
     let iterations = [3, 2, 1, 0].map(|k| cells_of(&schema, 700, |cell| at(k, cell)));
     let coded = encode(&iterations[0], &schema, &iterations[1..]);
     let hash = coded.iter().fold(0u32, |hash, &byte| hash.wrapping_mul(31) ^ u32::from(byte));
-    assert_eq!((coded.len(), hash), (3221, 3_037_963_052));
+    assert_eq!((coded.len(), hash), (4052, 2_556_210_902));
 }

@@ -6,7 +6,7 @@ use std::ops::Add;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cells, Grid};
+use crate::{Cells, Grid, Region};
 
 const STEP: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -22,17 +22,29 @@ pub struct Digest(pub u64);
 impl Digest {
     /// The digest of `cells`, a part of `grid`.
     pub fn of(grid: &Grid, cells: &Cells) -> Digest {
-        let word_bytes = if cells.cell_bytes().is_multiple_of(8) { 8 } else { 4 };
-        let words_per_cell = (cells.cell_bytes() / word_bytes) as u64;
-        let runs = cells.runs(cells.region()).map(|(first, run)| {
-            let words_before = (grid.whole().index_of(first) as u64).wrapping_mul(words_per_cell);
-            Digest(hash_run(run, word_bytes, words_before.wrapping_mul(STEP)))
-        });
-        runs.sum()
+        Digest::of_part(grid, &cells.region(), cells.bytes())
+    }
+
+    /// Likewise, for the `bytes` of a `region` that is not empty.
+    pub fn of_part(grid: &Grid, region: &Region, bytes: &[u8]) -> Digest {
+        Digest(hash_rows(&grid.whole(), region, bytes))
     }
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn hash_rows(whole: &Region, region: &Region, bytes: &[u8]) -> u64 {
+    let cell_bytes = bytes.len() / region.volume();
+    let word_bytes = if cell_bytes.is_multiple_of(8) { 8 } else { 4 };
+    let cell_step = ((cell_bytes / word_bytes) as u64).wrapping_mul(STEP);
+    let mut sum = 0_u64;
+    for (first, run) in region.rows().zip(bytes.chunks(region.extent()[2] as usize * cell_bytes)) {
+        let place = (whole.index_of(first) as u64).wrapping_mul(cell_step);
+        sum = sum.wrapping_add(hash_run(run, word_bytes, place));
+    }
+    sum
+}
+
+#[inline(always)]
 fn hash_run(run: &[u8], word_bytes: usize, place: u64) -> u64 {
     let hashes = match word_bytes {
         8 => run.as_chunks().0.iter().map(|&word| u64::from_le_bytes(word)).fold((place, 0), mix),

@@ -69,6 +69,12 @@ impl Region {
         }
     }
 
+    /// Its cells at `z`.
+    #[inline]
+    pub fn plane(&self, z: u32) -> Region {
+        Region { low: [z, self.low[1], self.low[2]], high: [z + 1, self.high[1], self.high[2]] }
+    }
+
     /// The position of `cell` when the region is laid out in C order.
     #[inline]
     pub fn index_of(&self, cell: Cell) -> usize {

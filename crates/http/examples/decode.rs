@@ -8,6 +8,7 @@ use std::time::Instant;
 use bytes::Bytes;
 use stratus_grid::{Dtype, Field, Grid, Schema};
 use stratus_http::batch::{Decoder, Target, decode, run_decoder};
+use stratus_protocol::SimId;
 
 const REPEATS: usize = 41;
 
@@ -29,7 +30,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
             decode(&target, table[0].clone())?;
             here.push(started.elapsed());
             let started = Instant::now();
-            decoder.decode(&target, &table).await??;
+            decoder.decode(SimId(0), &target, &table).await??;
             apart.push(started.elapsed());
         }
         here.sort();

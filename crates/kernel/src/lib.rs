@@ -17,7 +17,7 @@ mod wasm;
 pub use check::check;
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
 pub use observations::Observations;
-pub use step::{Failure, Input, Kernel, Outcome, Totals};
+pub use step::{Failure, Input, Kernel, Made, Outcome, Totals};
 pub use stopwatch::Spent;
 
 /// Checks a model and compiles it for this processor, which takes some tens of milliseconds.

@@ -1,6 +1,7 @@
 //! A compiled model: what the engine has to know about it, and its code.
 
 use std::array::from_fn;
+use std::fmt::Display;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -59,16 +60,25 @@ pub struct TransitionField {
     pub fold: Fold,
 }
 
-/// The lines of the user's Python that failures cite.
+/// What failures need in order to speak of the model as its user wrote it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// Each place where the module can fail, by the number that the module gives it.
     pub sites: Vec<String>,
     /// For each field of the state, the lines that assign to it.
     pub assignments: Vec<String>,
+    /// How many leading axes the user's grid lacks.
+    #[serde(default)]
+    pub missing_axes: u8,
 }
 
 impl Source {
+    /// A number for each of the user's axes, as in `(y=2, x=5)`.
+    pub fn place(&self, numbers: [impl Display; 3]) -> String {
+        let axes = ["z", "y", "x"].iter().zip(numbers).skip(self.missing_axes.min(2).into());
+        format!("({})", Vec::from_iter(axes.map(|(axis, n)| format!("{axis}={n}"))).join(", "))
+    }
+
     /// A site, on lines of its own, to end a message with.
     pub fn cite(&self, site: u32) -> String {
         self.sites.get(site as usize).map_or_else(String::new, |lines| format!("\n{lines}"))

@@ -61,10 +61,24 @@ impl Failure {
     }
 }
 
+/// Is given a part of a step's region, and the new cells from the region's first to that part's
+/// last. The parts follow each other in C order, and make up the region.
+pub type Made<'a> = &'a mut dyn FnMut(Region, &[u8]);
+
 /// A model that is ready to run. Several threads may use it at once.
 pub trait Kernel: Send + Sync {
     /// Triggers the input's observations, adds `shards`, and aggregates every cell of the region.
-    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure>;
+    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+        self.step_in_parts(input, shards, &mut |_, _| ())
+    }
+
+    /// The same, showing `made` each part of the new state while it is still in the cache.
+    fn step_in_parts(
+        &self,
+        input: &Input<'_>,
+        shards: &[Totals],
+        made: Made<'_>,
+    ) -> Result<Outcome, Failure>;
 
     /// Triggers a share of a region's observations, for a model that is not ordered.
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure>;

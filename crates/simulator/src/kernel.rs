@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 use stratus_grid::{Cell, Cells, Origin};
-use stratus_kernel::{Failure, Input, Kernel, Observations, Outcome, Totals};
+use stratus_kernel::{Failure, Input, Kernel, Made, Observations, Outcome, Totals};
 use stratus_protocol::Loader;
 
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
@@ -76,7 +76,12 @@ impl Hashing {
 }
 
 impl Kernel for Hashing {
-    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+    fn step_in_parts(
+        &self,
+        input: &Input<'_>,
+        shards: &[Totals],
+        made: Made<'_>,
+    ) -> Result<Outcome, Failure> {
         let mut totals = self.trigger_all(input)?;
         for Totals(shard) in shards {
             assert_eq!(shard.len(), totals.len() * 8, "these are another block's totals");
@@ -92,6 +97,7 @@ impl Kernel for Hashing {
             self.rule.aggregate(input.grid, &state, cell, (input.iteration, total), &mut bytes);
         }
         self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
+        made(region, &bytes);
         Ok(Outcome { cells: Cells::new(region, bytes), statistics })
     }
 

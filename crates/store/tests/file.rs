@@ -45,12 +45,12 @@ fn a_newer_format_is_refused_and_left_alone() {
     drop(open(&path).unwrap());
     let mut bytes = std::fs::read(&path).unwrap();
     for copy in bytes.chunks_mut(512) {
-        copy[8] = 2;
+        copy[8] = 99;
         let checksum = twox_hash::XxHash3_64::oneshot(&copy[..504]);
         copy[504..512].copy_from_slice(&checksum.to_le_bytes());
     }
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 2, expected: 1 })));
+    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 99, expected: 2 })));
     assert_eq!(std::fs::read(&path).unwrap(), bytes);
 }
 

@@ -34,8 +34,8 @@ class CompiledModel:
     #: How far the trigger's code can read, which may be less than was declared.
     read: Margin
     module: bytes = field(repr=False)
-    #: The lines that failures cite. They are no part of the model's identity.
-    source: dict[str, list[str]] = field(repr=False, compare=False)
+    #: What failures cite. It is no part of the model's identity.
+    source: dict[str, Any] = field(repr=False, compare=False)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
@@ -76,6 +76,7 @@ def compile_model(layout: Layout, lifetime: int | None, **code: Any) -> Compiled
         "assignments": [
             "\n".join(str(Site(*at)) for at in sites) for sites in answer["assignments"]
         ],
+        "missing_axes": 3 - layout.ndim,
     }
     module = base64.b64decode(answer["module"])
     return CompiledModel(layout, lifetime, tuple(answer["read"]), module, source)

@@ -124,7 +124,8 @@ class _Step:
         cell = SimpleNamespace(**_as_python(self.cells[index]), **place, iteration=self.iteration)
         state = _State(self, _Surroundings(self.problem, index, self.layout.neighbours))
         function: Any = self.model.aggregate_function
-        with self._blaming("the aggregate of cell (z={z}, y={y}, x={x})".format(**place)):
+        where = ", ".join(f"{axis}={place[axis]}" for axis in AXES[-len(index) :])
+        with self._blaming(f"the aggregate of cell ({where})"):
             function(*[cell, self._total(index), state][: function.__code__.co_argcount])
             with np.errstate(over="ignore"):
                 new[index] = tuple(getattr(cell, name) for name in self.model.state)

@@ -19,7 +19,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 pub(crate) use vetting::check_module;
 
-use crate::{Failure, Input, Kernel, Model, Outcome, Totals};
+use crate::{Failure, Input, Kernel, Made, Model, Outcome, Totals};
 use sweep::Workspace;
 
 /// A workspace that an unusual step made larger than this is not kept.
@@ -65,8 +65,13 @@ impl WasmKernel {
 }
 
 impl Kernel for WasmKernel {
-    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
-        self.with_workspace(input.iteration, |workspace| workspace.step(input, shards))
+    fn step_in_parts(
+        &self,
+        input: &Input<'_>,
+        shards: &[Totals],
+        made: Made<'_>,
+    ) -> Result<Outcome, Failure> {
+        self.with_workspace(input.iteration, |workspace| workspace.step(input, shards, made))
     }
 
     fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {

@@ -13,7 +13,7 @@ use super::fold::Collector;
 use super::math;
 use super::vetting::MOST_TABLE_ENTRIES;
 use super::watchdog::{MOST_ITEM_TIME, Stopwatch};
-use crate::{Failure, Model};
+use crate::{Failure, Model, Reach};
 
 const STACK_BYTES: usize = 256 << 10;
 const ARENA_BYTES: usize = 32 << 20;
@@ -162,17 +162,18 @@ impl Sandbox {
 }
 
 fn describe(model: &Model, fault: u32, site: u32, offset: [i64; 3]) -> String {
+    let Reach { emit, read, neighbours } = model.reach;
+    let [emit, read, neighbours] = [emit, read, neighbours].map(|cells| model.source.place(cells));
+    let offset = model.source.place(offset);
     let what = match fault {
         fault::RAISED => "raised an error".to_owned(),
         fault::EMITTED_TOO_FAR => format!(
-            "emitted to a cell {offset:?} away along z, y and x, beyond its reach of {:?}. \
-             Raise the model's `reach`, or emit nearer",
-            model.reach.emit
+            "emitted to a cell {offset} away, beyond its reach of {emit}. \
+             Raise the model's `reach`, or emit nearer"
         ),
         fault::READ_TOO_FAR => format!(
-            "read a cell {offset:?} away along z, y and x, beyond its reach. A trigger may read \
-             {:?} away (the model's `read`) and an aggregate {:?} (its `neighbours`)",
-            model.reach.read, model.reach.neighbours
+            "read a cell {offset} away, beyond its reach. A trigger may read {read} away \
+             (the model's `read`) and an aggregate {neighbours} (its `neighbours`)"
         ),
         fault::ARENA_FULL => format!("made over {} MiB of arrays", ARENA_BYTES >> 20),
         _ => "failed".to_owned(),

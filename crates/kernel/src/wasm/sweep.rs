@@ -10,10 +10,10 @@ use std::sync::Arc;
 use stratus_grid::{Cells, Dtype, Origin, Region};
 
 use super::abi::slot;
-use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_cell, name_observation};
+use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_observation};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
-use crate::{Failure, Input, Model, Outcome, Spent, Totals};
+use crate::{Failure, Input, Made, Model, Outcome, Spent, Totals};
 
 const MOST_ITEMS: usize = 64;
 
@@ -42,13 +42,23 @@ impl Workspace {
         self.sandbox.bytes()
     }
 
-    pub fn step(&mut self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+    pub fn step(
+        &mut self,
+        input: &Input<'_>,
+        shards: &[Totals],
+        made: Made<'_>,
+    ) -> Result<Outcome, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
         let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
         self.sweep(input, |sweep, z| {
-            sweep.sandbox.parts().1.complete(z, &shards)?;
-            sweep.aggregate_plane(z, &mut cells)
+            let aggregate = || {
+                sweep.sandbox.parts().1.complete(z, &shards)?;
+                sweep.aggregate_plane(z, &mut cells)
+            };
+            Spent::on(|spent| &mut spent.aggregate, aggregate)?;
+            made(input.region.plane(z), &cells);
+            Ok(())
         })?;
         let statistics = self.sandbox.parts().1.statistics(&shards);
         Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
@@ -77,7 +87,7 @@ impl Workspace {
             sweep.window.advance(z, sweep.sandbox.parts().0);
             Spent::on(|spent| &mut spent.trigger, || sweep.trigger_plane(z))?;
             if planes.contains(&(z - lag)) {
-                Spent::on(|spent| &mut spent.aggregate, || finish(&mut sweep, (z - lag) as u32))?;
+                finish(&mut sweep, (z - lag) as u32)?;
             }
         }
         Ok(())
@@ -218,7 +228,10 @@ impl<'a> Sweep<'a> {
         let name = |index: usize| {
             let (index, width) = (index.min(patch.volume() - 1) as u32, patch.extent()[2]);
             let [z, y, x] = patch.low;
-            format!("the aggregate of {}", name_cell([z, y + index / width, x + index % width]))
+            format!(
+                "the aggregate of cell {}",
+                self.model.source.place([z, y + index / width, x + index % width])
+            )
         };
         self.sandbox.aggregate().map_err(|stop| blame(stop, name))?;
 

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use stratus_codec::HISTORY;
 use stratus_grid::{Cells, Digest};
 
 use super::catalog::{self, Entry};
@@ -89,7 +88,7 @@ async fn read(cx: &Cx, name: Name) -> Option<(Entry, Bytes)> {
 /// Decodes a block's chain, from the nearest record whose history is in memory.
 async fn decode(cx: &Cx, id: BlockId, definition: Arc<Definition>) -> Option<Value> {
     let (mut chain, mut oldest) = (vec![Name::Block(id)], id);
-    let mut recent = loop {
+    let recent = loop {
         let history = u64::from(cx.shelf.catalog.borrow().label(Name::Block(oldest))?.history);
         let known = (1..=history).map(|back| cx.shelf.memory.borrow().cells(oldest.earlier(back)?));
         match known.collect::<Option<Vec<Cells>>>() {
@@ -104,11 +103,8 @@ async fn decode(cx: &Cx, id: BlockId, definition: Arc<Definition>) -> Option<Val
     let (serial, digest) = (newest.serial, newest.label.summary.digest);
     let decoded = cx.urgently(move || {
         let (region, schema) = (definition.grid.region(id.block), &definition.model.state);
-        for (entry, payload) in &records {
-            let history = recent.get(..usize::from(entry.label.history))?;
-            recent.insert(0, stratus_codec::decode(payload, region, schema, history).ok()?);
-            recent.truncate(HISTORY.max(1));
-        }
+        let chain = Vec::from_iter(records.into_iter().map(|(_, payload)| payload));
+        let recent = stratus_codec::decode_chain(&chain, region, schema, &recent).ok()?;
         (Digest::of(&definition.grid, &recent[0]) == digest).then_some(recent)
     });
     let Some(recent) = decoded.await else {

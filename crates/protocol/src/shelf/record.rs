@@ -5,7 +5,8 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Cells, Schema};
+use stratus_codec::Encoder;
+use stratus_grid::{Cells, Region, Schema};
 
 use crate::context::Cx;
 use crate::ledger::{ANCHOR_INTERVAL, Summary};
@@ -13,7 +14,7 @@ use crate::{BlockId, Name};
 
 /// A chain ends at every multiple of this, which bounds the cost of decoding and makes each
 /// anchor stand alone.
-pub(crate) const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL / 2;
+pub(crate) const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL;
 
 /// What is known of a record without reading it. A parcel's label is the default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -57,7 +58,15 @@ impl History {
     }
 
     pub fn encode(&self, cells: &Cells, schema: &Schema, summary: Summary) -> (Label, Bytes) {
-        let payload = stratus_codec::encode(cells, schema, &self.cells);
+        self.record(self.encoder(cells.region(), schema).finish(cells), summary)
+    }
+
+    pub fn encoder<'a>(&'a self, region: Region, schema: &'a Schema) -> Encoder<'a> {
+        Encoder::new(region, schema, &self.cells)
+    }
+
+    /// Labels a `payload` that was coded against this history.
+    pub fn record(&self, payload: Bytes, summary: Summary) -> (Label, Bytes) {
         let history = self.cells.len() as u8;
         let chain_bytes = if history == 0 { 0 } else { self.chain_bytes + payload.len() as u64 };
         (Label { summary, history, chain_bytes }, payload)

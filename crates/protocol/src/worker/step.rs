@@ -156,12 +156,18 @@ impl Stage {
     async fn step(&self, block: Block, inputs: Inputs, shards: Vec<Totals>) -> Result<(), Failure> {
         let (cx, id) = (&self.cx, self.id(block));
         let history = History::for_disk(cx, id, self.chain_blocks);
-        // The digest and the coding follow in the same job, while the cells are in the cache.
+        // The digest and the coding take each part as it is made, while it is in the cache.
         let step = move |kernel: &dyn Kernel, input: &Input, definition: &Definition| {
-            let outcome = kernel.step(input, &shards)?;
-            let digest = Digest::of(input.grid, &outcome.cells);
+            let schema = &definition.model.state;
+            let (mut digest, mut encoder) =
+                (Digest::default(), history.encoder(input.region, schema));
+            let outcome = kernel.step_in_parts(input, &shards, &mut |part, so_far| {
+                let bytes = &so_far[so_far.len() - part.volume() * schema.bytes()..];
+                digest = digest + Digest::of_part(input.grid, &part, bytes);
+                encoder.advance(so_far);
+            })?;
             let summary = Summary { digest, statistics: outcome.statistics };
-            let record = history.encode(&outcome.cells, &definition.model.state, summary);
+            let record = history.record(encoder.finish(&outcome.cells), summary);
             Ok((outcome.cells, record))
         };
         let (cells, (label, payload)) = self.call(block, inputs, step).await?;

@@ -17,7 +17,7 @@ from stratus.model.compiler.loops import MAY_CLIP
 from stratus.model.compiler.lowering import ModelLower
 from stratus.model.compiler.unit import Unit
 from stratus.model.compiler.values import I64
-from stratus.model.compiler.views import Mistake, Views
+from stratus.model.compiler.views import KEYWORDS, Mistake, Views
 from stratus.model.layout import Layout
 from stratus.model.site import Site
 from stratus.model.surroundings import nearby
@@ -79,7 +79,9 @@ def explain(error: Exception, files: set[str]) -> dict[str, Any]:
         gist = " ".join(lines[:2]) if lines and lines[0].endswith(":") else "".join(lines[:1])
     if "unpack" in gist or "tuple length" in gist:
         gist += ". Note that `nearby` gives one index for each of the grid's dimensions."
-    places = re.findall(r'File "(.+?)", line (\d+)|at (\S+) \((\d+)\)', text)
+    if "DICT_MERGE" in gist:
+        gist = KEYWORDS
+    places = re.findall(r'File "(.+?)", line (\d+)|(?:at|from) (\S+) \((\d+)\)', text)
     for shown, line in [(a or c, b or d) for a, b, c, d in places]:
         for file in sorted(files):
             if file.endswith(shown.lstrip("./")):

@@ -12,7 +12,7 @@ from stratus.model.compiler.loops import find_loops
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.turns import RAISES
 from stratus.model.compiler.unit import Unit
-from stratus.model.compiler.values import F64, I32, Value, call
+from stratus.model.compiler.values import I32, Value, call
 from stratus.model.compiler.views import Method, Mistake, View, Views
 from stratus.model.layout import Margin
 from stratus.model.site import Site
@@ -50,6 +50,10 @@ class ModelLower(lowering.Lower):
         if isinstance(inst, ir.Print):
             advice = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
             raise Mistake(advice, self.loc)
+        if isinstance(inst, ir.Assign) and isinstance(
+            self.typeof(inst.target.name), types.DictType
+        ):
+            raise Mistake("nodes have no dicts. Use a tuple, a list or an array.", self.loc)
         if isinstance(inst, RAISES):
             self._fail(self._site(_describe_raise(inst)))
             return self.builder.unreachable()
@@ -206,9 +210,7 @@ class ModelLower(lowering.Lower):
         for axis, window in zip(layout.axes, windows * layout.ndim, strict=False):
             compiled = self.typeof(window.name).dispatcher.overloads[types.float64,]
             self.context.add_linking_libs([compiled.library])
-            centre = scope[f"centre.{axis}"].to(F64)
-            for offset in range(-layout.emit[axis], layout.emit[axis] + 1):
-                distance = (centre + float(offset) - scope.position(axis)).abs()
+            for distance in scope.distances(axis):
                 weight = self.context.call_internal(
                     self.builder, compiled.fndesc, compiled.signature, [distance.raw]
                 )

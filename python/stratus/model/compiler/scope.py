@@ -53,6 +53,25 @@ class Scope:
     def position(self, axis: int) -> Value:
         return self[f"obs.{AXES[axis]}"].to(F64)
 
+    def distances(self, axis: int) -> list[Value]:
+        """From the observation to each index within reach, two at a time where it can."""
+        position, reach = self.position(axis), self.layout.emit[axis]
+        centre = (position + 0.5).floor()
+
+        def to_side(offsets: range) -> list[Value]:
+            found = []
+            for pair in (offsets[n : n + 2] for n in range(0, reach, 2)):
+                steps = Value.vector([self.value(F64(float(offset))) for offset in pair])
+                here, middle = (Value.vector([it] * len(pair)) for it in (position, centre))
+                found += (middle + steps - here if pair[0] > 0 else here - (middle + steps)).lanes()
+            return found
+
+        return [
+            *to_side(range(-reach, 0)),
+            (centre - position).abs(),
+            *to_side(range(1, reach + 1)),
+        ]
+
     def edges(self, axis: int) -> tuple[Value, Value]:
         """The first and last index along an axis. A periodic axis has none to speak of."""
         return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
@@ -103,16 +122,11 @@ class Scope:
         return list(self.load_record(address, self.layout.state).values())
 
     def interpolate_at_observation(self) -> list[Value]:
-        """The position is on the grid and within half a cell of the centre, so needs no checks."""
+        """The position is on the grid, so it needs no checks, and truncating rounds it down."""
         brackets = []
         for axis in self.layout.axes:
             position, (first, last) = self.position(axis), self.edges(axis)
-            centre = self[f"centre.{axis}"]
-            low = (
-                centre.where(position >= centre.to(F64), centre - 1)
-                .at_most(last - 1)
-                .at_least(first)
-            )
+            low = position.to(I64).at_most(last - 1).at_least(first)
             brackets.append((position, low, (low + 1).at_most(last)))
         return self._interpolate(brackets)
 

@@ -17,6 +17,8 @@ from numba.extending import models, register_model
 from stratus.grid import AXES
 from stratus.model.compiler.unit import Unit
 
+KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
+
 
 class Mistake(TypingError):
     """An error in the user's code, already put in the user's terms."""
@@ -119,6 +121,15 @@ class Views:
             got = ", ".join(str(types.unliteral(kind)) for kind in given)
             raise Mistake(f"{what} takes {wanted} on a grid of {ndim} dimensions, not ({got}).")
 
+    def refuse_name_as_index(self, subject: Any, index: Any) -> None:
+        """Tables and Datasets take `["t"]`, so users try it here."""
+        if not isinstance(index, types.StringLiteral | types.UnicodeType):
+            return
+        if subject in (self.trigger_state, self.aggregate_state, self.stored, self.interpolated):
+            raise Mistake("a field is an attribute of a cell, as in `state[k, j, i].t`.")
+        if isinstance(subject, View):
+            raise Mistake(f"a field is an attribute, as in `{subject.label}.t`, and not a key.")
+
     def _nearby(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
         if args != [self.obs] or kws:
             raise Mistake("nearby takes the observation, as in `nearby(obs)`.")
@@ -130,6 +141,8 @@ class Views:
         return self.interpolated
 
     def _emit(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
+        if any(isinstance(kind, types.DictType | types.LiteralStrKeyDict) for kind in args):
+            raise Mistake(KEYWORDS)
         self.check_place("emit", args, whole=True)
         return _check_values("transition", kws, self.layout.transition)
 
@@ -169,13 +182,19 @@ class Views:
 
         class Subscript(templates.AbstractTemplate):
             def generic(self, args: Any, kws: Any) -> Any:
+                views.refuse_name_as_index(*args[:2])
                 if args[0] not in (views.trigger_state, views.aggregate_state):
                     return None
                 views.check_place("state[...]", [args[1]], whole=True)
                 return templates.signature(views.stored, *args)
 
+        class Assignment(templates.AbstractTemplate):
+            def generic(self, args: Any, kws: Any) -> None:
+                views.refuse_name_as_index(*args[:2])
+
         templates.infer_getattr(Attributes)
         templates.infer_global(operator.getitem)(Subscript)
+        templates.infer_global(operator.setitem)(Assignment)
 
 
 def _is_number(kind: types.Type) -> bool:

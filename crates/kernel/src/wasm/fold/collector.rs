@@ -8,7 +8,7 @@ use stratus_grid::{Cell, Origin, Region};
 use super::lanes::{Lanes, quanta};
 use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
-use super::refusal::{Refusal, malformed, name_cell};
+use super::refusal::{Refusal, malformed};
 use super::shard::{Shard, ShardWriter};
 use super::sums::Footprint;
 use super::vectors::{self, Vectors};
@@ -279,9 +279,9 @@ impl Collector {
                 shards.iter().for_each(|shard| lanes.import(z, shard));
                 let Some((cell, field)) = lanes.first_overflow(z) else { return Ok(()) };
                 Err(Failure::certain(format!(
-                    "the total of `{}` at {} overflowed. Give that `Sum` a larger quantum",
+                    "the total of `{}` at cell {} overflowed. Give that `Sum` a larger quantum",
                     self.model.transition[field].name,
-                    name_cell(cell)
+                    self.model.source.place(cell)
                 )))
             }
             Keep::Ordered(lists) => {

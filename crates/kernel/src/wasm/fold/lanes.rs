@@ -133,15 +133,10 @@ impl Lanes {
         Some((self.sums.as_ref()?, target))
     }
 
-    fn plane(&self, z: u32) -> Region {
-        let Region { low, high } = self.region;
-        Region { low: [z, low[1], low[2]], high: [z + 1, high[1], high[2]] }
-    }
-
     /// Adds a shard's totals for plane `z`.
     pub fn import(&mut self, z: u32, shard: &Shard<'_>) {
         let fields = self.folds.len();
-        for row in self.plane(z).rows() {
+        for row in self.region.plane(z).rows() {
             let first = self.first_lane(row);
             let lanes = self.ring[first..].iter_mut().zip(self.folds.iter().cycle());
             for (index, ((lane, &fold), addend)) in lanes.zip(shard.row(row)).enumerate() {
@@ -165,7 +160,7 @@ impl Lanes {
     /// Moves plane `z` into a shard's totals.
     pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
         let used = self.region.extent()[2] as usize * self.folds.len();
-        for row in self.plane(z).rows() {
+        for row in self.region.plane(z).rows() {
             let first = self.first_lane(row);
             writer.add_row(&self.ring[first..][..used]);
             self.ring[first..][..self.row_lanes].fill(0);

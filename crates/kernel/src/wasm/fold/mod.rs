@@ -17,5 +17,5 @@ mod vectors;
 
 pub(super) use collector::Collector;
 pub(super) use lanes::MOST_PATCH_CELLS;
-pub(super) use refusal::{name_cell, name_observation};
+pub(super) use refusal::name_observation;
 pub(super) use shard::{Shard, ShardWriter};

@@ -1,6 +1,6 @@
 //! Why transitions were not folded, and how to tell the user.
 
-use stratus_grid::{Cell, Origin};
+use stratus_grid::Origin;
 
 use crate::{Failure, Model};
 
@@ -40,10 +40,6 @@ impl Refusal {
 
 pub(in crate::wasm) fn name_observation(origin: Origin) -> String {
     format!("the observation in row {} of batch {}", origin.row(), origin.sequence())
-}
-
-pub(in crate::wasm) fn name_cell([z, y, x]: Cell) -> String {
-    format!("cell (z={z}, y={y}, x={x})")
 }
 
 pub(super) fn malformed() -> Failure {
