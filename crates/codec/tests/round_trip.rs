@@ -73,7 +73,9 @@ proptest! {
     ) {
         let (cells, past) = (&iterations[0], &iterations[1..]);
         let mut encoder = Encoder::new(cells.region(), &schema, past);
-        (0..cells.bytes().len()).step_by(step).for_each(|end| encoder.advance(&cells.bytes()[..end]));
+        for end in (0..cells.bytes().len()).step_by(step) {
+            encoder.advance(&cells.bytes()[..end]);
+        }
         prop_assert_eq!(encoder.finish(cells), encode(cells, &schema, past));
     }
 

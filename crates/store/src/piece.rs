@@ -7,6 +7,7 @@ use twox_hash::XxHash3_64;
 
 use crate::PAGE_BYTES;
 use crate::disk::pages_for;
+use crate::space::Extent;
 
 /// The longest piece, which bounds the memory for any one read or write.
 pub const MAX_PAGES: u64 = 1024;
@@ -22,6 +23,13 @@ pub struct Stamp {
     pub sequence: u64,
     /// Drawn at each opening, in case a piece was unreadable then and is readable later.
     pub opening: u64,
+}
+
+/// Where the pieces of one writing of a record are, in the order of its payload.
+#[derive(Clone)]
+pub struct Place {
+    pub stamp: Stamp,
+    pub extents: Vec<Extent>,
 }
 
 /// A piece's contents.

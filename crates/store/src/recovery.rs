@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use crate::disk::Buffer;
-use crate::piece::{self, Piece, Stamp};
+use crate::piece::{self, Piece, Place, Stamp};
 use crate::space::Extent;
-use crate::store::Place;
 use crate::{Disk, Entry, PAGE_BYTES, superblock};
 
 /// Twice the longest piece, so that a piece cut by one window is whole in the next.

@@ -8,9 +8,9 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 
 use crate::disk::Buffer;
-use crate::piece::{Piece, Stamp};
+use crate::piece::{Piece, Place, Stamp};
 use crate::recovery::recover;
-use crate::space::{Extent, Space};
+use crate::space::Space;
 use crate::superblock::{self, Superblock};
 use crate::writer::Layout;
 use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Record};
@@ -41,13 +41,6 @@ struct Index {
     scrubbed: Option<Vec<u8>>,
     /// The most pages in use since `tidy` last looked.
     peak_pages: u64,
-}
-
-/// Where one writing of a record is, in the order of its payload.
-#[derive(Clone)]
-pub(crate) struct Place {
-    pub stamp: Stamp,
-    pub extents: Vec<Extent>,
 }
 
 /// How full the store is. A record takes its size plus a header, rounded up to a page.

@@ -4,9 +4,8 @@
 //! written together lie together and tend to be released together, which keeps holes large.
 
 use crate::disk::{Buffer, pages_for};
-use crate::piece::{self, Piece, Stamp};
+use crate::piece::{self, Piece, Place, Stamp};
 use crate::space::{Extent, Space};
-use crate::store::Place;
 use crate::{Disk, Error, PAGE_BYTES, Record};
 
 /// Where each byte of a group is to go.

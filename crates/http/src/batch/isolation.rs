@@ -35,7 +35,7 @@ use super::{MOST_BATCH_BYTES, Refusal, Target, decode};
 const MOST_MEMORY_BYTES: u64 = 5 * MOST_BATCH_BYTES as u64;
 const MOST_CPU_S: u64 = 30;
 const MOST_AT_ONCE: usize = 4;
-/// A process takes no more tables once it is this old, so nearly all its limit is left for the last.
+/// A process takes no more tables once it is this old, which leaves its last most of its limit.
 const LIFE: Duration = Duration::from_secs(2);
 /// A process that has seen more than this at once is not worth its memory.
 const SMALL_BYTES: usize = 1 << 20;
