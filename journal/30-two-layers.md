@@ -57,6 +57,8 @@ Twenty small storms, a line, a sheet, a point (by shards), a gradient and half t
 within 1.11 on 400 nodes. The worst on 1,000 is the sheet, at 1.21. With a quarter of the samples
 (47,000) the storm's 1.14 on 1,000 nodes becomes 1.18, and nothing changes on 64.
 
+Where shares are small, [85](85-one-territory.md) has since given each node one territory.
+
 ## What failed: undoing wear
 
 Kept plans fray. The `drift` table moves the storm, and replaces one node, in each of 300 cycles.
