@@ -45,6 +45,9 @@ pub struct Options {
     /// The disk space that the node may use, such as 20GB [default: most of what is free].
     #[arg(long, value_name = "BYTES", value_parser = bytes)]
     disk: Option<u64>,
+    /// How much more it may take for a while, where nodes share a disk and never fill it evenly.
+    #[arg(long, value_name = "BYTES", value_parser = bytes, default_value = "0")]
+    disk_slack: u64,
     /// How to write the log, which goes to stderr. STRATUS_LOG sets levels, such as `debug`.
     #[arg(long, value_name = "FORMAT", default_value = "text", env = "STRATUS_LOG_FORMAT")]
     log_format: logs::Format,
@@ -94,6 +97,7 @@ async fn serve(options: Options) -> Result<()> {
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,
+        disk_slack_bytes: options.disk_slack,
     })
     .await?;
     tokio::select! {

@@ -52,6 +52,8 @@ pub struct Config {
     pub memory_bytes: Option<u64>,
     /// How much of the disk it may use.
     pub disk_bytes: Option<u64>,
+    /// How much more it may take, though the cluster does not count on it.
+    pub disk_slack_bytes: u64,
 }
 
 /// Why a node could not start.
@@ -153,8 +155,9 @@ fn open_store(config: &Config) -> Result<(Store, Vec<Found>, u64), StartError> {
     let unusable = |error| StartError::Folder(config.dir.clone(), error);
     let file = FileDisk::open(&path).map_err(unusable)?;
     let budget_bytes = config.disk_bytes.map_or_else(|| machine::disk_bytes(&path), Ok)?;
+    let limit_bytes = budget_bytes.saturating_add(config.disk_slack_bytes);
     let (store, entries) =
-        Store::open(file, config.authority.cluster_id()?, budget_bytes).map_err(unusable)?;
+        Store::open(file, config.authority.cluster_id()?, limit_bytes).map_err(unusable)?;
     let found = |Entry { name, label, bytes }| Found { name, label, bytes };
     Ok((store, entries.into_iter().map(found).collect(), budget_bytes))
 }

@@ -33,6 +33,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,
+        disk_slack_bytes: 0,
     }
 }
 

@@ -81,6 +81,7 @@ class LocalCluster(Cluster):
                     "--threads": threads or shares.threads(count),
                     "--memory": memory or shares.memory_bytes(count),
                     "--disk": disk or shares.disk_bytes(count, self.dir),
+                    "--disk-slack": 0 if disk else shares.DISK_SLACK_BYTES,
                 }
                 self._start()
         except BaseException:

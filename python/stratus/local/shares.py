@@ -10,6 +10,8 @@ import psutil
 #: The rest is for clients, the page cache and whatever else the machine does.
 MEMORY_FRACTION = 0.7
 DISK_FRACTION = 0.8
+#: One node of a thousand may be handed a batch that is larger than its whole share.
+DISK_SLACK_BYTES = 256 << 20
 
 
 def threads(nodes: int) -> int:

@@ -28,10 +28,12 @@ const LEASES: [usize; 2] = [2, 256];
 const SHARED_LEASE_STATES: f64 = 0.1;
 
 impl Budget {
-    /// How many of `leased`, most recently used first, can be kept.
-    pub fn leases(&self, leased: impl Iterator<Item = Iteration>) -> usize {
-        // A commit keeps its whole chain on disk, and those in one chain share it.
-        let (mut chains, mut taken) = (BTreeSet::new(), 0.0);
+    /// How many of `leased`, most recently used first, can be kept beside the `newest` commit.
+    pub fn leases(&self, newest: Iteration, leased: impl Iterator<Item = Iteration>) -> usize {
+        // A commit keeps its whole chain on disk, and those in one chain share it. The newest has
+        // room of its own, which also holds the chain before while its own is still short.
+        let paid_for = [newest, newest.saturating_sub(CHAIN_ITERATIONS / 2)];
+        let (mut chains, mut taken) = (BTreeSet::from(paid_for.map(|k| k / CHAIN_ITERATIONS)), 0.0);
         let fits = |iteration: &Iteration| {
             let is_new = self.chain_blocks == 0 || chains.insert(iteration / CHAIN_ITERATIONS);
             taken += if is_new { 1.0 + f64::from(self.chain_blocks) } else { SHARED_LEASE_STATES };
@@ -52,18 +54,38 @@ impl Budget {
         // Anchors have three copies. Batches and uneven placement take about one anchor more.
         let anchors = sim.lasting().count().max(2) as u64 + 1;
         let spare_pairs = disk.saturating_sub(3 * anchors) / 2;
-        // A chain needs room for two whole blocks and its differences, beside the open iterations.
         let widest = USUAL_WINDOW + ledger.members.len() as u64 / MEMBERS_PER_ITERATION;
         let widest = widest.min(WIDEST_WINDOW);
         let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, widest);
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
+        // A chain needs room for two whole blocks and its differences, beside the open iterations.
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
-        // When a disk is full after all, leases give way; when several are, so does the window.
+        // When disks are full after all, leases give way; when many are, so does the window.
         let full =
             ledger.members.iter().filter(|m| m.presence == Presence::Late(Cause::Disk)).count();
-        let left = if full > 0 { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
+        let left = spare_pairs.saturating_sub(window + 2 + chain);
+        let left = if full > ledger.members.len() / 64 { 0 } else { left };
         let window = if full > 1 + ledger.members.len() / 16 { 1 } else { window };
         Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TIGHT: Budget = Budget { window: 6, chain_blocks: 5, lease_room: 4.0 };
+
+    #[test]
+    fn a_tight_disk_keeps_the_commits_that_readers_were_just_given() {
+        for newest in [20, CHAIN_ITERATIONS + 1] {
+            assert_eq!(TIGHT.leases(newest, (newest - 10..newest).rev()), 10);
+        }
+    }
+
+    #[test]
+    fn it_gives_up_those_that_would_keep_a_chain_of_their_own() {
+        assert_eq!(TIGHT.leases(45, [45, 44, 43, 20, 19].into_iter()), 3);
     }
 }

@@ -69,7 +69,8 @@ impl Course {
         held.sort_unstable_by_key(|&(renewal, k)| {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
-        let kept = Budget::of(ledger, sim).leases(held.iter().rev().map(|&(_, k)| k));
+        let newest = sim.committed.unwrap_or(0);
+        let kept = Budget::of(ledger, sim).leases(newest, held.iter().rev().map(|&(_, k)| k));
         let surplus = held.len().saturating_sub(kept);
         for (age_rank, (renewal, iteration)) in held.into_iter().enumerate() {
             let (_, seen) = *self.leases.entry((sim.id, iteration)).or_insert((renewal, now));

@@ -24,6 +24,8 @@ use crate::{Index, Iteration, Time};
 const UPHEAVAL: f64 = 0.25;
 /// Corrections are at least this far apart, in time and in iterations.
 const CORRECTION_GAP: Duration = Duration::from_millis(500);
+/// Every node has to read every plan, so in a large cluster even a loss waits for company.
+const GAP_PER_NODE: Duration = Duration::from_millis(3);
 const MEASURED_ITERATIONS: u32 = 4;
 
 /// The number of observations in each live cohort.
@@ -136,6 +138,7 @@ impl Planning {
         let has_drifted = basis.nodes != nodes || basis.cohorts != *cohorts;
         let gap = CORRECTION_GAP * (1 << basis.idle_corrections.min(4));
         is_open_ended
+            && age >= GAP_PER_NODE * nodes.len() as u32
             && (!same_nodes || age >= CORRECTION_GAP && has_drifted || age >= gap && measured)
     }
 
