@@ -35,7 +35,7 @@ enum Reading {
 pub(crate) struct Disk {
     store: Arc<Store>,
     /// Bounded by the protocol, which counts every payload against its memory until it is flushed.
-    writer: mpsc::Sender<Vec<Change>>,
+    writer: mpsc::Sender<(Vec<Change>, Duration)>,
     held: Vec<Change>,
     readers: Pool<Reading>,
     inbox: Inbox,
@@ -62,11 +62,12 @@ impl Disk {
         self.held.push(Change::Release(name));
     }
 
-    /// Hands the writer all that is held, so that it shares one flush.
-    pub fn dispatch(&mut self) {
+    /// Hands the writer all that is held, so that it shares one flush with whatever else comes
+    /// within `linger`.
+    pub fn dispatch(&mut self, linger: Duration) {
         if !self.held.is_empty() {
             let changes = std::mem::take(&mut self.held);
-            self.writer.send(changes).expect("the writer outlives its queue");
+            self.writer.send((changes, linger)).expect("the writer outlives its queue");
         }
     }
 
@@ -116,9 +117,10 @@ impl Writer {
         Self { store, inbox, ops, records, names, failing: false }
     }
 
-    fn run(mut self, queue: &mpsc::Receiver<Vec<Change>>) {
-        while let Ok(mut changes) = queue.recv() {
-            changes.extend(queue.try_iter().flatten());
+    fn run(mut self, queue: &mpsc::Receiver<(Vec<Change>, Duration)>) {
+        while let Ok((mut changes, linger)) = queue.recv() {
+            std::thread::sleep(linger);
+            changes.extend(queue.try_iter().flat_map(|(more, _)| more));
             changes.into_iter().for_each(|change| self.take(change));
             self.flush();
         }
@@ -189,7 +191,7 @@ mod tests {
             let (name, payload) = (name.into(), vec![1; bytes].into());
             disk.write(Op(op), stratus_protocol::Record { name, label: vec![], payload });
         }
-        disk.dispatch();
+        disk.dispatch(Duration::ZERO);
         let store = disk.store.clone();
         drop(disk);
         let written = std::iter::from_fn(|| match mail.blocking_recv()? {

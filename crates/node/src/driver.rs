@@ -23,6 +23,9 @@ use crate::voting::{self, Chamber};
 /// The most events taken from one source before the protocol advances, so that none is starved.
 const EVENTS_PER_TURN: usize = 256;
 
+/// No step waits for a flush, so a write can wait longer than a message.
+const LINGER_IN_SLACKS: u32 = 4;
+
 /// All that the protocol acts through.
 pub(crate) struct Parts {
     pub peers: Peers,
@@ -156,7 +159,7 @@ impl Driver {
             outcome = self.perform(effect).or(outcome);
         }
         self.parts.compute.dispatch();
-        self.parts.disk.dispatch();
+        self.parts.disk.dispatch(self.node.slack() * LINGER_IN_SLACKS);
         outcome
     }
 
