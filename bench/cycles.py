@@ -176,12 +176,16 @@ class Day:
         tally.mark_first_commit()
 
     def _follow(self, before: int, timing: figures.Timing) -> None:
-        """Notes each commit. This can fall behind, so it does not hold the clock."""
-        for iteration in range(before + 1, before + job.ITERATIONS + 1):
-            self._sim.wait(iteration)
-            timing.commits_s.append(timing.elapsed_s())
-            if iteration % 10 == 0:
-                job.say(f"iteration {iteration} at {timing.commits_s[-1]:.1f} s")
+        """Notes each commit. Those that are seen together share the time since the last."""
+        seen, last = before, before + job.ITERATIONS
+        while seen < last:
+            newest, now_s = min(self._sim.wait(seen + 1), last), timing.elapsed_s()
+            then_s = timing.commits_s[-1] if timing.commits_s else now_s
+            timing.longest_gap_s = max(timing.longest_gap_s, now_s - then_s)
+            timing.commits_s += np.linspace(then_s, now_s, newest - seen + 1)[1:].tolist()
+            if newest // 10 > seen // 10:
+                job.say(f"iteration {newest} at {now_s:.1f} s")
+            seen = newest
 
     def _keep_answer(self, cycle: int) -> None:
         until = (cycle + 1) * job.ITERATIONS

@@ -32,8 +32,10 @@ def schedule(
             sim.wait(before + done)
             yield Fault(int(order[done % len(order)]), 2 * calm_iteration_s)
     elif scenario.fault is not None:
-        sim.wait(before + FAULT_ITERATION)
+        # A large cluster's status takes a few iterations to get, and must not delay the fault.
+        sim.wait(before + FAULT_ITERATION - 5)
         tally.refresh()
+        sim.wait(before + FAULT_ITERATION)
         node = tally.leader if scenario.fault == "kill-leader" else tally.busiest()
         yield Fault(node, LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
 

@@ -25,6 +25,8 @@ class Timing:
     cycle_s: float = 0
     killed_s: float | None = None
     commits_s: list[float] = field(default_factory=list)
+    #: The longest that the client saw no new commit, after the first.
+    longest_gap_s: float = 0
     acks: list = field(default_factory=list)
     faults: list = field(default_factory=list)
 
@@ -44,7 +46,7 @@ def cycle(
     found = {
         "cycle_s": timing.cycle_s,
         "median_iteration_s": float(np.median(iterations_s)),
-        "slowest_iteration_s": float(iterations_s.max()),
+        "slowest_iteration_s": timing.longest_gap_s,
         "iterations_ms": [round(1000 * taken_s) for taken_s in iterations_s],
         "batches_on_time": firsts == {number * job.ITERATIONS + 1},
         "faults": len(timing.faults),

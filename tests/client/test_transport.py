@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 import stratus
-from stratus.client.roster import Pace
+from stratus.client.roster import REGULARS, Pace, Roster
 from stratus.client.transport import Request, Transport
 
 
@@ -104,3 +104,16 @@ def test_hedging_backs_off_when_every_answer_is_slow_but_not_for_one():
     for _ in range(3):
         pace.record("batch", 1000, 60)
     assert pace.hedge_after_s("batch", 1000) == 180
+
+
+def test_a_client_keeps_to_a_few_nodes_of_many_until_those_fail():
+    urls = [f"http://node-{number}" for number in range(1000)]
+    roster = Roster(urls[:1])
+    regulars = set()
+    for _ in range(3):
+        roster.learn(well=urls, unwell=[])
+        regulars |= {roster.choose(tried=[], busy=[]) for _ in range(100)}
+    assert len(regulars) == REGULARS
+    for url in regulars:
+        roster.shun(url)
+    assert roster.choose(tried=[], busy=[]) not in regulars

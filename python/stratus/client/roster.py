@@ -6,6 +6,9 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Collection, Hashable, Iterable
 
+#: A client takes turns among this many nodes. A node that serves a read connects to all that hold
+#: a part of it, so in a large cluster one that has done so before is much the quicker.
+REGULARS = 16
 SHUN_S = 20.0
 LEAST_HEDGE_S = 0.2
 FIRST_HEDGE_S = 1.0
@@ -20,11 +23,13 @@ class Roster:
 
     def __init__(self, seeds: Iterable[str]) -> None:
         self.seeds = list(seeds)
-        self._urls = self.seeds
+        self._urls: list[str] = []
         self._unwell: set[str] = set()
         self._shunned_until: dict[str, float] = {}
         self._last_good: str | None = None
         self._turn = _random.randrange(1 << 30)
+        self._salt = _random.random()
+        self._know(self.seeds)
 
     @property
     def urls(self) -> list[str]:
@@ -33,14 +38,13 @@ class Roster:
 
     def learn(self, well: Collection[str], unwell: Collection[str]) -> None:
         """Takes the cluster's own list. Seeds stay, in case that list is all out of reach."""
-        urls = list({*self.seeds, *well, *unwell})
-        _random.shuffle(urls)
-        self._urls, self._unwell = urls, set(unwell)
+        self._know({*self.seeds, *well, *unwell})
+        self._unwell = set(unwell)
 
     def add(self, seeds: Collection[str]) -> None:
         """Takes more seeds."""
         self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
-        self._urls = list(dict.fromkeys([*self._urls, *seeds]))
+        self._know({*self._urls, *seeds})
 
     def choose(self, tried: Collection[str], busy: Collection[str]) -> str | None:
         """The best node that is not `busy`. First tries take turns, to spread the load."""
@@ -48,9 +52,9 @@ class Roster:
             return self._last_good
         now, urls = time.monotonic(), self._urls
         best: tuple[tuple[bool, ...], str] | None = None
-        start = self._turn
+        regulars, start = min(len(urls), REGULARS), self._turn
         for step in range(1, len(urls) + 1):
-            url = urls[(start + step) % len(urls)]
+            url = urls[(start + step) % regulars if step <= regulars else step - 1]
             faults = (url in tried, self._shunned_until.get(url, 0) > now, url in self._unwell)
             if url not in busy and (best is None or faults < best[0]):
                 best, self._turn = (faults, url), start + step
@@ -68,6 +72,10 @@ class Roster:
         self._shunned_until[url] = time.monotonic() + SHUN_S
         if self._last_good == url:
             self._last_good = None
+
+    def _know(self, urls: Collection[str]) -> None:
+        """Keeps them in an order that is this client's own, and that survives a new list."""
+        self._urls = sorted(set(urls), key=lambda url: hash((self._salt, url)))
 
 
 class Pace:

@@ -139,9 +139,10 @@ class Simulation:
 
     def wait(
         self, until: int, *, timeout_s: float | None = None, progress: bool | None = False
-    ) -> None:
-        """Returns once iteration `until` is committed, whoever asks for it."""
-        Wait(self._transport, self.status(), _whole(until), asked=False).finish(timeout_s, progress)
+    ) -> int:
+        """Returns the newest commit once iteration `until` is committed, whoever asks for it."""
+        waiting = Wait(self._transport, self.status(), _whole(until), asked=False)
+        return waiting.finish(timeout_s, progress)
 
     def cancel(self) -> None:
         """Opens no more iterations until the next `run`. Those already open still commit."""

@@ -27,8 +27,8 @@ class Wait:
         self._transport, self._status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
 
-    def finish(self, timeout_s: float | None, progress: bool | None) -> None:
-        """Returns once the iteration is committed."""
+    def finish(self, timeout_s: float | None, progress: bool | None) -> int:
+        """Returns the newest commit, once the iteration is committed."""
         started = moved = time.monotonic()
         seen, until = committed(self._status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
@@ -43,6 +43,7 @@ class Wait:
                     seen, moved = now, time.monotonic()
                 elif not shown.disable and time.monotonic() - moved > STALLED_S:
                     shown.set_postfix_str(self._held_up_by().removeprefix(", "))
+        return seen
 
     def _poll(self, iteration: int) -> None:
         if self._status["until"] < iteration:
