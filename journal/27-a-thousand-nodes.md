@@ -62,3 +62,6 @@ once, and a node opens a hundred connections at the same moment.
 | an idle node's resident memory (median) | 18 to 21 MB, of which under 3 MB is not shared |
 | an idle node's CPU | 0.08% of a core |
 | the idle leader | 0.21 of a core; 66 to 81 MB just after the start |
+
+[Journal 70](70-a-thousand-nodes-again.md) profiled the real thousand, and corrects this entry: much of the
+cost was not in the messages, and resting does pay once that cost is gone.

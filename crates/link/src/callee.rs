@@ -9,18 +9,22 @@ use bytes::{Buf, Bytes};
 use rustls::server::Acceptor;
 use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::endpoint::{Endpoint, IDLE_TICKS};
 use crate::frame::{CallId, Message, Reader};
-use crate::link::{Desk, Endpoint, IDLE_TICKS};
 use crate::outbox::Sent;
 use crate::socket::Socket;
 use crate::tls::CONSENSUS_NAME;
 use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+
+/// While this many arrivals wait, connections stop reading and TCP holds the senders back.
+const ARRIVALS_MAX: usize = 256;
 
 pub(crate) type Callee = Connection<Ticket>;
 
@@ -34,6 +38,33 @@ pub enum Arrival {
     Question(Bytes, Responder),
     /// Nobody waits for this earlier question's answer any more.
     Abandoned(Ticket),
+}
+
+/// Where connections are served.
+#[derive(Clone)]
+pub struct Desk {
+    pub(crate) runtime: Handle,
+    pub(crate) arrivals: mpsc::Sender<Arrival>,
+}
+
+impl Desk {
+    /// A desk whose connections run on `runtime`, and the queue of what arrives at it.
+    pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
+        let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
+        (Self { runtime, arrivals }, queue)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Desks {
+    pub usual: Desk,
+    pub consensus: Option<Desk>,
+}
+
+impl Desks {
+    pub fn choose(&self, is_consensus: bool) -> &Desk {
+        self.consensus.as_ref().filter(|_| is_consensus).unwrap_or(&self.usual)
+    }
 }
 
 /// Answers one question. If it is dropped instead, the caller gets [`LinkError::Unanswered`].
@@ -76,13 +107,14 @@ impl Callee {
     pub async fn welcome(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
+        desks: Desks,
         (stream, from): (TcpStream, SocketAddr),
     ) {
         let greeted = async {
             let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
             let greeting = LazyConfigAcceptor::new(Acceptor::default(), socket);
             let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
-            let desk = endpoint.desk(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
+            let desk = desks.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
             greeting.io = greeting.io.move_to(&desk.runtime)?;
             io::Result::Ok((Box::new(greeting), desk.clone()))
         };
@@ -138,7 +170,9 @@ impl Callee {
             // Room is found first, so that a ticket cannot be lost if the connection ends here.
             let room = arrivals.reserve().await;
             let arrival = match message {
-                Message::Data(call, question) => self.open(call, question, endpoint.ticket()),
+                Message::Data(call, question) => {
+                    self.open(call, question, Ticket(endpoint.number_question()))
+                }
                 Message::Cancel(call) => self.abandon(call),
                 Message::Ping => {
                     self.post(|state| state.outbox.ping());

@@ -12,15 +12,28 @@ use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 
 use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::endpoint::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::frame::{CallId, Message, Reader};
-use crate::link::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::outbox::Sent;
 use crate::socket::{self, Socket};
 use crate::tls::{CONSENSUS_NAME, NODE_NAME};
-use crate::{Lane, LinkError, MESSAGE_BYTES_MAX, Payload};
+use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 
 type Outcome = Result<Bytes, LinkError>;
 pub(crate) type Caller = Connection<oneshot::Sender<Outcome>>;
+
+/// Each lane has a TCP connection of its own, so no buffer is shared between them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Lane {
+    /// Calls between voters, which may have a [`Desk`](crate::Desk) of their own.
+    Consensus,
+    /// Calls that are small both ways and must not wait.
+    Control,
+    /// Calls for data that a step or a reader is waiting for.
+    Halo,
+    /// Calls for data that can take its time.
+    Bulk,
+}
 
 /// A call under way. It resolves to the answer, and dropping it cancels the call.
 #[must_use = "dropping a call cancels it"]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,52 +14,15 @@ use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::callee::Callee;
+use crate::callee::{Callee, Desk, Desks};
 use crate::caller::Caller;
+use crate::endpoint::Endpoint;
 use crate::frame::CallId;
-use crate::socket::{self, Meter};
+use crate::socket;
 use crate::tls::Tls;
-use crate::{Arrival, Authority, Call, LinkError, Payload, Ticket};
-
-/// Silence is counted in ticks that this process lived through, and not by the clock, so that a
-/// node that was itself paused does not wake up to blame its peers.
-pub(crate) const SILENT_TICKS: u32 = 5;
-
-/// Long enough for connections to last from one cycle to the next.
-pub(crate) const IDLE_TICKS: u32 = 600;
-
-/// While this many arrivals wait, connections stop reading and TCP holds the senders back.
-const ARRIVALS_MAX: usize = 256;
+use crate::{Arrival, Authority, Call, Lane, LinkError, Payload};
 
 const CALLEES_MAX: usize = 16_384;
-
-/// Each lane has a TCP connection of its own, so no buffer is shared between them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
-    /// Calls between voters, which may have a [`Desk`] of their own.
-    Consensus,
-    /// Calls that are small both ways and must not wait.
-    Control,
-    /// Calls for data that a step or a reader is waiting for.
-    Halo,
-    /// Calls for data that can take its time.
-    Bulk,
-}
-
-/// Where connections are served.
-#[derive(Clone)]
-pub struct Desk {
-    pub(crate) runtime: Handle,
-    pub(crate) arrivals: mpsc::Sender<Arrival>,
-}
-
-impl Desk {
-    /// A desk whose connections run on `runtime`, and the queue of what arrives at it.
-    pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
-        let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
-        (Self { runtime, arrivals }, queue)
-    }
-}
 
 /// How to set up a link.
 #[derive(Clone)]
@@ -96,19 +59,13 @@ pub struct Traffic {
     pub connections: usize,
 }
 
-/// What the connections of one link share.
-pub(crate) struct Endpoint {
-    pub address: SocketAddr,
-    pub tls: Tls,
-    pub meter: Arc<Meter>,
-    tick: Duration,
-    desk: Desk,
-    consensus: Option<Desk>,
+/// The connections that are open, in both directions.
+struct Switchboard {
+    endpoint: Arc<Endpoint>,
+    desks: Desks,
     callers: Mutex<HashMap<(SocketAddr, Lane), Arc<Caller>>>,
     callees: Mutex<Vec<Arc<Callee>>>,
     calls: AtomicU64,
-    tickets: AtomicU64,
-    warned_this_tick: AtomicBool,
 }
 
 /// A node's means of calling others. Dropping the last clone closes every connection.
@@ -116,7 +73,7 @@ pub(crate) struct Endpoint {
 pub struct Link(Arc<Owner>);
 
 struct Owner {
-    endpoint: Arc<Endpoint>,
+    board: Arc<Switchboard>,
     _tasks: [AbortOnDropHandle<()>; 2],
 }
 
@@ -128,40 +85,34 @@ impl Link {
         let tls = Tls::new(&config.authority, config.wire_version).map_err(io::Error::other)?;
         let listener = socket::listen(config.listen)?;
         let (desk, arrivals) = Desk::new(Handle::current());
-        let endpoint = Arc::new(Endpoint {
-            address: listener.local_addr()?,
-            tls,
-            meter: Arc::default(),
-            tick: config.tick,
-            desk,
-            consensus: config.consensus.clone(),
+        let board = Arc::new(Switchboard {
+            endpoint: Arc::new(Endpoint::new(listener.local_addr()?, tls, config.tick)),
+            desks: Desks { usual: desk, consensus: config.consensus.clone() },
             callers: Mutex::default(),
             callees: Mutex::default(),
             calls: AtomicU64::new(0),
-            tickets: AtomicU64::new(0),
-            warned_this_tick: AtomicBool::new(false),
         });
-        let accepting = tokio::spawn(endpoint.clone().accept(listener));
-        let watching = tokio::spawn(endpoint.clone().watch());
+        let accepting = tokio::spawn(board.clone().accept(listener));
+        let watching = tokio::spawn(board.clone().watch());
         let _tasks = [accepting, watching].map(AbortOnDropHandle::new);
-        Ok((Self(Arc::new(Owner { endpoint, _tasks })), arrivals))
+        Ok((Self(Arc::new(Owner { board, _tasks })), arrivals))
     }
 
     /// The address on which the link listens.
     pub fn address(&self) -> SocketAddr {
-        self.0.endpoint.address
+        self.0.board.endpoint.address
     }
 
     /// Sends a question at once, whether or not the returned future is being polled.
     pub fn call(&self, to: SocketAddr, lane: Lane, question: impl Into<Payload>) -> Call {
-        let endpoint = &self.0.endpoint;
-        let call = CallId(endpoint.calls.fetch_add(1, Relaxed));
+        let board = &self.0.board;
+        let call = CallId(board.calls.fetch_add(1, Relaxed));
         // Held until the call is open, so that a tick cannot close the connection as idle first.
-        let mut callers = endpoint.callers.lock();
+        let mut callers = board.callers.lock();
         if callers.get(&(to, lane)).is_none_or(|caller| caller.state.lock().end.is_some()) {
             let caller = Caller::new();
-            let runtime = &endpoint.desk(lane == Lane::Consensus).runtime;
-            runtime.spawn(caller.clone().serve(endpoint.clone(), to, lane));
+            let runtime = &board.desks.choose(lane == Lane::Consensus).runtime;
+            runtime.spawn(caller.clone().serve(board.endpoint.clone(), to, lane));
             callers.insert((to, lane), caller);
         }
         callers[&(to, lane)].call(call, question.into())
@@ -169,74 +120,55 @@ impl Link {
 
     /// What the link has carried.
     pub fn traffic(&self) -> Traffic {
-        let endpoint = &self.0.endpoint;
-        let callers = endpoint.callers.lock().len();
+        let board = &self.0.board;
+        let callers = board.callers.lock().len();
         Traffic {
-            sent_bytes: endpoint.meter.sent_bytes.load(Relaxed),
-            received_bytes: endpoint.meter.received_bytes.load(Relaxed),
-            calls: endpoint.calls.load(Relaxed),
-            connections: callers + endpoint.callees.lock().len(),
+            sent_bytes: board.endpoint.meter.sent_bytes.load(Relaxed),
+            received_bytes: board.endpoint.meter.received_bytes.load(Relaxed),
+            calls: board.calls.load(Relaxed),
+            connections: callers + board.callees.lock().len(),
         }
     }
 }
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.endpoint.callers.lock().values().for_each(|caller| caller.end(LinkError::closed()));
-        self.endpoint.callees.lock().iter().for_each(|callee| callee.end(LinkError::closed()));
+        self.board.callers.lock().values().for_each(|caller| caller.end(LinkError::closed()));
+        self.board.callees.lock().iter().for_each(|callee| callee.end(LinkError::closed()));
     }
 }
 
-impl Endpoint {
-    pub fn desk(&self, is_consensus: bool) -> &Desk {
-        self.consensus.as_ref().filter(|_| is_consensus).unwrap_or(&self.desk)
-    }
-
-    /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
-    pub fn handshake_limit(&self) -> Duration {
-        self.tick * 4 * SILENT_TICKS
-    }
-
-    pub fn ticket(&self) -> Ticket {
-        Ticket(self.tickets.fetch_add(1, Relaxed))
-    }
-
-    /// Logs the end of a connection. A misconfigured peer keeps trying, so warnings are rationed.
-    pub fn report(&self, peer: SocketAddr, why: &LinkError) {
-        let needs_operator = matches!(why, LinkError::Foreign(_) | LinkError::Local(_));
-        if needs_operator && !self.warned_this_tick.swap(true, Relaxed) {
-            tracing::warn!(%peer, "no link: {why}");
-        } else {
-            tracing::debug!(%peer, "a connection ended: {why}");
-        }
-    }
-
+impl Switchboard {
     async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
             match listener.accept().await {
                 Ok(accepted) => {
                     let callee = Callee::new();
                     self.callees.lock().push(callee.clone());
-                    tokio::spawn(callee.welcome(self.clone(), accepted));
+                    tokio::spawn(callee.welcome(
+                        self.endpoint.clone(),
+                        self.desks.clone(),
+                        accepted,
+                    ));
                 }
                 Err(error) => {
-                    self.report(self.address, &error.into());
-                    tokio::time::sleep(self.tick / 10).await;
+                    self.endpoint.report(self.endpoint.address, &error.into());
+                    tokio::time::sleep(self.endpoint.tick / 10).await;
                 }
             }
             // Refusing would tell callers that this process is gone, so they wait in the backlog.
             while self.callees.lock().len() >= CALLEES_MAX {
-                tokio::time::sleep(self.tick).await;
+                tokio::time::sleep(self.endpoint.tick).await;
             }
         }
     }
 
     async fn watch(self: Arc<Self>) {
-        let mut ticks = tokio::time::interval(self.tick);
+        let mut ticks = tokio::time::interval(self.endpoint.tick);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             ticks.tick().await;
-            self.warned_this_tick.store(false, Relaxed);
+            self.endpoint.allow_a_warning();
             self.callers.lock().retain(|_, caller| {
                 caller.tick();
                 caller.state.lock().end.is_none()

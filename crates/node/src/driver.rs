@@ -13,8 +13,8 @@ use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::compute::Compute;
 use crate::disk::{Disk, SCRUB_EVERY};
-use crate::handle::{Client, Handle, View};
-use crate::inbox::Mail;
+use crate::handle::Handle;
+use crate::inbox::{Client, Mail, View};
 use crate::occupancy::Occupancy;
 use crate::peers::Peers;
 use crate::seeds::Seeds;

@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use stratus_consensus::{Consensus, Status};
 use stratus_link::{Link, Traffic};
-use stratus_protocol::{Counters, Error, Event, Ledger, NodeId, Request, Response, Ticket};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use stratus_protocol::{Error, Event, Request, Response, Ticket};
+use tokio::sync::{Semaphore, oneshot};
 
-use crate::inbox::{Inbox, Mail};
+use crate::inbox::{Client, Inbox, Mail, View};
 
 /// The most requests that may be open at once, those that wait for a commit included.
 const REQUESTS_MAX: usize = 16_384;
@@ -27,22 +27,6 @@ struct Shared {
     room: Arc<Semaphore>,
     tickets: AtomicU64,
     ready: AtomicBool,
-}
-
-/// A node's state at one instant.
-pub struct View<'a> {
-    /// Its replica of the ledger, which may lag: [`Request::Sync`] brings it up to date.
-    pub ledger: &'a Ledger,
-    /// Its id, once it has joined.
-    pub id: Option<NodeId>,
-    /// What it has done since it started.
-    pub counters: Counters,
-}
-
-/// The driver's end of an open request.
-pub(crate) struct Client {
-    pub reply: oneshot::Sender<Result<Response, Error>>,
-    _room: OwnedSemaphorePermit,
 }
 
 /// Abandons a request unless it is disarmed first.

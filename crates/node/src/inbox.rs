@@ -1,9 +1,23 @@
 //! How other threads and tasks reach the driver.
 
-use stratus_protocol::{Event, Request, Ticket};
-use tokio::sync::mpsc;
+use stratus_protocol::{Counters, Error, Event, Ledger, NodeId, Request, Response, Ticket};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
-use crate::handle::{Client, View};
+/// A node's state at one instant.
+pub struct View<'a> {
+    /// Its replica of the ledger, which may lag: [`Request::Sync`] brings it up to date.
+    pub ledger: &'a Ledger,
+    /// Its id, once it has joined.
+    pub id: Option<NodeId>,
+    /// What it has done since it started.
+    pub counters: Counters,
+}
+
+/// The driver's end of an open request.
+pub(crate) struct Client {
+    pub reply: oneshot::Sender<Result<Response, Error>>,
+    pub _room: OwnedSemaphorePermit,
+}
 
 pub(crate) enum Mail {
     Event(Event),

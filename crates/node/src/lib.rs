@@ -29,7 +29,8 @@ mod start;
 mod voting;
 
 pub use driver::Driver;
-pub use handle::{Handle, View};
+pub use handle::Handle;
+pub use inbox::View;
 pub use machine::host_name;
 pub use start::{Config, StartError, runtime, start};
 pub use stratus_link::Traffic;

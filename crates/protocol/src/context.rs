@@ -1,4 +1,7 @@
 //! The state that a node's tasks share. They run on one thread, and hold no borrow across a wait.
+//!
+//! Each part keeps its own state here and reaches the others' through it, so this file and the
+//! parts refer to each other. The ledger and the runtime stand below them all.
 
 use std::cell::{Cell, Ref, RefCell};
 use std::net::SocketAddr;

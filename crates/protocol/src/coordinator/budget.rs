@@ -32,7 +32,7 @@ impl Budget {
     pub fn leases(&self, newest: Iteration, leased: impl Iterator<Item = Iteration>) -> usize {
         // A commit keeps its whole chain on disk, and those in one chain share it. The newest has
         // room of its own, which also holds the chain before while its own is still short.
-        let paid_for = [newest, newest.saturating_sub(CHAIN_ITERATIONS / 2)];
+        let paid_for = [newest, newest.saturating_sub(WIDEST_WINDOW)];
         let (mut chains, mut taken) = (BTreeSet::from(paid_for.map(|k| k / CHAIN_ITERATIONS)), 0.0);
         let fits = |iteration: &Iteration| {
             let is_new = self.chain_blocks == 0 || chains.insert(iteration / CHAIN_ITERATIONS);
@@ -86,6 +86,7 @@ mod tests {
 
     #[test]
     fn it_gives_up_those_that_would_keep_a_chain_of_their_own() {
-        assert_eq!(TIGHT.leases(45, [45, 44, 43, 20, 19].into_iter()), 3);
+        let newest = 2 * CHAIN_ITERATIONS - 1;
+        assert_eq!(TIGHT.leases(newest, [newest, newest - 1, newest - 2, 2, 1].into_iter()), 3);
     }
 }

@@ -48,7 +48,7 @@ impl<'a> Gather<'a> {
         Gather { cx, definition, state, plan, purpose, wanted, arrived, arrival }
     }
 
-    /// Adds the cells of `regions`, which may surround a step's `own`. Returns the blocks that they lie in.
+    /// Adds the cells of `regions`, which may surround a step's `own`. Returns their blocks.
     pub fn add(&mut self, regions: &[Region], own: Option<Region>) -> Vec<Block> {
         let (grid, assignments) = (&self.definition.grid, &self.plan.assignments);
         let parts =

@@ -56,7 +56,7 @@ impl Ledger {
             let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));
             copies.map(|(iteration, wanted)| (sim.state(iteration), wanted))
         });
-        // A piece that is still on its way in would be claimed by its first holder and copied again.
+        // A piece that is still on its way in would be claimed by one holder and copied again.
         let is_arriving = |need: &Need| {
             let Name::Block(id) = need.name else { return false };
             need.holders.is_empty()

@@ -1,0 +1,57 @@
+//! What all the connections of one link share.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::LinkError;
+use crate::socket::Meter;
+use crate::tls::Tls;
+
+/// Silence is counted in ticks that this process lived through, and not by the clock, so that a
+/// node that was itself paused does not wake up to blame its peers.
+pub(crate) const SILENT_TICKS: u32 = 5;
+
+/// Long enough for connections to last from one cycle to the next.
+pub(crate) const IDLE_TICKS: u32 = 600;
+
+pub(crate) struct Endpoint {
+    pub address: SocketAddr,
+    pub tls: Tls,
+    pub meter: Arc<Meter>,
+    pub tick: Duration,
+    questions: AtomicU64,
+    warned_this_tick: AtomicBool,
+}
+
+impl Endpoint {
+    pub fn new(address: SocketAddr, tls: Tls, tick: Duration) -> Self {
+        let (meter, questions, warned_this_tick) = Default::default();
+        Self { address, tls, meter, tick, questions, warned_this_tick }
+    }
+
+    /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
+    pub fn handshake_limit(&self) -> Duration {
+        self.tick * 4 * SILENT_TICKS
+    }
+
+    /// A number that no other question to this link has.
+    pub fn number_question(&self) -> u64 {
+        self.questions.fetch_add(1, Relaxed)
+    }
+
+    /// Logs the end of a connection. A misconfigured peer keeps trying, so warnings are rationed.
+    pub fn report(&self, peer: SocketAddr, why: &LinkError) {
+        let needs_operator = matches!(why, LinkError::Foreign(_) | LinkError::Local(_));
+        if needs_operator && !self.warned_this_tick.swap(true, Relaxed) {
+            tracing::warn!(%peer, "no link: {why}");
+        } else {
+            tracing::debug!(%peer, "a connection ended: {why}");
+        }
+    }
+
+    pub fn allow_a_warning(&self) {
+        self.warned_this_tick.store(false, Relaxed);
+    }
+}

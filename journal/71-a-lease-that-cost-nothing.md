@@ -1,0 +1,34 @@
+# 71. One full disk, and every reader's commit was computed again
+
+**Problem.** The first `forecast-day` on 1,000 nodes finished its first cycle in 36 s, and then did not
+finish reading its answer in two minutes. The leader's log showed the whole cycle being replayed from its
+anchor, five times.
+
+The machine had little disk free, so each node's share was 18 MB. Three faults then made a chain.
+
+1. **A batch of 250,000 rows is 10 MB**, and its three holders' shares filled.
+2. **One full disk took every lease away** but the newest two. That rule was made for 8 nodes, where one
+   disk is an eighth of the room. Commits come several at a time here, so a reader's lease was gone before
+   its read had ended.
+3. **A reader without a lease gets a replay.** That is the promise, and it took 25 s and more disk, during
+   which the other readers lost theirs.
+
+Even with no disk full, the budget charged a lease on the newest commit for its whole chain of differences,
+which the head of the run keeps anyway. So a merely tight disk also allowed just two leases.
+
+**What we changed.**
+
+- Leases on the head's own chain, and on the chain before while the head's is short, pay only the small
+  charge for sharing.
+- Leases give way when more than a 64th of the disks are full: still one disk, below 64 nodes.
+- The nodes of a local cluster share one real disk, so an equal share is only a plan. Each may exceed it by
+  256 MB (`--disk-slack`). A limit that the user gives stays hard.
+
+With the same disk, two cycles then took 23.0 and 19.8 s, with no replay, and none of 2,163 reads failed.
+
+**Considered and not done.** Refusing new leases, rather than ending old ones, would break the promise that
+`newest` is the newest. Cutting a batch into smaller parcels would make its atomic record span several.
+
+**Reads are still slow there**: a median of 0.78 s and a slowest 1% of 2.4 s, on a busy 32-core Xeon VM. Each
+went to another node, which had to connect to every holder of the window. A client now keeps to 16 nodes:
+0.60 s and 2.3 s. The rest is a lease's trip through the log and a few hops, on cores that are all taken.
