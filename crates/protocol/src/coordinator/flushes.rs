@@ -1,7 +1,7 @@
 //! Finds the one disk that everybody waits for.
 //!
 //! Comparing speeds needs work to compare, and a very slow disk soon leaves the other nodes none.
-//! Their standing idle is then itself the evidence: its partners flushed the same bytes long ago.
+//! So a flush is judged before it ends, against those that the others have under way.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -9,18 +9,20 @@ use std::time::Duration;
 use crate::message::Report;
 use crate::{Counters, Ledger, NodeId, Time};
 
-/// A flush holds up the cluster once it has been the only one for this long, and this many
-/// iterations' time.
-const ALONE: Duration = Duration::from_secs(2);
-const ALONE_ITERATIONS: u32 = 3;
+/// A flush holds up the cluster once it has lasted this long, this many iterations' time, and this
+/// many times as long as any other that is under way.
+const LONG: Duration = Duration::from_secs(2);
+const LONG_ITERATIONS: u32 = 3;
+const LONG_RATIO: u32 = 4;
 
 #[derive(Default)]
 pub(super) struct Flushes(BTreeMap<NodeId, Disk>);
 
 struct Disk {
     counters: Counters,
-    /// When it was last heard to have been writing.
-    writing_at: Time,
+    /// When it last reported, and whether it had been writing since the report before.
+    heard_at: Time,
+    is_writing: bool,
     /// When it was last heard to have finished a write, or to have had none.
     free_at: Time,
 }
@@ -28,25 +30,27 @@ struct Disk {
 impl Flushes {
     pub fn heard(&mut self, report: &Report, now: Time) {
         let new = report.counters;
-        let fresh = Disk { counters: new, writing_at: now, free_at: now };
+        let fresh = Disk { counters: new, heard_at: now, is_writing: false, free_at: now };
         let disk = self.0.entry(report.from.0).or_insert(fresh);
         let old = std::mem::replace(&mut disk.counters, new);
-        if new.flush_s != old.flush_s {
-            disk.writing_at = now;
-        }
-        if new.flush_s == old.flush_s || new.flushed_bytes != old.flushed_bytes {
+        // A process that was paused in the middle of a flush says nothing of its disk.
+        disk.free_at += (now - disk.heard_at).saturating_sub(report.next_in * 2);
+        (disk.heard_at, disk.is_writing) = (now, new.flush_s != old.flush_s);
+        if !disk.is_writing || new.flushed_bytes != old.flushed_bytes {
             disk.free_at = now;
         }
     }
 
-    /// The working node whose flush has gone on long after every other has ended.
+    pub fn is_writing(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|disk| disk.is_writing)
+    }
+
+    /// The working node whose flush has gone on far longer than any other.
     pub fn laggard(&self, ledger: &Ledger, iteration: Duration) -> Option<NodeId> {
-        let working = || self.0.iter().filter(|&(&node, _)| ledger.member(node).works());
-        let (&node, last) = working().max_by_key(|(_, disk)| disk.writing_at)?;
-        let others = working().filter(|&(&other, _)| other != node);
-        let alone_since = others.map(|(_, disk)| disk.writing_at).max()?.max(last.free_at);
-        let is_awaited = ledger.runs.values().any(|run| !run.open.is_empty());
-        let patience = ALONE.max(iteration * ALONE_ITERATIONS);
-        (is_awaited && last.writing_at > alone_since + patience).then_some(node)
+        let working = self.0.iter().filter(|&(&node, _)| ledger.member(node).works());
+        let flushes = working.map(|(&node, disk)| (disk.heard_at - disk.free_at, node));
+        let (longest, node) = flushes.clone().max()?;
+        let (next, _) = flushes.filter(|&(_, other)| other != node).max()?;
+        (longest > LONG.max(iteration * LONG_ITERATIONS).max(next * LONG_RATIO)).then_some(node)
     }
 }

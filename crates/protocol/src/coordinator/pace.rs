@@ -79,6 +79,11 @@ impl Pace {
         self.nodes.get(&node).map_or(0.0, |gait| gait.load)
     }
 
+    /// A node has held everybody up, so its next try is with a small share.
+    pub fn write_off(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|gait| gait.speed = Speed::at(SPEEDS[0]));
+    }
+
     /// A node has come or gone.
     pub fn disturb(&mut self, ledger: &Ledger, now: Time) {
         if ledger.runs.values().any(|run| !run.open.is_empty()) {

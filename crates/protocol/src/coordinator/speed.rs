@@ -32,6 +32,10 @@ pub(super) struct Speed {
 }
 
 impl Speed {
+    pub fn at(speed: f64) -> Speed {
+        Speed { believed: speed.ln(), ..Speed::default() }
+    }
+
     /// As a multiple of a typical node's.
     pub fn get(&self) -> f64 {
         self.believed.exp()
@@ -45,7 +49,7 @@ impl Speed {
         let is_collapse = self.is_collapse(sample, is_steady);
         let earlier = std::mem::replace(&mut self.suspicion, is_collapse.then_some(sample));
         if let Some(earlier) = earlier.filter(|_| is_collapse) {
-            *self = Speed { believed: sample.max(earlier).ln(), collapsed: true, ..<_>::default() };
+            *self = Speed { collapsed: true, ..Speed::at(sample.max(earlier)) };
         } else if is_steady && !is_collapse {
             self.collapsed = false;
             self.samples.push_back(sample.ln());

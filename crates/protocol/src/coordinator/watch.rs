@@ -151,6 +151,7 @@ impl Watch {
                 .for_each(|(_, presence)| *presence = Presence::Late(Cause::Cut).max(*presence));
         }
         let laggard = self.flushes.laggard(ledger, self.iteration);
+        laggard.into_iter().for_each(|node| self.pace.write_off(node));
         let holds_up = |node| laggard == Some(node) || outdone.contains(&node);
         for (_, presence) in verdicts.iter_mut().filter(|(member, _)| holds_up(member.id)) {
             *presence = Presence::Late(Cause::Slow).max(*presence);
@@ -229,6 +230,8 @@ impl Watch {
             _ if !report.disk_works => Presence::Late(Cause::Disk),
             // A disk that works again is on probation like a slow one: it is used if it is needed.
             Some((cause, until)) if now < until => Presence::Late(cause.max(Cause::Slow)),
+            // New work would wait behind the writes for which it was benched.
+            Some(_) if self.flushes.is_writing(member.id) => Presence::Late(Cause::Slow),
             _ if self.pace.is_slow(member.id) => Presence::Late(Cause::Slow),
             _ => Presence::Up,
         }

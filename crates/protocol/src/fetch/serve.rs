@@ -180,7 +180,7 @@ async fn keep(cx: &Cx, index: Index, name: Name, label: Label, payload: Bytes) -
         cx.when(|ledger| ledger.index >= index || ledger.simulations.contains_key(&id.sim)).await;
     }
     cx.meter.count(|counters| counters.copy_bytes += payload.len() as u64);
-    shelf::store(cx, name, label, payload);
+    shelf::store_upload(cx, name, label, payload).await;
     shelf::flushed(cx, name).await?;
     Some((Answer::Kept(cx.me.get()?), Bytes::new()))
 }

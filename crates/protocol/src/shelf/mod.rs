@@ -10,6 +10,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratus_kernel::{Failure, Totals};
 
 use catalog::Catalog;
@@ -24,6 +25,8 @@ use crate::message::Share;
 use crate::runtime::Signal;
 use crate::{BlockId, Name};
 
+/// Uploads wait while this many bytes of others are being written.
+const UPLOADING_BYTES: usize = 16 << 20;
 /// The least and the most time between tries of a disk that has failed.
 const PROBE_PAUSE: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(4)];
 
@@ -39,6 +42,8 @@ pub(crate) struct Shelf {
     pub failed_write: Cell<Option<usize>>,
     /// Notified when either of those two is set.
     pub trouble: Signal,
+    uploading_bytes: Cell<usize>,
+    uploaded: Signal,
     loading: RefCell<BTreeSet<Name>>,
     signals: RefCell<BTreeMap<Name, Signal>>,
 }
@@ -54,6 +59,20 @@ impl Shelf {
             signal.notify();
         }
     }
+}
+
+/// Starts to write another node's record, in its turn. A write cannot be withdrawn, so a slow disk
+/// would otherwise gather a queue of uploads that have long since gone elsewhere.
+pub(crate) async fn store_upload(cx: &Cx, name: Name, label: Label, payload: Bytes) {
+    let (shelf, bytes, task_cx) = (&cx.shelf, payload.len(), cx.clone());
+    shelf.uploaded.until(|| (shelf.uploading_bytes.get() < UPLOADING_BYTES).then_some(())).await;
+    shelf.uploading_bytes.update(|sum| sum + bytes);
+    store(cx, name, label, payload);
+    cx.rt.detach(async move {
+        flushed(&task_cx, name).await;
+        task_cx.shelf.uploading_bytes.update(|sum| sum - bytes);
+        task_cx.shelf.uploaded.notify();
+    });
 }
 
 /// Frees whatever the ledger has released. A ledger that is older than the disk would release

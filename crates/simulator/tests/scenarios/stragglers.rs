@@ -1,7 +1,7 @@
 //! Nodes that are slow, or stop for a moment, and what the leader makes of them.
 
 use stratus_protocol::ledger::{Cause, Presence};
-use stratus_simulator::HostId;
+use stratus_simulator::{HostId, Slowness};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -76,5 +76,25 @@ fn a_node_that_keeps_falling_silent_is_not_given_its_work_back_at_once() {
             assert_eq!(scene.member(host).presence, expected);
         }
         scene.world.until("all work", |it| it.ledger().has_machines(5, |member| member.works()));
+    });
+}
+
+#[test]
+fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let voters = scene.world.ledger().voters.clone();
+        let others = scene.world.hosts().into_iter().filter(|it| !voters.contains(&it.address()));
+        let host = others.last().unwrap();
+        scene.world.set_times(SECOND / 50, SECOND / 100_000);
+        scene.world.set_slowness(host, Slowness { disk: 1000, ..Slowness::NONE });
+        for batch in 0..20 {
+            scene.observe(&format!("batch {batch}"));
+        }
+        let node = scene.member(host).id;
+        scene.world.until("it is found", |it| !it.ledger().member(node).works());
+        assert_eq!(scene.member(host).presence, Presence::Late(Cause::Slow));
+        scene.world.set_slowness(host, Slowness::NONE);
+        scene.world.until("all work", |it| it.ledger().has_machines(7, |member| member.works()));
     });
 }
