@@ -11,9 +11,10 @@ const SAMPLES: [usize; 2] = [4, 12];
 /// It is believed if its logarithm has moved by this many standard errors, and by this much.
 const STANDARD_ERRORS: f64 = 4.0;
 const LEAST_CHANGE: f64 = 0.3;
-/// A change by less than this factor can wait; a rise, until it has lasted for this many samples.
+/// A change by less than this factor may be a neighbour's passing load. It must last for this many
+/// samples if it is a fall, and this many if it is a rise.
 const PRESSING: f64 = 2.0;
-const LASTING_SAMPLES: u32 = 40;
+const LASTING_SAMPLES: [u32; 2] = [30, 60];
 /// A node has collapsed if two samples in a row are below this share of its speed; or the second
 /// share, while it is also moving data.
 const COLLAPSE: [f64; 2] = [0.2, 0.15];
@@ -24,8 +25,8 @@ pub(super) struct Speed {
     believed: f64,
     /// The logarithms of recent steady samples.
     samples: VecDeque<f64>,
-    /// For how many samples in a row their mean has been well above what is believed.
-    faster_for: u32,
+    /// For how many samples in a row their mean has been well below what is believed, and above.
+    streaks: [u32; 2],
     /// The last sample, if it was a collapse.
     pub suspicion: Option<f64>,
     pub collapsed: bool,
@@ -54,9 +55,10 @@ impl Speed {
             self.collapsed = false;
             self.samples.push_back(sample.ln());
             self.samples.drain(..self.samples.len().saturating_sub(SAMPLES[1]));
-            let is_faster =
-                self.mean().is_some_and(|mean| mean > self.believed + LEAST_CHANGE / 2.0);
-            self.faster_for = if is_faster { self.faster_for + 1 } else { 0 };
+            let change = self.mean().map_or(0.0, |mean| mean - self.believed);
+            for (streak, change) in self.streaks.iter_mut().zip([-change, change]) {
+                *streak = if change > LEAST_CHANGE / 2.0 { *streak + 1 } else { 0 };
+            }
         }
     }
 
@@ -77,7 +79,7 @@ impl Speed {
         let Some(new) = self.change(noise).map(|change| self.believed + change) else {
             return false;
         };
-        (self.believed, self.faster_for) = (if new.abs() < LEAST_CHANGE { 0.0 } else { new }, 0);
+        (self.believed, self.streaks) = (if new.abs() < LEAST_CHANGE { 0.0 } else { new }, [0; 2]);
         true
     }
 
@@ -85,8 +87,8 @@ impl Speed {
         let change = self.mean()? - self.believed;
         let error = noise / (self.samples.len() as f64).sqrt();
         let is_clear = change.abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error);
-        let must_last = (0.0..PRESSING.ln()).contains(&change);
-        (is_clear && (!must_last || self.faster_for >= LASTING_SAMPLES)).then_some(change)
+        let has_lasted = self.streaks.iter().zip(LASTING_SAMPLES).any(|(&run, least)| run >= least);
+        (is_clear && (has_lasted || change.abs() > PRESSING.ln())).then_some(change)
     }
 
     fn mean(&self) -> Option<f64> {
@@ -109,19 +111,20 @@ mod tests {
     }
 
     #[test]
-    fn a_machine_whose_neighbour_comes_and_goes_is_revised_once() {
+    fn a_machine_whose_neighbour_comes_and_goes_is_left_alone() {
         let mut speed = Speed::default();
         let revisions: usize =
             (0..10).map(|_| run(&mut speed, 0.6, 15) + run(&mut speed, 1.0, 15)).sum();
-        assert_eq!(revisions, 1);
-        assert!(speed.get() < 0.7 && !speed.collapsed);
+        assert_eq!(revisions, 0);
     }
 
     #[test]
-    fn a_small_recovery_is_believed_once_it_has_lasted() {
+    fn a_small_change_is_believed_once_it_has_lasted_and_a_fall_sooner() {
         let mut speed = Speed::default();
-        run(&mut speed, 0.6, SAMPLES[1]);
-        run(&mut speed, 1.0, SAMPLES[1] + LASTING_SAMPLES as usize);
+        let [fall, rise] = LASTING_SAMPLES.map(|least| SAMPLES[1] + least as usize);
+        assert_eq!(run(&mut speed, 0.6, fall), 1);
+        assert_eq!(run(&mut speed, 1.0, fall), 0);
+        run(&mut speed, 1.0, rise - fall);
         assert_eq!(speed.get(), 1.0);
     }
 

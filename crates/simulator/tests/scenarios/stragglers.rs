@@ -84,8 +84,8 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
         let voters = scene.world.ledger().voters.clone();
-        let others = scene.world.hosts().into_iter().filter(|it| !voters.contains(&it.address()));
-        let host = others.last().unwrap();
+        let hosts = scene.world.hosts();
+        let host = hosts.into_iter().rfind(|it| !voters.contains(&it.address())).unwrap();
         scene.world.set_times(SECOND / 50, SECOND / 100_000);
         scene.world.set_slowness(host, Slowness { disk: 1000, ..Slowness::NONE });
         for batch in 0..20 {
