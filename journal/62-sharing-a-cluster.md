@@ -55,5 +55,6 @@ stopped it there. The two final rules were not measured apart, and no other rate
 - A crowd is slow even with no forecast. The first 40 experiments took about 35 to 45 s each, and the
   reference runs one in 0.15 s. The planner spreads even a `tiny` storm over eight nodes, and picks the
   same eight for all. Fewer blocks on fewer and different nodes is the next thing to try, and then
-  waking only the tasks of the simulation that an entry concerns.
+  waking only the tasks of the simulation that an entry concerns. (Since 4dc8975 a simulation's name
+  picks its eight by lot; the blocks are as many as before.)
 - The forecast has no precedence until it is asked to run. Its ingest took 2.2 to 3.1 s, against 1.2 s.

@@ -32,7 +32,11 @@ No test had shares of more than about 50 blocks. Now a block that does not merge
 
 The next such run moved 0.33 of the state, under about as many plans.
 
-The same table found that a node with several stretches counted as several witnesses to a region's cost
+A forecast day on 16 nodes must move about 16% a cycle: a share as a node is lost, another as it returns, and
+3% for the storm. Nine cycles on one machine (02d0da9 and c1107a1) moved 15 to 18%, but for two at 29 and
+32%, whose cause we did not find.
+
+`compare day` also found that a node with several stretches counted as several witnesses to a region's cost
 ([31](31-noisy-measurements.md)). Noise alone then unbalanced those 40 nodes to 1.18; now it leaves 1.03.
 
 ## Three bounds in the tests that had been loosened
