@@ -35,7 +35,9 @@ class Timing:
 
 
 def start_up(idle: Sequence[dict], load_s: float) -> dict:
-    return {"idle_memory_bytes": max(node["memory_bytes"] for node in idle), "load_s": load_s}
+    # In a large cluster the largest is the leader, which hears from every node even at rest.
+    second, largest = sorted(node["memory_bytes"] for node in idle)[-2:]
+    return {"idle_memory_bytes": largest, "second_idle_memory_bytes": second, "load_s": load_s}
 
 
 def cycle(
