@@ -56,7 +56,12 @@ def _describe_measuring(add) -> None:
     add("--logs", type=Path, help="a folder in which to keep the nodes' logs")
     add("--cores", type=int, help="confine everything to this many cores")
     add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
-    add("--limit", choices=("measure", "reuse", "skip"), default="measure")
+    add(
+        "--limit",
+        choices=("measure", "floor", "reuse", "skip"),
+        default="measure",
+        help="floor: the commit floor alone, which is quicker and can only understate the limit",
+    )
     add(
         "--floor-iterations",
         type=int,

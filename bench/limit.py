@@ -27,12 +27,16 @@ def find(args: Namespace, storm: SyntheticStorm, crew: Crew, ips: Sequence[str])
     floors_s = sorted(crew.gather(_floor_s(args, storm, crew, ips)))
     if not crew.leads:
         return {}
-    single_s = _single_s(args, storm)
-    found = {
-        "limit_s": round(max(floors_s[-1], single_s / cores), 3),
+    floor = {
         "floor_s": floors_s[-1],
         "floor_median_machine_s": floors_s[len(floors_s) // 2],
         "floor_iterations": args.floor_iterations,
+    }
+    if args.limit == "floor":
+        return floor | {"limit_s": floors_s[-1], "limit": "floor"}
+    single_s = _single_s(args, storm)
+    found = floor | {
+        "limit_s": round(max(floors_s[-1], single_s / cores), 3),
         "single_s": round(single_s, 3),
         "cores": cores,
     }

@@ -5,6 +5,7 @@ import json
 import sys
 
 _MB = 10**6
+PEERS = ("mpi", "ray", "dask", "spark")
 
 #: A column's name, its place in the result line, and what to divide it by.
 COLUMNS = {
@@ -12,8 +13,11 @@ COLUMNS = {
     "nodes": ("nodes", 1),
     "seed": ("seed", 1),
     "correct": ("correct", 1),
+    "whole_state": ("checks.whole_state", 1),
     "cycle_s": ("cycle_s", 1),
     "calm_cycle_s": ("calm_cycle_s", 1),
+    "floor_s": ("floor_s", 1),
+    "single_s": ("single_s", 1),
     "ingest_s": ("time_s.ingest", 1),
     "first_iteration_s": ("time_s.first_iteration", 1),
     "slowest_iteration_s": ("slowest_iteration_s", 1),
@@ -22,6 +26,7 @@ COLUMNS = {
     "trigger_s": ("time_s.mean_node.trigger", 1),
     "aggregate_s": ("time_s.mean_node.aggregate", 1),
     "other_s": ("time_s.mean_node.other", 1),
+    "computing_s": ("time_s.mean_node.computing", 1),
     "halo_wait_s": ("time_s.mean_node.halo_wait", 1),
     "copy_wait_s": ("time_s.mean_node.copy_wait", 1),
     "flush_wait_s": ("time_s.mean_node.flush_wait", 1),
@@ -38,12 +43,13 @@ COLUMNS = {
     "flushed_mb": ("bytes.flushed", _MB),
     "wire_mb": ("wire_bytes", _MB),
     "idle_memory_mb": ("idle_memory_bytes", _MB),
+    "second_idle_memory_mb": ("second_idle_memory_bytes", _MB),
     "peak_memory_mb": ("peak_memory_bytes", _MB),
     "leader_cores": ("leader_cores", 1),
     "mean_node_cores": ("mean_node_cores", 1),
     "ready_s": ("ready_s", 1),
-    "mpi_s": ("peers.mpi.cycle_s", 1),
-    "mpi_same_bits": ("peers.mpi.same_bits", 1),
+    **{f"{peer}_s": (f"peers.{peer}.cycle_s", 1) for peer in PEERS},
+    **{f"{peer}_same_bits": (f"peers.{peer}.same_bits", 1) for peer in PEERS},
     "reads": ("reads.count", 1),
     "reads_failed": ("reads.failed", 1),
     "reads_slowest_1_percent_s": ("reads.slowest_1_percent_s", 1),
