@@ -7,11 +7,13 @@ import shutil
 import ssl
 import sys
 import tempfile
+from dataclasses import replace
 from pathlib import Path
 
 from . import record, runs
 from .promises import check
 from .report import report
+from .scenarios import SCENARIOS
 
 
 def arguments() -> argparse.Namespace:
@@ -19,7 +21,8 @@ def arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--seed", type=int, default=random.randrange(10**6), help="default: a new one")
     add("--duration-s", type=float, default=300, help="how long the faults go on")
-    add("--nodes", type=int, default=6, help="at least 3")
+    add("--scenario", choices=SCENARIOS, default="small", help="as in scenarios.py")
+    add("--nodes", type=int, help="at least 3; default: the scenario's")
     add("--faults", nargs="+", default=[], help="only these, as nemesis.py names them")
     add("--program", type=Path, default=runs.installed_program(), help="the stratus-node to start")
     add(
@@ -42,14 +45,16 @@ def main() -> int:
     folder = args.out or Path(tempfile.mkdtemp(prefix="stratus-audit-"))
     folder.mkdir(parents=True, exist_ok=True)
     print(f"Seed {args.seed}. The record and the logs go to {folder}", flush=True)
+    scenario = SCENARIOS[args.scenario]
+    scenario = replace(scenario, nodes=args.nodes or scenario.nodes)
     if args.urls:
         token = args.token_file.read_text() if args.token_file else os.environ["STRATUS_TOKEN"]
         tls = ssl.create_default_context(cafile=args.ca)
-        events = runs.elsewhere(folder, args.seed, args.duration_s, args.urls, token.strip(), tls)
-    else:
-        events = runs.here(
-            folder, args.seed, args.duration_s, args.program, args.nodes, args.faults
+        events = runs.elsewhere(
+            folder, args.seed, args.duration_s, scenario, args.urls, token.strip(), tls
         )
+    else:
+        events = runs.here(folder, args.seed, args.duration_s, args.program, scenario, args.faults)
     status = report(events, check(events))
     if status == 0:
         for disk in folder.glob("127.*/"):

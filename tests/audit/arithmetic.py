@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
+import numba
 import numpy as np
 
 FIELDS = ("u", "v", "w", "dbz")
@@ -38,20 +39,15 @@ def step(state: Columns, live: Sequence[Columns]) -> Columns:
         # Adding a total of zero still turns -0.0 into 0.0.
         return {name: state[name] + np.float32(0) for name in FIELDS}
     obs = {name: np.concatenate([b[name] for b in live]).astype("f8") for name in live[0]}
-    shape, size = state["u"].shape, state["u"].size
     u, v, w, dbz = (interpolate(state[name], obs) for name in FIELDS)
     miss = obs["vr"] - ((obs["ex"] * u + obs["ey"] * v) + obs["ez"] * w)
     pulls = (miss * obs["ex"], miss * obs["ey"], miss * obs["ez"], obs["dbz"] - dbz)
-    cells, weights = footprints(shape, obs)
-
-    def total(values: np.ndarray) -> np.ndarray:
-        # Whole numbers far below 2^53, so these float64 sums are the int64 sums.
-        return np.bincount(cells, np.rint(values * QUANTA).ravel(), size).reshape(shape) / QUANTA
-
-    divisor = total(weights) + 32
+    sums = np.zeros((*state["u"].shape, 5), "i8")
+    scatter(sums, np.stack([obs[axis] for axis in "zyx"], axis=1), np.stack(pulls, axis=1))
+    divisor = sums[..., 4] / QUANTA + 32
     return {
-        name: (state[name].astype("f8") + total(weights * pull[:, None]) / divisor).astype("f4")
-        for name, pull in zip(FIELDS, pulls, strict=True)
+        name: (state[name].astype("f8") + sums[..., n] / QUANTA / divisor).astype("f4")
+        for n, name in enumerate(FIELDS)
     }
 
 
@@ -67,17 +63,28 @@ def interpolate(field: np.ndarray, obs: Columns) -> np.ndarray:
     return values
 
 
-def footprints(shape: tuple[int, ...], obs: Columns) -> tuple[np.ndarray, np.ndarray]:
-    """Each observation's 125 cells, flattened, and their weights; those off the grid weigh 0."""
-    indices, tapers = [], []
-    for axis, n in zip("zyx", shape, strict=True):
-        p = obs[axis][:, None]
-        m = np.floor(p + 0.5) + np.arange(-2, 3)
-        t = np.abs(m - p) * 0.4
-        s = 1 - t
-        tapers.append(np.where((m >= 0) & (m < n), ((s * s) * s) * (1 + 3 * t), 0))
-        indices.append(np.clip(m, 0, n - 1).astype(int))
-    (k, j, i), (gz, gy, gx) = indices, tapers
-    cells = (k[:, :, None] * shape[1] + j[:, None, :])[..., None] * shape[2] + i[:, None, None, :]
-    weights = (gz[:, :, None] * gy[:, None, :])[..., None] * gx[:, None, None, :]
-    return cells.ravel(), weights.reshape(-1, 125)
+@numba.njit
+def taper(m: int, p: float) -> float:
+    t = abs(m - p) * 0.4
+    s = 1 - t
+    return ((s * s) * s) * (1 + 3 * t)
+
+
+@numba.njit
+def around(p: float, n: int) -> range:
+    nearest = int(np.floor(p + 0.5))
+    return range(max(nearest - 2, 0), min(nearest + 3, n))
+
+
+@numba.njit
+def scatter(sums: np.ndarray, points: np.ndarray, pulls: np.ndarray) -> None:
+    """Adds each observation's four pulls and its weight, in quanta, to its 125 cells."""
+    for row in range(len(points)):
+        z, y, x = points[row]
+        for k in around(z, sums.shape[0]):
+            for j in around(y, sums.shape[1]):
+                for i in around(x, sums.shape[2]):
+                    weight = (taper(k, z) * taper(j, y)) * taper(i, x)
+                    for n in range(4):
+                        sums[k, j, i, n] += int(np.rint(weight * pulls[row, n] * QUANTA))
+                    sums[k, j, i, 4] += int(np.rint(weight * QUANTA))

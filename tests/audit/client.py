@@ -23,6 +23,7 @@ class Client:
     urls: Sequence[str]
     token: str
     simulation: str
+    shape: Sequence[int]
     tls: ssl.SSLContext | None = None
     timeout_s: float = 6
     fork_name: str | None = None
@@ -73,6 +74,7 @@ class Client:
         status = json.loads(answer)
         ours = [s for s in status["simulations"] if f"~{s['id']}" == self.simulation]
         return {
+            "id": status["node"],
             "leader": next((n["url"] for n in status["nodes"] if n["leader"]), None),
             "voters": [n["url"] for n in status["nodes"] if n["voter"] and n["status"] != "down"],
             "lacking_copies": status["lacking_copies"],
@@ -93,13 +95,26 @@ class Client:
     def history(self, node: str) -> Event:
         return self.call("history", node, "GET $/history")
 
-    def observe(self, node: str, id: str, content: int, spoiled: bool = False) -> Event:
-        route, body = f"POST $/batches/{id}", workload.arrow(content, spoiled)
+    def observe(self, node: str, id: str, content: int, spoiled: str | None = None) -> Event:
+        route, body = f"POST $/batches/{id}", workload.arrow(self.shape, content, spoiled)
         return self.call("observe", node, route, body, id=id, content=content, spoiled=spoiled)
 
     def tag(self, node: str, name: str, iteration: int) -> Event:
         body = {"iteration": iteration}
         return self.call("tag", node, f"PUT $/tags/{name}", body, name=name, iteration=iteration)
+
+    def untag(self, node: str, name: str, iteration: int) -> Event:
+        return self.call("untag", node, f"DELETE $/tags/{name}", name=name, iteration=iteration)
+
+    def delete(self, node: str) -> Event:
+        return self.call("delete", node, "DELETE $", simulation=self.simulation)
+
+    def blocks(self, node: str) -> Event:
+        def decode(answer: bytes) -> dict[str, Any]:
+            blocks = json.loads(answer)["blocks"]
+            return {"blocks": [[block["low"], block["high"], block["node"]] for block in blocks]}
+
+        return self.call("blocks", node, "GET $/blocks", decode=decode)
 
     def fork(self, node: str, name: str, base: int, without: list[str]) -> Event:
         body: dict[str, Any] = {"name": name, "iteration": base, "without": without}
@@ -113,9 +128,10 @@ class Client:
         node: str,
         iteration: int,
         low: Sequence[int] = (0, 0, 0),
-        high: Sequence[int] = workload.SHAPE,
+        high: Sequence[int] = (),
         field: str | None = None,
     ) -> Event:
+        high = high or self.shape
         query = f"low={','.join(map(str, low))}&high={','.join(map(str, high))}"
         route = f"GET $/iterations/{iteration}/cells?{query}" + (f"&field={field}" if field else "")
         sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
@@ -131,7 +147,7 @@ class Client:
             return metadata
         size = np.array(metadata.got["chunk_grid"]["configuration"]["chunk_shape"])
         index = np.array(cell) // size
-        low, high = (index * size).tolist(), np.minimum((index + 1) * size, workload.SHAPE).tolist()
+        low, high = (index * size).tolist(), np.minimum((index + 1) * size, self.shape).tolist()
         key = "/".join(["c", *map(str, index)])
 
         def decode(chunk: bytes) -> dict[str, Any]:

@@ -1,11 +1,10 @@
 """The load: senders and readers that roam, and a runner and a prober that stay with each node."""
 
 import itertools
-import math
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
@@ -16,61 +15,71 @@ import stratus
 from . import workload
 from .arithmetic import FIELDS
 from .client import Client
+from .errands import PATIENCE_S, Errands, StuckError
 from .record import Event, brief
+from .scenarios import Scenario
 
 SENDERS = 4
 READERS = 4
 QUESTIONS = 150
-# Turns a hang into a violation. It is no claim about speed.
-PATIENCE_S = 180
-
-
-class StuckError(Exception):
-    """The cluster made no progress although nothing was wrong with it."""
+TAGS = 12
 
 
 class Load:
-    def __init__(self, client: Client, seed: int) -> None:
+    def __init__(self, client: Client, scenario: Scenario, seed: int) -> None:
         self.client = client
+        self.scenario = scenario
         self.seed = seed
         self.newest = 0
         self.until = 0
         self.tagged: list[int] = []
         self.acknowledged: list[tuple[str, int]] = []
+        self._stormed = -5
+        self._last_tag = -1
         self._numbers = itertools.count()
         self._stop = threading.Event()
+        self._errands = Errands(client, self._stop)
         self._questions = ThreadPoolExecutor(QUESTIONS)
 
     def insist(
-        self, request: Callable[[str], Event], enough: Callable[[Event], bool] = bool
+        self,
+        request: Callable[[str], Event],
+        enough: Callable[[Event], bool] = bool,
+        done: Sequence[int] = (),
     ) -> Event:
-        """Tries the nodes in turn, as the conventions of docs/http.md say to."""
+        """Tries the nodes in turn, as docs/http.md says to. An error in `done` also ends it."""
         deadline_s = time.monotonic() + PATIENCE_S
         urls = itertools.cycle(random.sample(list(self.client.urls), len(self.client.urls)))
         while not ((event := request(next(urls))).ok and enough(event)):
+            if event.status in done:
+                break
             if time.monotonic() > deadline_s or event.status in (400, 401, 409, 410):
                 raise StuckError(brief(event))
             time.sleep(0.1)
         return event
 
     def create(self) -> None:
-        call = self.client.call
-        self.client.recorder.note("workload", seed=self.seed)
+        call, shape, nodes = self.client.call, self.scenario.shape, self.scenario.nodes
+        self.client.recorder.note(
+            "workload", seed=self.seed, shape=shape, nodes=nodes, unix_s=time.time()
+        )
         model = stratus.models.storm.compile(3).to_json()
-        body = {"shape": workload.SHAPE, "model": model, "retention": workload.RETENTION}
+        body = {"shape": shape, "model": model, "retention": workload.RETENTION}
         made = self.insist(lambda node: call("create", node, "PUT $", body))
         self.client.simulation = f"~{made.got['id']}"
-        state = workload.initial(self.seed)
+        state = workload.initial(shape, self.seed)
         for piece in self.insist(lambda node: call("pieces", node, "GET $/pieces")).got["pieces"]:
             cells = workload.packed(state, piece["low"], piece["high"], None)
             self.insist(partial(call, "load", route=f"PUT $/pieces/{piece['index']}", body=cells))
         self.insist(partial(self.client.wait, until=0), lambda e: e.got["committed"] == 0)
-        self.insist(lambda node: call("blocks", node, "GET $/blocks"))
+        self.insist(self.client.blocks)
 
     @contextmanager
     def running(self) -> Iterator[None]:
         turns = [self._send] * SENDERS + [self._read] * READERS
-        turns += [self._look_back, self._fork]
+        turns += [self._look_back, self._revoke]
+        turns += [self._hoard] * 2 if self.scenario.tight else [self._fork]
+        turns += [self._storm] if self.scenario.storm else []
         # With a runner for each node, iterations go on while some nodes hang.
         for node in self.client.urls:
             turns += [partial(self._probe, node), partial(self._advance, node)]
@@ -131,7 +140,7 @@ class Load:
     def _send(self, rng: random.Random) -> None:
         id, content, draw = f"b{next(self._numbers)}", rng.getrandbits(48), rng.random()
         if draw < 0.03:
-            self.client.observe(self._any(rng), id, content, spoiled=True)
+            self.client.observe(self._any(rng), id, content, workload.NOT_FINITE)
             return
         if draw < 0.25 and self.acknowledged:
             old_id, old_content = rng.choice(self.acknowledged)
@@ -148,6 +157,21 @@ class Load:
             if event.ok or event.status == 409 or self._stop.wait(0.1):
                 return
 
+    def _storm(self, rng: random.Random) -> None:
+        """A large batch every five commits, in another place every 25."""
+        if self.newest >= self._stormed + 5:
+            place = 1 + self.seed % 1000 * 4 + self.newest // 25
+            content = place << workload.DICE_BITS | rng.getrandbits(48)
+            if self.client.observe(self._any(rng), f"b{next(self._numbers)}", content).ok:
+                self._stormed = self.newest
+
+    def _hoard(self, rng: random.Random) -> None:
+        """Takes and renews leases on recent commits, by reading one cell of each."""
+        node, newest = self._any(rng), self.newest
+        for iteration in range(newest, max(0, newest - 40), -rng.randint(1, 3)):
+            if not self.client.read(node, iteration, high=(1, 1, 1)).ok or self._stop.is_set():
+                return
+
     def _race(self, rng: random.Random, id: str, contents: list[int]) -> None:
         """One id at two nodes at once."""
         nodes = [self._any(rng) for _ in contents]
@@ -156,7 +180,7 @@ class Load:
 
     def _advance(self, node: str, rng: random.Random) -> None:
         self._stop.wait(rng.uniform(0, 0.1) * len(self.client.urls))
-        until = self.newest + rng.choice([1, 2, 3, 8])
+        until = self.newest + (30 if rng.random() < 0.02 else rng.choice([1, 2, 3, 8]))
         self.until = max(self.until, until)
         self._saw(self.client.run(node, until))
         self._saw(self.client.wait(node, until))
@@ -167,11 +191,11 @@ class Load:
             self._saw(self.client.pin(self._any(rng)), "iteration")
             iteration = self.newest
         elif draw < 0.75 and self.tagged:
-            iteration = rng.choice(self.tagged)
+            iteration = rng.choice(self.tagged[:])
         else:
             iteration = max(0, self.newest - rng.choice([1, 2, 3, rng.randrange(130)]))
-        low = [rng.randrange(n) for n in workload.SHAPE]
-        high = [rng.randint(a + 1, n) for a, n in zip(low, workload.SHAPE, strict=True)]
+        low = [rng.randrange(n) for n in self.scenario.shape]
+        high = [rng.randint(a + 1, n) for a, n in zip(low, self.scenario.shape, strict=True)]
         node, form = self._any(rng), rng.random()
         if form < 0.6:
             self.client.read(node, iteration)
@@ -183,50 +207,30 @@ class Load:
     def _look_back(self, rng: random.Random) -> None:
         self._stop.wait(2)
         self.client.history(self._any(rng))
+        self.client.blocks(self._any(rng))
+        if rng.random() > 0.15:
+            return
+        # The first tag stays to the end. No name is used twice, since a request may come late.
+        if len(self.tagged) >= (2 if self.scenario.tight else TAGS):
+            iteration = self.tagged.pop(rng.randrange(1, len(self.tagged)))
+            untag = partial(self.client.untag, name=f"t{iteration}", iteration=iteration)
+            self._errands.attempt(rng, untag)
         iteration = max(0, self.newest - rng.choice([0, 0, 5]))
-        if rng.random() < 0.15 and self.client.tag(self._any(rng), f"t{iteration}", iteration).ok:
-            self.tagged.append(iteration)
+        if iteration > self._last_tag:
+            self._last_tag = iteration
+            tag = partial(self.client.tag, name=f"t{iteration}", iteration=iteration)
+            if self._errands.attempt(rng, tag):
+                self.tagged.append(iteration)
 
     def _fork(self, rng: random.Random) -> None:
-        """Forks a recent commit without some batches, runs and reads the fork, and deletes it."""
-        if self._stop.wait(3) or not self.acknowledged:
-            return
-        name = f"fork{self.client.simulation.replace('~', '-')}-{next(self._numbers)}"
-        base = max(0, self.newest - rng.choice([0, 0, 2, 30]))
-        without = sorted({rng.choice(self.acknowledged[-100:])[0] for _ in range(3)})
-        made = self._try(rng, partial(self.client.fork, name=name, base=base, without=without))
-        if not made:
-            return
-        fork, until = (
-            replace(self.client, simulation=f"~{made.got['id']}", fork_name=name),
-            base + 3,
-        )
-        self._try(rng, partial(fork.run, until=until))
-        self._try(rng, partial(fork.wait, until=until), lambda e: e.got["committed"] == until)
-        if self._try(rng, fork.history):
-            for iteration in (until, base):
-                self._try(rng, partial(fork.read, iteration=iteration))
-        self._try(rng, lambda node: fork.call("delete", node, "DELETE $"))
+        if not self._stop.wait(3) and self.acknowledged:
+            base = max(0, self.newest - rng.choice([0, 0, 2, 30]))
+            without = sorted({rng.choice(self.acknowledged[-100:])[0] for _ in range(3)})
+            self._errands.fork(rng, base, without, poison=rng.random() < 0.5)
 
-    def _try(
-        self,
-        rng: random.Random,
-        request: Callable[[str], Event],
-        enough: Callable[[Event], bool] = bool,
-    ) -> Event | None:
-        """Until it is answered or refused. Patience counts only once the faults are over."""
-        deadline_s = math.inf
-        while True:
-            time.sleep(0.1)
-            event = request(self._any(rng))
-            if event.ok and enough(event):
-                return event
-            if event.status in (400, 404, 409, 410):
-                return None
-            if self._stop.is_set():
-                deadline_s = min(deadline_s, time.monotonic() + PATIENCE_S)
-            if time.monotonic() > deadline_s:
-                raise StuckError(brief(event))
+    def _revoke(self, rng: random.Random) -> None:
+        if not self._stop.wait(5):
+            self._errands.revoke(rng)
 
     def _probe(self, node: str, rng: random.Random) -> None:
         draw = rng.random()

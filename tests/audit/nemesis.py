@@ -8,24 +8,18 @@ import random
 import signal
 import time
 from collections.abc import Callable, Sequence
+from functools import partial
 
-from .load import PATIENCE_S, Load, StuckError
-from .network import Direction, Network
+from .errands import PATIENCE_S, StuckError
 from .nodes import Node
-from .record import brief
+from .record import Event
+from .saboteur import Saboteur
+
+# These need every link to pass through the proxy.
+WHOLE_CUTS = ("cut_minority", "lasting_cut", "lasting_cut_pair", "roll_back_behind_cut")
 
 
-class Nemesis:
-    def __init__(self, nodes: list[Node], network: Network, load: Load, seed: int) -> None:
-        self.nodes = nodes
-        self.network = network
-        self.load = load
-        self.client = load.client
-        self.recorder = load.client.recorder
-        self.rng = random.Random(seed)
-        self.leader = nodes[0]
-        self.voters = nodes[:5]
-
+class Nemesis(Saboteur):
     def faults(self) -> dict[str, Callable[[], None]]:
         faults = [
             *(
@@ -42,9 +36,11 @@ class Nemesis:
         ]
         faults += [self.lasting_kill, self.lasting_pause, self.lasting_cut, self.lasting_cut_pair]
         faults += [self.lasting_wipe, self.lasting_full_disk, self.fill_all_disks]
+        faults += [self.kill_many, self.move, self.replace_machine]
         if len(self.nodes) >= 5:
-            faults.append(self.wipe_two)
-        return {fault.__name__: fault for fault in faults}
+            faults += [self.wipe_two, self.wipe_machines, self.shrink_and_grow]
+        left_out = () if all(node.proxied for node in self.nodes) else WHOLE_CUTS
+        return {fault.__name__: fault for fault in faults if fault.__name__ not in left_out}
 
     def run(self, duration_s: float, only: Sequence[str] = ()) -> None:
         """Deals the faults like cards, so each comes once before any comes twice."""
@@ -60,78 +56,6 @@ class Nemesis:
             self._linger(0, 4)
         self.settle()
 
-    def settle(self) -> None:
-        """Waits until every node is healthy, knows of all the voters, and lacks no copy."""
-        start_s = self.recorder.now_s()
-        for node in self.nodes * 2:
-            while complaint := self._complaint(node):
-                if self.recorder.now_s() > start_s + PATIENCE_S:
-                    raise StuckError(complaint)
-                for each in self.nodes:
-                    each.revive()
-                time.sleep(0.1)
-        self.recorder.note("settled", start_s)
-        self._find_leader()
-
-    def _complaint(self, node: Node) -> str | None:
-        if not (health := self.client.health(node.url)).ok:
-            return brief(health)
-        status = self.client.status(node.url)
-        wanted = 5 if len(self.nodes) >= 5 else 3
-        whole = status.ok and status.got["leader"] and len(status.got["voters"]) == wanted
-        return None if whole and status.got["lacking_copies"] == 0 else brief(status)
-
-    def _find_leader(self) -> None:
-        for node in self.nodes:
-            node.revive()
-        status = self.client.status(self.rng.choice(self.nodes).url)
-        if status.ok:
-            self.leader = next(
-                (n for n in self.nodes if n.url == status.got["leader"]), self.leader
-            )
-            self.voters = [n for n in self.nodes if n.url in status.got["voters"]] or self.voters
-
-    def _victims(self, count: int | None = None) -> list[Node]:
-        """By default a minority. Half of the time the leader is among them."""
-        count = count or self.rng.randint(1, 2 if len(self.nodes) >= 5 else 1)
-        order = self.rng.sample(self.nodes, len(self.nodes))
-        if self.rng.random() < 0.5:
-            order.sort(key=lambda node: node is not self.leader)
-        victims = order[:count]
-        self.recorder.note("victims", nodes=[n.url for n in victims], leader=self.leader in victims)
-        return victims
-
-    def _linger(self, least_s: float = 0.5, most_s: float = 7) -> None:
-        time.sleep(self.rng.uniform(least_s, most_s))
-
-    def _question(self, nodes: list[Node], least_s: float, most_s: float) -> None:
-        """Puts questions to nodes that can reach no majority of the voters, and notes when."""
-        start_s = self.recorder.now_s()
-        for _ in range(int(self.rng.uniform(least_s, most_s) / 0.25)):
-            for node in nodes:
-                self.load.question(node.url)
-            time.sleep(0.25)
-        self.recorder.note("stranded", start_s, nodes=[node.url for node in nodes])
-
-    def _around(self, side: list[Node]) -> list[Direction]:
-        outward = [(a.ip, b.ip) for a in side for b in self.nodes if b not in side]
-        return outward + [(b, a) for a, b in outward]
-
-    def _heal(self) -> None:
-        self.network.heal(reset=self.rng.random() < 0.5)
-
-    def _kill(self, nodes: list[Node]) -> None:
-        # Stopping them all first makes the deaths simultaneous.
-        for node in nodes:
-            node.send(signal.SIGSTOP)
-        for node in nodes:
-            node.kill()
-
-    def _start(self, nodes: list[Node], harmed: Sequence[Node] = (), disk: str = "own") -> None:
-        for node in self.rng.sample(nodes, len(nodes)):
-            node.start(disk if node in harmed else "own")
-            self._linger(0, 0.4)
-
     def kill(self) -> None:
         victims = self._victims()
         self._kill(victims)
@@ -141,6 +65,12 @@ class Nemesis:
     def kill_all(self) -> None:
         self._kill(self.nodes)
         self._start(self.nodes)
+
+    def kill_many(self) -> None:
+        victims = self._victims(len(self.nodes) // 3 + 1)
+        self._kill(victims)
+        self._linger()
+        self._start(victims)
 
     def kill_all_but_one(self) -> None:
         spared = self._victims(1)
@@ -155,6 +85,56 @@ class Nemesis:
         (node,) = self._victims(1)
         node.stop(self.rng.choice([signal.SIGTERM, signal.SIGINT]), self.rng.uniform(0, 8))
         node.start()
+
+    def shrink_and_grow(self) -> None:
+        """Drains up to three nodes and discards their disks. At once, one more disk is lost."""
+        self.settle()
+        *leavers, unlucky = self._victims(min(3, len(self.nodes) - 3) + 1)
+        for node in leavers:
+            if self.rng.random() < 0.5:
+                node.send(signal.SIGTERM)
+            else:
+                self._order("drain", f"POST /v1/nodes/{self._id(node)}/drain")
+        for node in leavers:
+            code = node.await_exit(PATIENCE_S)
+            self.recorder.note("drained", node=node.url, code=code)
+            if code == 0:
+                node.wipe()
+        self._kill([unlucky])
+        unlucky.wipe()
+        self.load.await_progress()
+        self._start([*leavers, unlucky], [*leavers, unlucky], "empty")
+
+    def move(self) -> None:
+        """The same disk at a new address."""
+        self.settle()
+        self._kill(victims := self._victims())
+        for node in victims:
+            node.move(self.network)
+        self._start(victims)
+
+    def replace_machine(self) -> None:
+        """A machine dies for good and is removed, and one joins at a new address."""
+        self.settle()
+        (node,) = self._victims(1)
+        id, deadline_s = self._id(node), time.monotonic() + PATIENCE_S
+        node.kill()
+        node.wipe()
+        # A conflict says that the cluster has not missed it yet.
+        while self._order("remove", f"DELETE /v1/nodes/{id}").status == 409:
+            if time.monotonic() > deadline_s:
+                raise StuckError(f"node {id} is dead, and cannot be removed")
+            time.sleep(0.5)
+        node.move(self.network)
+        node.machine = node.ip
+        node.start("empty")
+
+    def _id(self, node: Node) -> int:
+        return self.load.insist(lambda _: self.client.status(node.url)).got["id"]
+
+    def _order(self, kind: str, route: str) -> Event:
+        """A 404 says that an earlier try took effect."""
+        return self.load.insist(partial(self.client.call, kind, route=route), done=(404, 409))
 
     def pause(self) -> None:
         victims = self._victims()
@@ -277,6 +257,16 @@ class Nemesis:
 
     def wipe_two(self) -> None:
         self._harm(2, "empty", Node.wipe, everyone=self.rng.random() < 0.3)
+
+    def wipe_machines(self) -> None:
+        """Every node of two machines. The newest commit is read before they return."""
+        self.settle()
+        machines = {node.machine for node in self._victims(2)}
+        self._kill(victims := [node for node in self.nodes if node.machine in machines])
+        for node in victims:
+            node.wipe()
+        self.load.insist(partial(self.client.read, iteration=self.load.newest), done=(410,))
+        self._start(victims, victims, "empty")
 
     def wipe_and_kill_all(self) -> None:
         self._harm(1, "empty", Node.wipe, everyone=True)

@@ -13,37 +13,65 @@ from pathlib import Path
 
 from .network import Network
 from .record import Recorder
+from .scenarios import Scenario
+
+# A proxy in Python cannot carry a large cluster. There, only links to these nodes can be cut.
+PROXIED = 12
 
 
 class Node:
     """Other nodes reach it through the proxy at `port`. It listens on the two ports after that."""
 
-    def __init__(self, program: Path, folder: Path, ip: str, port: int, recorder: Recorder) -> None:
+    def __init__(
+        self, program: Path, folder: Path, ip: str, port: int, room: str, recorder: Recorder
+    ) -> None:
         self.ip = ip
+        self.port = port
+        self.machine = ip
         self.url = f"http://{ip}:{port + 2}"
-        self.address = f"{ip}:{port}"
         self.dir = folder / ip
         self.log = folder / f"{ip}.log"
-        self.seeds: list[str] = []
+        self.peers: list[Node] = []
+        self.proxied = False
+        self._room = room
         self._recorder = recorder
         self._process: subprocess.Popen[bytes] | None = None
         self._command = [
             *(str(program), "run", "--dir", str(self.dir), "--cluster", str(folder / "cluster")),
-            *("--listen", f"{ip}:{port + 1}", "--http", f"{ip}:{port + 2}"),
-            *("--advertise", self.address, "--machine", ip, "--threads", "1", "--memory", "1GiB"),
+            *("--http", f"{ip}:{port + 2}", "--threads", "1", "--memory", "1GiB"),
         ]
 
-    def start(self, disk: str = "own", found: bool = False, room: str = "1GB") -> None:
+    @property
+    def address(self) -> str:
+        return f"{self.ip}:{self.port if self.proxied else self.port + 1}"
+
+    def start(self, disk: str = "own", found: bool = False, room: str | None = None) -> None:
         """`disk` says, for the record, what the node comes back with."""
-        how = ["--found"] if found else ["--join", ",".join(self.seeds)]
+        how = ["--found"] if found else ["--join", ",".join(peer.address for peer in self.peers)]
+        how += ["--listen", f"{self.ip}:{self.port + 1}", "--advertise", self.address]
+        how += ["--machine", self.machine, "--disk", room or self._room]
         self._recorder.note("start", node=self.url, disk=disk)
         with self.log.open("a") as log:
             print(
                 f"--- started at {self._recorder.now_s():.3f} s, disk: {disk}", file=log, flush=True
             )
-            self._process = subprocess.Popen(
-                [*self._command, *how, "--disk", room], stdout=log, stderr=log
-            )
+            self._process = subprocess.Popen([*self._command, *how], stdout=log, stderr=log)
+
+    def move(self, network: Network) -> None:
+        """To an address that no node has had. Clients still find it at its old URL."""
+        a, b, c, d = self.ip.split(".")
+        self.ip = f"{a}.{int(b) + 1}.{c}.{d}"
+        if self.proxied:
+            network.forward(self.ip, self.port, self.port + 1)
+
+    def await_exit(self, patience_s: float) -> int | None:
+        """Its exit status, or None if it had to be killed."""
+        assert self._process
+        with suppress(subprocess.TimeoutExpired):
+            self._process.wait(patience_s)
+        code = self._process.poll()
+        self.stop(signal.SIGKILL, 0)
+        return code
 
     def send(self, number: signal.Signals) -> None:
         if self._process:
@@ -84,7 +112,7 @@ class Node:
     def snapshot(self) -> Path:
         """Copies the disk of the running node at one instant, as a hypervisor would."""
         assert self._process
-        copy = self.dir.with_name(f"{self.ip}.old")
+        copy = self.dir.with_name(f"{self.dir.name}.old")
         self.send(signal.SIGSTOP)
         tasks = Path(f"/proc/{self._process.pid}/task")
         while any(thread_state(task) not in "TZX" for task in tasks.iterdir()):
@@ -101,6 +129,7 @@ class Node:
         """Lets it found another cluster, on a disk that it then keeps."""
         self.wipe()
         other = self.dir.with_name("other-cluster")
+        shutil.rmtree(other, ignore_errors=True)
         subprocess.run([self._command[0], "init", other], check=True, capture_output=True)
         command = [*self._command[:4], "--cluster", str(other), "--found", "--disk", "1GB"]
         command += ["--listen", f"{self.ip}:0", "--http", f"{self.ip}:0"]
@@ -115,12 +144,9 @@ class Node:
         """Notes whether it refuses to start, and whether it leaves its folder as it was."""
         before = self._files()
         self.start("foreign")
-        assert self._process
-        with suppress(subprocess.TimeoutExpired):
-            self._process.wait(patience_s)
+        code = self.await_exit(patience_s)
         last_words = self.log.read_text(errors="replace")[-300:]
-        refused = self._process.poll() == 1 and "holds the data of cluster" in last_words
-        self.stop(signal.SIGKILL, 0)
+        refused = code == 1 and "holds the data of cluster" in last_words
         untouched = self._files() == before
         self._recorder.note("foreign", node=self.url, refused=refused, untouched=untouched)
 
@@ -161,17 +187,21 @@ def free_ports(ips: list[str]) -> int:
 
 @contextmanager
 def cluster(
-    program: Path, folder: Path, count: int, recorder: Recorder
+    program: Path, folder: Path, scenario: Scenario, recorder: Recorder
 ) -> Iterator[tuple[list[Node], Network]]:
     subprocess.run([program, "init", folder / "cluster"], check=True, capture_output=True)
-    ips = [f"127.0.0.{101 + n}" for n in range(count)]
+    ips = [f"127.0.{n // 100}.{101 + n % 100}" for n in range(scenario.nodes)]
     port = free_ports(ips)
-    nodes = [Node(program, folder, ip, port, recorder) for ip in ips]
+    nodes = [Node(program, folder, ip, port, scenario.room, recorder) for ip in ips]
+    for n, node in enumerate(nodes):
+        node.machine = f"m{n % (len(nodes) // scenario.nodes_a_machine)}"
+        node.peers = [peer for peer in nodes[:PROXIED] if peer is not node]
+        node.proxied = n < PROXIED
     with closing(Network()) as network:
         try:
-            for node in nodes:
+            for node in nodes[:PROXIED]:
                 network.forward(node.ip, port, port + 1)
-                node.seeds = [other.address for other in nodes if other is not node]
+            for node in nodes:
                 node.start(found=node is nodes[0])
             yield nodes, network
         finally:

@@ -9,8 +9,13 @@ from dataclasses import dataclass, field
 from enum import Enum
 from typing import Any
 
+import numpy as np
+
 from . import arithmetic, workload
 from .record import NO_ANSWER, Event, brief
+
+# docs/guarantees.md, promise 4.
+OPEN_AT_ONCE = 6
 
 
 class Promise(Enum):
@@ -24,6 +29,10 @@ class Promise(Enum):
     CURRENT = "An answer reflects all that was acknowledged before it was asked for"
     BOUNDED = "No iteration beyond the highest `until` is opened"
     FORKED = "A fork goes on from its commit with the other live batches"
+    FAILED = "A model's failure stops its own simulation, where the reference would"
+    GONE = "A revoked token and a deleted simulation are gone at once, at every node"
+    DRAINED = "A drain ends with status 0"
+    TILED = "Every plan's blocks cover each cell once"
     ERRORS = "Errors are the documented ones"
 
 
@@ -72,6 +81,14 @@ class Checker:
             self.sends[event.sent["id"]].append(event)
         self.batches: dict[str, dict[str, Any]] = {}
         self.faulted: set[int] = set()
+        self.setup = next((event.sent for event in self.of("workload")), {})
+        # Time runs backwards here, to find the oldest commit that a later answer calls the newest.
+        self._later = Highest(
+            (-e.start_s, 2**32 - k) for e in self.of("describe", "pin") if (k := commit_seen(e))
+        )
+
+    def newest_at_most(self, time_s: float) -> int:
+        return min(2**32 - self._later.by(-time_s), self.asked.by(time_s))
 
     def of(self, *kinds: str) -> list[Event]:
         return [event for event in self.events if event.kind in kinds]
@@ -96,19 +113,17 @@ class Checker:
             self.require(Promise.KEPT, not changed, event, f"another digest for {changed[:1]}")
 
     def commits_stay_readable(self) -> None:
-        # Time runs backwards here, to find the oldest commit that a later answer calls the newest.
-        later = Highest(
-            (-e.start_s, 2**32 - k) for e in self.of("describe", "pin") if (k := commit_seen(e))
-        )
+        untagged = {e.sent["iteration"]: e.start_s for e in reversed(self.of("untag"))}
         tagged = {e.sent["iteration"]: e.end_s for e in reversed(self.answered("tag"))}
-        for event in self.of("read", "metadata", "tag"):
+        for event in self.of("read", "metadata", "tag", "fork"):
             iteration = event.sent["iteration"]
             if event.status == 404:
                 early = iteration > self.committed.by(event.start_s)
                 self.require(Promise.KEPT, early, event, "a commit is not found")
             elif event.status == 410:
-                newest = min(2**32 - later.by(-event.end_s), self.asked.by(event.end_s))
+                newest = self.newest_at_most(event.end_s)
                 held = tagged.get(iteration, math.inf) < event.start_s
+                held &= event.end_s < untagged.get(iteration, math.inf)
                 past = iteration < newest - workload.RETENTION and not held
                 self.require(Promise.KEPT, past, event, f"expired at {newest}, tagged: {held}")
             elif event.ok:
@@ -116,7 +131,7 @@ class Checker:
 
     def answers_are_current(self) -> None:
         until = Highest((e.end_s, e.sent["until"]) for e in self.answered("run"))
-        tags = self.answered("tag")
+        tags, untags = self.answered("tag"), self.of("untag")
         for event in self.answered("describe", "pin"):
             seen, floor = commit_seen(event) or 0, self.committed.by(event.start_s)
             self.require(Promise.CURRENT, seen >= floor, event, f"{floor} was committed before")
@@ -124,6 +139,7 @@ class Checker:
             floor = until.by(event.start_s)
             self.require(Promise.CURRENT, event.got["until"] >= floor, event, f"{floor} was asked")
             lost = {t.sent["name"] for t in tags if t.end_s < event.start_s} - {*event.got["tags"]}
+            lost -= {untag.sent["name"] for untag in untags if untag.start_s < event.end_s}
             self.require(Promise.CURRENT, not lost, event, f"tags {lost} are lost")
 
     def only_what_was_asked_for_runs(self) -> None:
@@ -159,7 +175,7 @@ class Checker:
             name, first, sequence = (ack.got[key] for key in ("id", "first_iteration", "sequence"))
             sent_s = self.sends[name][0].start_s
             low = max(self.committed.by(sent_s) + 1, firsts.by(sent_s))
-            high = self.asked.by(ack.end_s) + 1
+            high = min(self.asked.by(ack.end_s), self.newest_at_most(ack.end_s) + OPEN_AT_ONCE) + 1
             self.require(Promise.DURABLE, low <= first <= high, ack, f"not in {low} to {high}")
             in_turn = sequence > sequences.by(sent_s) and owners.setdefault(sequence, name) == name
             self.require(Promise.DURABLE, in_turn, ack, "its sequence is out of turn")
@@ -172,13 +188,13 @@ class Checker:
         """What a batch holds: what was acknowledged, or else was not refused and has its rows."""
 
         def likelihood(send: Event) -> tuple[bool, bool, bool]:
-            rows = len(workload.observations(send.sent["content"])["z"])
+            rows = len(workload.observations(self.setup["shape"], send.sent["content"])["z"])
             return send.ok, send.status != 409, rows == self.batches[name]["rows"]
 
         return max(self.sends[name], key=likelihood).sent["content"]
 
     def batch(self, listed: dict[str, Any]) -> arithmetic.Batch:
-        columns = workload.observations(self.content(listed["id"]))
+        columns = workload.observations(self.setup["shape"], self.content(listed["id"]))
         return arithmetic.Batch(listed["first_iteration"], columns)
 
     def bits_are_the_reference(self) -> None:
@@ -192,7 +208,8 @@ class Checker:
             for commit in event.got["commits"]:
                 counts[commit["iteration"]][commit["statistics"].get("count", 0)] = event
         for setup in self.of("workload"):
-            initial, until = workload.initial(setup.sent["seed"]), self.committed.by(math.inf)
+            initial = workload.initial(setup.sent["shape"], setup.sent["seed"])
+            until = self.committed.by(math.inf)
             for iteration, state in enumerate(arithmetic.states(initial, batches, until)):
                 rows = sum(len(b.columns["z"]) for b in batches if b.takes_part_in(iteration))
                 for count, event in counts[iteration].items():
@@ -225,6 +242,50 @@ class Checker:
             *_, then = arithmetic.states(state, batches, read.sent["iteration"], since=base)
             self.require(Promise.FORKED, shows(read, then), read, "other bits")
 
+    def failures_are_outcomes(self) -> None:
+        """A fork is idle when it gets its bad batch, so the failing iteration is known."""
+        bases = {event.sent["name"]: event.sent["iteration"] for event in self.answered("fork")}
+        doomed: dict[str, int] = {}
+        for ack in self.answered("fork_observe"):
+            first = doomed.setdefault(ack.sent["name"], bases[ack.sent["name"]] + 4)
+            exact = ack.sent["id"] == "bad" and ack.got["first_iteration"] == first
+            self.require(Promise.FAILED, exact, ack, f"only the bad batch is due, in {first}")
+        rescues = {event.got["id"] for event in self.answered("fork_fork")}
+        for event in self.answered("fork_run", "fork_wait"):
+            first = math.inf if event.got["id"] in rescues else doomed.get(event.sent["name"])
+            committed, failure = event.got["committed"] or 0, event.got["failure"]
+            stopped = not failure or failure["iteration"] == first == committed + 1
+            short = committed < (first or math.inf)
+            self.require(Promise.FAILED, stopped and short, event, f"it fails in {first}")
+        for event in self.of("fork_observe", "fork_run", "fork_fork", "fork_read"):
+            if event.status == 422:
+                fair = event.sent["name"] in doomed and event.kind in ("fork_observe", "fork_run")
+                self.require(Promise.FAILED, fair, event, "refused for a failure")
+
+    def what_is_gone_stays_gone(self) -> None:
+        for end, use, key in (
+            ("revoke", "use_token", "name"),
+            ("fork_delete", "fork_ghost", "simulation"),
+        ):
+            ends = [event for event in self.of(end) if event.status in (200, 404, 410)]
+            ended = {event.sent[key]: event.end_s for event in reversed(ends)}
+            for event in self.of(use):
+                if ended.get(event.sent[key], math.inf) < event.start_s:
+                    self.require(Promise.GONE, not event.ok, event, "it was gone")
+                else:
+                    self.require(Promise.CURRENT, event.status != 401, event, "a token is lost")
+
+    def drains_finish(self) -> None:
+        for event in self.of("drained"):
+            self.require(Promise.DRAINED, event.sent["code"] == 0, event, "it did not drain")
+
+    def blocks_tile_the_grid(self) -> None:
+        for event in self.answered("blocks"):
+            cover = np.zeros(self.setup["shape"], "i2")
+            for low, high, _ in event.got["blocks"]:
+                cover[tuple(map(slice, low, high))] += 1
+            self.require(Promise.TILED, (cover == 1).all(), event, "a gap or an overlap")
+
     def minorities_refuse(self) -> None:
         firsts = [sends[0] for sends in self.sends.values() if len(sends) == 1]
         for cut, event in itertools.product(
@@ -245,10 +306,12 @@ class Checker:
 
     def errors_are_documented(self) -> None:
         also = {"observe": (409,), "read": (404, 410), "metadata": (404, 410), "tag": (404, 410)}
-        also |= {"fork": (404, 410), "fork_delete": (404, 410)}
+        also |= {"fork": (404, 410), "fork_delete": (404, 410), "fork_ghost": (404, 410)}
+        also |= {"fork_observe": (422,), "fork_run": (422,), "use_token": (401,)}
+        also |= dict.fromkeys(("revoke", "untag", "drain"), (404,)) | {"remove": (404, 409)}
         for event in self.events:
             if event.status not in (None, NO_ANSWER, 200):
-                bad_batch = event.status == 400 and event.sent.get("spoiled")
+                bad_batch = event.status == 400 and event.sent.get("spoiled") == workload.NOT_FINITE
                 known = event.status in (429, 503, 507, *also.get(event.kind, ())) or bad_batch
                 self.require(Promise.ERRORS, known, event, "an error that the request did not earn")
 
@@ -282,6 +345,10 @@ def check(events: list[Event]) -> Verdict:
     checker.each_id_has_one_answer()
     checker.acknowledgments_hold()
     checker.bits_are_the_reference()
+    checker.failures_are_outcomes()
+    checker.what_is_gone_stays_gone()
+    checker.drains_finish()
+    checker.blocks_tile_the_grid()
     checker.minorities_refuse()
     checker.work_resumes()
     checker.errors_are_documented()

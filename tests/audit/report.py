@@ -1,6 +1,7 @@
 """What `make audit` prints."""
 
 from collections import Counter
+from itertools import pairwise
 
 from .promises import Promise, Verdict, commit_seen
 from .record import Event
@@ -18,6 +19,7 @@ def report(events: list[Event], verdict: Verdict) -> int:
     print(f"{len(requests)} requests, {len(batches)} batches acknowledged, {commits} commits")
     print(f"answers (0 is none): {listing(Counter(str(event.status) for event in requests))}")
     print(f"{faults.total()} faults, {leaders} blows at the leader: {listing(faults)}")
+    print(plans(events))
     print("\n checked  violations  promise")
     for promise in Promise:
         violations = verdict.violations.get(promise, [])
@@ -25,6 +27,21 @@ def report(events: list[Event], verdict: Verdict) -> int:
     for promise, violations in verdict.violations.items():
         print(f"\n{promise.value}", *violations[:EXAMPLES], sep="\n  ")
     return 1 if verdict.violations else 0
+
+
+def plans(events: list[Event]) -> str:
+    """Whether the load made the planner work, as far as samples of the plan show."""
+    samples = [
+        {str(block[:2]): block[2] for block in event.got["blocks"]}
+        for event in events
+        if event.kind == "blocks" and event.ok
+    ]
+    reshaped = sum(len(new.keys() - old.keys()) for old, new in pairwise(samples))
+    moved = sum(new[box] != old[box] for old, new in pairwise(samples) for box in new.keys() & old)
+    sizes = [len(sample) for sample in samples] or [0]
+    return (
+        f"{min(sizes)} to {max(sizes)} blocks; {reshaped} made by a split or a merge, {moved} moved"
+    )
 
 
 def listing(counts: Counter[str]) -> str:

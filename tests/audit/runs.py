@@ -6,6 +6,7 @@ import sysconfig
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from . import record
@@ -14,6 +15,7 @@ from .load import Load, StuckError
 from .nemesis import Nemesis
 from .nodes import cluster
 from .record import Event, Recorder
+from .scenarios import Scenario
 
 RECORD = "record.jsonl"
 
@@ -32,13 +34,23 @@ def recording(folder: Path) -> Iterator[Recorder]:
 
 
 def here(
-    folder: Path, seed: int, duration_s: float, program: Path, count: int, only: Sequence[str] = ()
+    folder: Path,
+    seed: int,
+    duration_s: float,
+    program: Path,
+    scenario: Scenario,
+    only: Sequence[str] = (),
 ) -> list[Event]:
     """On nodes of its own, with faults of its own."""
-    with recording(folder) as recorder, cluster(program, folder, count, recorder) as (nodes, net):
+    with (
+        recording(folder) as recorder,
+        cluster(program, folder, scenario, recorder) as (nodes, net),
+    ):
         token = (folder / "cluster" / "token").read_text().strip()
-        client = Client(recorder, [node.url for node in nodes], token, "audit")
-        load = Load(client, seed)
+        client = Client(
+            recorder, [node.url for node in nodes if node.proxied], token, "audit", scenario.shape
+        )
+        load = Load(client, scenario, seed)
         nemesis = Nemesis(nodes, net, load, seed)
         nemesis.settle()
         load.create()
@@ -52,13 +64,16 @@ def elsewhere(
     folder: Path,
     seed: int,
     duration_s: float,
+    scenario: Scenario,
     urls: list[str],
     token: str,
     tls: ssl.SSLContext | None,
 ) -> list[Event]:
     """On someone else's nodes. Their faults must be healed soon after `duration_s`."""
     with recording(folder) as recorder:
-        load = Load(Client(recorder, urls, token, f"audit-{seed}-{time.time_ns()}", tls), seed)
+        name = f"audit-{seed}-{time.time_ns()}"
+        client = Client(recorder, urls, token, name, scenario.shape, tls)
+        load = Load(client, replace(scenario, nodes=len(urls)), seed)
         load.create()
         print("The load is running.", flush=True)
         with load.running():

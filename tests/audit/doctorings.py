@@ -1,0 +1,248 @@
+"""Ways to falsify a sound record. Each must draw the complaint that is listed with it."""
+
+from collections.abc import Callable
+from dataclasses import replace
+from typing import Any
+
+from . import workload
+from .promises import Promise
+from .record import Event
+
+Events = list[Event]
+Doctor = Callable[[Events], None]
+DOCTORINGS: dict[Doctor, tuple[Promise, str]] = {}
+
+
+def breaks(promise: Promise, complaint: str) -> Callable[[Doctor], Doctor]:
+    def register(doctor: Doctor) -> Doctor:
+        DOCTORINGS[doctor] = (promise, complaint)
+        return doctor
+
+    return register
+
+
+def last(events: Events, kind: str, status: int = 200) -> Event:
+    return [event for event in events if event.kind == kind and event.status == status][-1]
+
+
+def again(events: Events, event: Event, **changes: Any) -> None:
+    """Adds a copy of an event, after all the others."""
+    end_s = max(each.end_s for each in events)
+    events.append(replace(event, start_s=end_s + 1, end_s=end_s + 2, **changes))
+
+
+def note(events: Events, kind: str, **what: Any) -> None:
+    again(events, Event(kind, 0, 0, what))
+
+
+@breaks(Promise.KEPT, "not found")
+def lose_a_commit(events: Events) -> None:
+    last(events, "read").status = 404
+
+
+@breaks(Promise.KEPT, "expired")
+def expire_the_newest_commit(events: Events) -> None:
+    last(events, "read").status = 410
+
+
+@breaks(Promise.KEPT, "another digest")
+def change_a_digest(events: Events) -> None:
+    last(events, "describe").got["digest"] = "0" * 16
+
+
+@breaks(Promise.EXACT, "other bits")
+def serve_the_iteration_before(events: Events) -> None:
+    last(events, "read").sent["iteration"] -= 1
+
+
+@breaks(Promise.ONCE, "triggered")
+def trigger_an_observation_twice(events: Events) -> None:
+    last(events, "history").got["commits"][-1]["statistics"]["count"] += 1
+
+
+@breaks(Promise.ONCE, "another answer")
+def answer_a_resend_anew(events: Events) -> None:
+    last(events, "observe").got["first_iteration"] += 1
+
+
+@breaks(Promise.DURABLE, "it lacks")
+def forget_a_batch(events: Events) -> None:
+    last(events, "history").got["batches"].pop()
+
+
+@breaks(Promise.DURABLE, "not in")
+def put_off_a_batch(events: Events) -> None:
+    last(events, "observe").got["first_iteration"] += 10_000
+
+
+@breaks(Promise.REFUSED, "no majority")
+def answer_while_cut_off(events: Events) -> None:
+    answer = last(events, "describe")
+    events.append(Event("stranded", answer.start_s - 1, answer.end_s, {"nodes": [answer.node]}))
+
+
+@breaks(Promise.RESUMES, "never finished")
+def never_finish(events: Events) -> None:
+    events[:] = [event for event in events if event.kind != "finished"]
+
+
+@breaks(Promise.CAUGHT_UP, "old disk")
+def answer_from_an_old_disk(events: Events) -> None:
+    end_s, node = events[-1].end_s, last(events, "describe").node
+    events.append(Event("start", end_s, end_s, {"node": node, "disk": "old"}))
+    events.append(Event("status", end_s + 1, end_s + 2, {}, node, 200, {"committed": 0}))
+
+
+@breaks(Promise.CURRENT, "committed before")
+def name_an_old_commit_the_newest(events: Events) -> None:
+    first, end_s = next(e for e in events if e.kind == "wait" and e.ok), events[-1].end_s
+    events.append(replace(first, kind="describe", start_s=end_s, end_s=end_s + 1))
+
+
+@breaks(Promise.BOUNDED, "was asked for")
+def run_ahead(events: Events) -> None:
+    last(events, "describe").got["committed"] += 20
+
+
+@breaks(Promise.ERRORS, "did not earn")
+def crash_a_handler(events: Events) -> None:
+    last(events, "describe").status = 500
+
+
+@breaks(Promise.KEPT, "tagged: True")
+def expire_a_tagged_commit(events: Events) -> None:
+    read = last(events, "read")
+    again(events, read, kind="tag", sent={"name": "t0", "iteration": 0})
+    again(events, read, status=410, sent={**read.sent, "iteration": 0})
+
+
+@breaks(Promise.CURRENT, "are lost")
+def lose_a_tag(events: Events) -> None:
+    again(events, last(events, "read"), kind="tag", sent={"name": "t0", "iteration": 0})
+    again(events, last(events, "describe"))
+
+
+@breaks(Promise.CURRENT, "was asked")
+def forget_a_run(events: Events) -> None:
+    last(events, "describe").got["until"] -= 1
+
+
+@breaks(Promise.CURRENT, "a token is lost")
+def forget_a_token(events: Events) -> None:
+    last(events, "use_token").status = 401
+
+
+@breaks(Promise.ONCE, "listed twice")
+def list_a_batch_twice(events: Events) -> None:
+    batches = last(events, "history").got["batches"]
+    batches.append(batches[0])
+
+
+@breaks(Promise.ONCE, "two contents")
+def take_other_values_under_one_id(events: Events) -> None:
+    ack = last(events, "observe")
+    again(events, ack, sent={**ack.sent, "content": ack.sent["content"] + 1})
+
+
+@breaks(Promise.ONCE, "with itself")
+def refuse_a_resend(events: Events) -> None:
+    again(events, last(events, "observe"), status=409)
+
+
+@breaks(Promise.ONCE, "a bad batch")
+def take_a_bad_batch(events: Events) -> None:
+    last(events, "observe").sent["spoiled"] = workload.NOT_FINITE
+
+
+@breaks(Promise.EXACT, "other bits")
+def compute_with_other_values(events: Events) -> None:
+    """The rows are as many as before, so only the arithmetic can tell."""
+    last(events, "observe").sent["content"] += 28
+
+
+@breaks(Promise.DURABLE, "not in")
+def join_a_committed_iteration(events: Events) -> None:
+    last(events, "observe").got["first_iteration"] = 0
+
+
+@breaks(Promise.DURABLE, "not in")
+def open_too_many_iterations(events: Events) -> None:
+    ack, state = last(events, "observe"), last(events, "describe")
+    again(events, state, kind="run", sent={"until": 1000}, status=503)
+    got = {"id": "x", "sequence": 1000, "first_iteration": state.got["committed"] + 20, "rows": 1}
+    again(events, ack, sent={**ack.sent, "id": "x"}, got=got)
+    again(events, state)
+
+
+@breaks(Promise.DURABLE, "out of turn")
+def use_a_sequence_twice(events: Events) -> None:
+    ack = last(events, "observe")
+    again(events, ack, sent={**ack.sent, "id": "x"}, got={**ack.got, "id": "x"})
+
+
+@breaks(Promise.FORKED, "other batches")
+def keep_what_a_fork_leaves_out(events: Events) -> None:
+    last(events, "fork").sent["without"] = ["last"]
+
+
+@breaks(Promise.FORKED, "other bits")
+def fork_from_another_state(events: Events) -> None:
+    last(events, "fork_read").got["cells"] = "0"
+
+
+@breaks(Promise.FAILED, "it fails in")
+def fail_an_iteration_late(events: Events) -> None:
+    failed = next(e for e in events if e.kind == "fork_wait" and e.ok and e.got["failure"])
+    failed.got["failure"]["iteration"] += 1
+
+
+@breaks(Promise.FAILED, "it fails in")
+def commit_past_an_overflow(events: Events) -> None:
+    failed = next(e for e in events if e.kind == "fork_wait" and e.ok and e.got["failure"])
+    failed.got |= {"failure": None, "committed": failed.got["committed"] + 1}
+
+
+@breaks(Promise.FAILED, "only the bad batch")
+def take_a_batch_after_a_failure(events: Events) -> None:
+    refusal = last(events, "fork_observe", 422)
+    refusal.status, refusal.got = 200, last(events, "fork_observe").got
+
+
+@breaks(Promise.FAILED, "refused for a failure")
+def hide_the_commits_before_a_failure(events: Events) -> None:
+    last(events, "fork_read").status = 422
+
+
+@breaks(Promise.GONE, "it was gone")
+def honour_a_revoked_token(events: Events) -> None:
+    last(events, "use_token", 401).status = 200
+
+
+@breaks(Promise.GONE, "it was gone")
+def show_a_deleted_simulation(events: Events) -> None:
+    last(events, "fork_ghost", 410).status = 200
+
+
+@breaks(Promise.DRAINED, "did not drain")
+def give_up_a_drain(events: Events) -> None:
+    note(events, "drained", code=3)
+
+
+@breaks(Promise.TILED, "a gap")
+def drop_a_block(events: Events) -> None:
+    last(events, "blocks").got["blocks"].pop()
+
+
+@breaks(Promise.RESUMES, "exit")
+def crash_a_node(events: Events) -> None:
+    note(events, "exit", code=101)
+
+
+@breaks(Promise.RESUMES, "sound model")
+def blame_the_model(events: Events) -> None:
+    last(events, "describe").got["failure"] = {"iteration": 1}
+
+
+@breaks(Promise.CAUGHT_UP, "another cluster")
+def overwrite_a_foreign_disk(events: Events) -> None:
+    note(events, "foreign", refused=True, untouched=False)

@@ -1,0 +1,112 @@
+"""Errands of several requests, each of which is tried at any node until it is answered."""
+
+import itertools
+import json
+import math
+import random
+import threading
+import time
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+
+from . import workload
+from .client import Client
+from .record import Event, brief
+
+# Turns a hang into a violation. It is no claim about speed.
+PATIENCE_S = 180
+
+
+class StuckError(Exception):
+    """The cluster made no progress although nothing was wrong with it."""
+
+
+class Errands:
+    def __init__(self, client: Client, stop: threading.Event) -> None:
+        self.client = client
+        self._stop = stop
+        self._numbers = itertools.count()
+
+    def attempt(
+        self,
+        rng: random.Random,
+        request: Callable[[str], Event],
+        enough: Callable[[Event], object] = bool,
+    ) -> Event | None:
+        """Until it is answered or refused. Patience counts only once the faults are over."""
+        deadline_s = math.inf
+        while True:
+            time.sleep(0.1)
+            event = request(rng.choice(self.client.urls))
+            if event.ok and enough(event):
+                return event
+            if event.status in (400, 404, 409, 410, 422):
+                return None
+            if self._stop.is_set():
+                deadline_s = min(deadline_s, time.monotonic() + PATIENCE_S)
+            if time.monotonic() > deadline_s:
+                raise StuckError(brief(event))
+
+    def fork(self, rng: random.Random, base: int, without: list[str], poison: bool) -> None:
+        """Forks a commit without some batches, runs and reads the fork, and deletes it."""
+        name = self._name("fork")
+        made = self.attempt(rng, partial(self.client.fork, name=name, base=base, without=without))
+        if not made:
+            return
+        fork = replace(self.client, simulation=f"~{made.got['id']}", fork_name=name)
+        self._run(rng, fork, base + 3)
+        if self.attempt(rng, fork.history):
+            for iteration in (base + 3, base):
+                self.attempt(rng, partial(fork.read, iteration=iteration))
+            if poison:
+                self._poison(rng, fork, base + 3)
+        self._delete(rng, fork)
+
+    def revoke(self, rng: random.Random) -> None:
+        """Makes a token, uses it, revokes it, and tries it at every node."""
+        name, call = self._name("user"), self.client.call
+        # The secret is kept out of the record.
+        secret: dict[str, str] = {}
+
+        def keep(answer: bytes) -> dict[str, str]:
+            secret.update(json.loads(answer))
+            return {}
+
+        body, node = {"name": name, "role": "read"}, rng.choice(self.client.urls)
+        if not call("token", node, "POST /v1/tokens", body, keep).ok:
+            return
+        user = replace(self.client, token=secret["secret"], timeout_s=2)
+        use = partial(user.call, "use_token", route="GET /v1/simulations", name=name)
+        use(rng.choice(self.client.urls))
+        self.attempt(rng, partial(call, "revoke", route=f"DELETE /v1/tokens/{name}", name=name))
+        for node in rng.sample(self.client.urls, len(self.client.urls)):
+            use(node)
+
+    def _name(self, kind: str) -> str:
+        return f"{kind}{self.client.simulation.replace('~', '-')}-{next(self._numbers)}"
+
+    def _run(self, rng: random.Random, fork: Client, until: int) -> None:
+        self.attempt(rng, partial(fork.run, until=until))
+        self.attempt(
+            rng,
+            partial(fork.wait, until=until),
+            lambda event: event.got["committed"] == until or event.got["failure"],
+        )
+
+    def _poison(self, rng: random.Random, fork: Client, newest: int) -> None:
+        """Makes the model fail by an overflow, and goes on in a fork without that batch."""
+        self.attempt(rng, partial(fork.observe, id="bad", content=1, spoiled=workload.OVERFLOWING))
+        self._run(rng, fork, newest + 2)
+        self.attempt(rng, partial(fork.observe, id="late", content=2))
+        rescue = partial(fork.fork, name=self._name("fork"), base=newest, without=["bad"])
+        if made := self.attempt(rng, rescue):
+            rescued = replace(fork, simulation=f"~{made.got['id']}")
+            self._run(rng, rescued, newest + 2)
+            self.attempt(rng, partial(rescued.read, iteration=newest + 2))
+            self._delete(rng, rescued)
+
+    def _delete(self, rng: random.Random, fork: Client) -> None:
+        self.attempt(rng, fork.delete)
+        node = rng.choice(self.client.urls)
+        fork.call("ghost", node, "GET $", decode=lambda _: {}, simulation=fork.simulation)

@@ -1,0 +1,101 @@
+"""What every fault needs: victims, deaths, cuts, and a wait until the cluster is whole again."""
+
+import random
+import signal
+import time
+from collections.abc import Sequence
+
+from .errands import PATIENCE_S, StuckError
+from .load import Load
+from .network import Direction, Network
+from .nodes import Node
+from .record import brief
+
+
+class Saboteur:
+    def __init__(self, nodes: list[Node], network: Network, load: Load, seed: int) -> None:
+        self.nodes = nodes
+        self.network = network
+        self.load = load
+        self.client = load.client
+        self.recorder = load.client.recorder
+        self.rng = random.Random(seed)
+        self.leader = nodes[0]
+        self.voters = nodes[:5]
+
+    def settle(self) -> None:
+        """Waits until every node is healthy, knows of all the voters, and lacks no copy."""
+        start_s = self.recorder.now_s()
+        for node in self.nodes * 2:
+            while complaint := self._complaint(node):
+                if self.recorder.now_s() > start_s + PATIENCE_S:
+                    raise StuckError(complaint)
+                for each in self.nodes:
+                    each.revive()
+                time.sleep(0.1)
+        self.recorder.note("settled", start_s)
+        self._find_leader()
+
+    def _complaint(self, node: Node) -> str | None:
+        if not (health := self.client.health(node.url)).ok:
+            return brief(health)
+        if not node.proxied:
+            return None
+        status = self.client.status(node.url)
+        wanted = 5 if len(self.nodes) >= 5 else 3
+        whole = status.ok and status.got["leader"] and len(status.got["voters"]) == wanted
+        return None if whole and status.got["lacking_copies"] == 0 else brief(status)
+
+    def _find_leader(self) -> None:
+        for node in self.nodes:
+            node.revive()
+        status = self.client.status(self.rng.choice(self.nodes).url)
+        if status.ok:
+            self.leader = next(
+                (n for n in self.nodes if n.url == status.got["leader"]), self.leader
+            )
+            self.voters = [n for n in self.nodes if n.url in status.got["voters"]] or self.voters
+
+    def _victims(self, count: int | None = None) -> list[Node]:
+        """By default a minority. Half of the time the leader is among them."""
+        count = count or self.rng.randint(1, 2 if len(self.nodes) >= 5 else 1)
+        order = self.rng.sample(self.nodes, len(self.nodes))
+        if self.rng.random() < 0.5:
+            # In a large cluster, chance would seldom pick a voter or a node that clients use.
+            order.sort(key=lambda node: node not in self.voters and not node.proxied)
+        if self.rng.random() < 0.5:
+            order.sort(key=lambda node: node is not self.leader)
+        victims = order[:count]
+        self.recorder.note("victims", nodes=[n.url for n in victims], leader=self.leader in victims)
+        return victims
+
+    def _linger(self, least_s: float = 0.5, most_s: float = 7) -> None:
+        time.sleep(self.rng.uniform(least_s, most_s))
+
+    def _question(self, nodes: list[Node], least_s: float, most_s: float) -> None:
+        """Puts questions to nodes that can reach no majority of the voters, and notes when."""
+        start_s = self.recorder.now_s()
+        for _ in range(int(self.rng.uniform(least_s, most_s) / 0.25)):
+            for node in nodes:
+                self.load.question(node.url)
+            time.sleep(0.25)
+        self.recorder.note("stranded", start_s, nodes=[node.url for node in nodes])
+
+    def _around(self, side: list[Node]) -> list[Direction]:
+        outward = [(a.ip, b.ip) for a in side for b in self.nodes if b not in side]
+        return outward + [(b, a) for a, b in outward]
+
+    def _heal(self) -> None:
+        self.network.heal(reset=self.rng.random() < 0.5)
+
+    def _kill(self, nodes: list[Node]) -> None:
+        # Stopping them all first makes the deaths simultaneous.
+        for node in nodes:
+            node.send(signal.SIGSTOP)
+        for node in nodes:
+            node.kill()
+
+    def _start(self, nodes: list[Node], harmed: Sequence[Node] = (), disk: str = "own") -> None:
+        for node in self.rng.sample(nodes, len(nodes)):
+            node.start(disk if node in harmed else "own")
+            self._linger(0, min(0.4, 4 / len(nodes)))

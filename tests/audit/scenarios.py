@@ -1,0 +1,24 @@
+"""The clusters and loads that can be audited. Each reaches other parts of the engine."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Scenario:
+    shape: tuple[int, int, int]
+    nodes: int = 6
+    nodes_a_machine: int = 1
+    room: str = "1GB"
+    storm: bool = False
+    """Large batches in a small disc that moves, so that blocks split, merge and migrate."""
+    tight: bool = False
+    """Readers hold more leases than the disks have room for. There is no room for forks."""
+
+
+SCENARIOS = {
+    "small": Scenario((6, 96, 128)),
+    "storm": Scenario((8, 192, 256), nodes=8, room="300MB", storm=True),
+    # One and a half times the disk that docs/operations.md asks for, once two nodes are gone.
+    "tight": Scenario((8, 192, 256), room="50MB", storm=True, tight=True),
+    "large": Scenario((16, 256, 384), nodes=128, nodes_a_machine=2, room="30MB", storm=True),
+}
