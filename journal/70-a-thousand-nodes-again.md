@@ -58,6 +58,18 @@ its thread has been queueing for a core. A machine with a node to itself never r
 The first trial never ended. Every node's timers were late, so the leader gave 4,511 verdicts of "slow". A
 rest now counts as time in which the thread was occupied, and such verdicts are rationed.
 
+## Speeds that were only waits
+
+In one review 75 healthy nodes were given speeds of 0.4 to 0.7, and on 8 cores 187 in a cycle. Each revision
+made a plan and moved blocks. We guessed at noise, and were wrong: printing the costs showed the same nodes
+every time. A node whose writes and answers are small pays the same wait for fewer bytes, so its disk and its
+link looked slow. Where shares are thin, only a collapse is now believed. Two runs then made one plan each, and
+took 18.5 and 16.4 s (main threads: 283 and 267 s). The cost is that a machine at half speed keeps a full share
+there; its arithmetic is a tenth of its time.
+
+Confined to 8 cores, 1,000 nodes took 80 s and made 3 verdicts, so the time is in proportion to the cores. Before
+all of this, a run that other work had left about as many took 289 s and made 455.
+
 ## Not done
 
 - **Standing questions**, with an answer streamed for each iteration, would save the questions' half of the

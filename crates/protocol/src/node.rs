@@ -10,15 +10,9 @@ use stratus_planner::NodeId;
 
 use crate::context::{self, Context, Cx};
 use crate::coordinator::Coordinator;
-use crate::ledger::Simulation;
 use crate::message::{self, Answer, Reply};
 use crate::runtime::{Runtime, Task};
 use crate::{Config, Counters, Effect, Event, Found, Ledger, Ticket, Time, client, member, shelf};
-
-/// A cluster of this many nodes, with no more than this much of a state on each, spends more on
-/// its messages than on their bytes.
-const CROWD: usize = 100;
-const THIN_SHARE_BYTES: u64 = 4 << 20;
 
 /// One node. It is not `Send`: make it on the thread that drives it.
 pub struct Node {
@@ -65,13 +59,9 @@ impl Node {
     /// the time in which it hears of a commit, if its messages are many and small.
     pub fn slack(&self) -> Time {
         let ledger = self.ledger();
-        let is_thin = |sim: &Simulation| {
-            sim.definition.state_bytes() <= THIN_SHARE_BYTES * ledger.members.len() as u64
-        };
-        let can_wait = ledger.members.len() >= CROWD
+        let can_wait = ledger.is_spread_thin()
             && self.cx.meter.duties.is_busy()
-            && self.cx.coordinator.borrow().is_none()
-            && ledger.simulations.values().all(is_thin);
+            && self.cx.coordinator.borrow().is_none();
         if can_wait { member::feed_gap(&ledger) * 2 / 5 } else { Time::ZERO }
     }
 

@@ -22,6 +22,8 @@ const WINDOW: [Duration; 2] = [Duration::from_millis(400), Duration::from_secs(1
 const CELLS_PER_OBSERVATION: u64 = 6;
 /// Each revision may make a plan, so they are this many commits apart unless one is pressing.
 const REVISION_GAP: u64 = 10;
+/// Where shares are thin, only a speed below this is told from the usual.
+const THIN_TELLING: f64 = 0.15;
 const SPEEDS: [f64; 2] = [0.05, 1.5];
 /// A takeover slows the nodes that take over and those that feed them. To judge them meanwhile
 /// would lead to further takeovers, so the cluster gets this long to settle.
@@ -141,7 +143,7 @@ impl Pace {
             for resource in 0..3 {
                 discount(efforts.iter_mut().map(|(_, e)| (e.mix, &mut e.cost[resource])));
             }
-            self.compare(&efforts);
+            self.compare(&efforts, ledger.is_spread_thin());
             self.revise(commits(ledger));
         }
     }
@@ -160,7 +162,7 @@ impl Pace {
         }
     }
 
-    fn compare(&mut self, efforts: &[(NodeId, Effort)]) {
+    fn compare(&mut self, efforts: &[(NodeId, Effort)], is_thin: bool) {
         let typical = |of: fn(&Effort) -> [f64; 3]| {
             [0, 1, 2].map(|resource| median(efforts.iter().map(|(_, effort)| of(effort)[resource])))
         };
@@ -170,6 +172,8 @@ impl Pace {
             let (own, usual) = (busy(effort.cost), busy(cost));
             // Whatever leaves a node idle half of the time is not what the others are waiting for.
             let speed = if own.max(usual) > 0.5 { usual / own } else { 1.0 };
+            // The time of a small write or answer is mostly waiting, and says little of its bytes.
+            let speed = if is_thin && speed > THIN_TELLING { 1.0 } else { speed };
             speed.clamp(SPEEDS[0], SPEEDS[1])
         };
         // Machines break one at a time. Many that slow at once are all waiting for something else.

@@ -140,6 +140,16 @@ impl Ledger {
         members.filter(|member| seen.insert(member.machine_id)).take(count).count() == count
     }
 
+    /// Whether there are so many nodes, with so little of a state on each, that their messages and
+    /// flushes cost more than the bytes in them.
+    pub(crate) fn is_spread_thin(&self) -> bool {
+        const LEAST_MEMBERS: usize = 100;
+        const MOST_SHARE_BYTES: u64 = 4 << 20;
+        let most_bytes = MOST_SHARE_BYTES * self.members.len() as u64;
+        self.members.len() >= LEAST_MEMBERS
+            && self.simulations.values().all(|sim| sim.definition.state_bytes() <= most_bytes)
+    }
+
     /// On how many machines data that cannot be recomputed is kept: three, unless only two can
     /// take it and the cluster has no more than three.
     pub fn copies_wanted(&self) -> usize {
