@@ -252,11 +252,11 @@ class Checker:
             self.require(Promise.FAILED, exact, ack, f"only the bad batch is due, in {first}")
         rescues = {event.got["id"] for event in self.answered("fork_fork")}
         for event in self.answered("fork_run", "fork_wait"):
-            first = math.inf if event.got["id"] in rescues else doomed.get(event.sent["name"])
+            due = None if event.got["id"] in rescues else doomed.get(event.sent["name"])
             committed, failure = event.got["committed"] or 0, event.got["failure"]
-            stopped = not failure or failure["iteration"] == first == committed + 1
-            short = committed < (first or math.inf)
-            self.require(Promise.FAILED, stopped and short, event, f"it fails in {first}")
+            stopped = not failure or failure["iteration"] == due == committed + 1
+            short = committed < (due or math.inf)
+            self.require(Promise.FAILED, stopped and short, event, f"it fails in {due}")
         for event in self.of("fork_observe", "fork_run", "fork_fork", "fork_read"):
             if event.status == 422:
                 fair = event.sent["name"] in doomed and event.kind in ("fork_observe", "fork_run")
