@@ -32,3 +32,15 @@ With the same disk, two cycles then took 23.0 and 19.8 s, with no replay, and no
 **Reads are still slow there**: a median of 0.78 s and a slowest 1% of 2.4 s, on a busy 32-core Xeon VM. Each
 went to another node, which had to connect to every holder of the window. A client now keeps to 16 nodes:
 0.60 s and 2.3 s. The rest is a lease's trip through the log and a few hops, on cores that are all taken.
+
+## The other way round: a replay that starved the head
+
+The audit's `tight` scenario (seed 53602) then found a stall. Two of six disks were wiped, the head went back to
+an anchor, and a reader's replay ran from an older one. The head made 7 iterations in 140 s. No bit was wrong.
+
+- Each run had a budget as if it were alone. They now divide it.
+- The window shrank only *while* disks were full. A disk works again as soon as anything is freed, so the window
+  widened and filled it again, every three seconds. The ledger now remembers a full disk for 128 entries; it has to
+  be the ledger, because a leader whose disk is full hands over.
+- While many are full, records are whole rather than chained, readers' replays wait for the head, and a waiting
+  lease no longer keeps an anchor past its retention.

@@ -13,6 +13,8 @@ pub(super) struct Budget {
     pub chain_blocks: u8,
     /// The disk that readers' leases may take, in pairs of raw states.
     pub lease_room: f64,
+    /// Whether so many disks have lately been full that only the head may go on.
+    pub is_cramped: bool,
 }
 
 /// A wide window hides the time that a commit takes, which only matters when iterations are short.
@@ -22,6 +24,9 @@ const MEMBERS_PER_ITERATION: u64 = 250;
 pub(super) const WIDEST_WINDOW: u64 = 12;
 const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
 const LONGEST_CHAIN: u64 = 12;
+/// A disk works again as soon as anything is freed. So it counts as full for this many entries, or
+/// the budget would fill it again at once.
+const FULL_FOR_ENTRIES: u64 = 128;
 /// The fewest and the most commits that readers hold at once.
 const LEASES: [usize; 2] = [2, 256];
 /// A chain may be broken, by a move or by data that does not compress; so sharing is not free.
@@ -53,7 +58,9 @@ impl Budget {
         let (memory, disk) = (total(|m| m.memory_bytes) / own, total(|m| m.disk_bytes) / states);
         // Anchors have three copies. Batches and uneven placement take about one anchor more.
         let anchors = sim.lasting().count().max(2) as u64 + 1;
-        let spare_pairs = disk.saturating_sub(3 * anchors) / 2;
+        // A replay needs as much as the head does.
+        let runs = ledger.runs_of(sim.id).count().max(1) as u64;
+        let spare_pairs = disk.saturating_sub(3 * anchors) / 2 / runs;
         let widest = USUAL_WINDOW + ledger.members.len() as u64 / MEMBERS_PER_ITERATION;
         let widest = widest.min(WIDEST_WINDOW);
         let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, widest);
@@ -61,21 +68,29 @@ impl Budget {
         // A chain needs room for two whole blocks and its differences, beside the open iterations.
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
-        // When disks are full after all, leases give way; when many are, so does the window.
-        let full =
-            ledger.members.iter().filter(|m| m.presence == Presence::Late(Cause::Disk)).count();
-        let left = spare_pairs.saturating_sub(window + 2 + chain);
-        let left = if full > ledger.members.len() / 64 { 0 } else { left };
-        let window = if full > 1 + ledger.members.len() / 16 { 1 } else { window };
-        Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75 }
+        // When disks are full after all, leases give way; when many are, so does everything else.
+        let (full, members) = (full_disks(ledger), ledger.members.len());
+        let left =
+            if full > members / 64 { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
+        let is_cramped = full > 1 + members / 16;
+        let (window, chain) = if is_cramped { (1, 0) } else { (window, chain) };
+        Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75, is_cramped }
     }
+}
+
+fn full_disks(ledger: &Ledger) -> usize {
+    let is_full = |member: &&Member| {
+        member.presence == Presence::Late(Cause::Disk)
+            || member.full_at.is_some_and(|at| ledger.index.0 < at.0 + FULL_FOR_ENTRIES)
+    };
+    ledger.members.iter().filter(|member| member.is_alive()).filter(is_full).count()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const TIGHT: Budget = Budget { window: 6, chain_blocks: 5, lease_room: 4.0 };
+    const TIGHT: Budget = Budget { window: 6, chain_blocks: 5, lease_room: 4.0, is_cramped: false };
 
     #[test]
     fn a_tight_disk_keeps_the_commits_that_readers_were_just_given() {

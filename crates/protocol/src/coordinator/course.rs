@@ -61,6 +61,15 @@ impl Course {
         if sim.pins.is_empty() {
             return;
         }
+        let (budget, newest) = (Budget::of(ledger, sim), sim.committed.unwrap_or(0));
+        if budget.is_cramped {
+            // Past the retention, a lease that waits would keep an anchor that is due to expire.
+            let waits = |k: Iteration| !ledger.checkpoints.contains_key(&sim.state(k));
+            let due = sim.anchors.range(..=newest.saturating_sub(sim.definition.retention)).last();
+            let stale = sim.pins.range(..due.copied().unwrap_or(0)).map(|(&k, _)| k);
+            let stale = stale.filter(|&k| k >= sim.oldest() && waits(k));
+            out.extend(stale.map(|k| Decision::Unpin(sim.id, k)));
+        }
         // A lease that waits for its commit takes no room yet, and its reader cannot renew it.
         let mut held: Vec<(Index, Iteration)> = sim.pins.iter().map(|(&k, &at)| (at, k)).collect();
         held.retain(|&(_, k)| {
@@ -69,8 +78,7 @@ impl Course {
         held.sort_unstable_by_key(|&(renewal, k)| {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
-        let newest = sim.committed.unwrap_or(0);
-        let kept = Budget::of(ledger, sim).leases(newest, held.iter().rev().map(|&(_, k)| k));
+        let kept = budget.leases(newest, held.iter().rev().map(|&(_, k)| k));
         let surplus = held.len().saturating_sub(kept);
         for (age_rank, (renewal, iteration)) in held.into_iter().enumerate() {
             let (_, seen) = *self.leases.entry((sim.id, iteration)).or_insert((renewal, now));
@@ -97,9 +105,12 @@ impl Course {
 
     /// Keeps one replay going while any commit is wanted that the head will not pass.
     fn steer_replay(&self, ledger: &Ledger, sim: &Simulation, now: Time, out: &mut Vec<Decision>) {
-        let head_done = ledger.head(sim.id).map_or(0, |(_, head)| head.done);
+        let Some((_, head)) = ledger.head(sim.id) else { return };
+        let head_done = head.done;
+        // Where there is no room for both, the head goes before any reader.
+        let readers_wait = head_done < ledger.goal(head) && Budget::of(ledger, sim).is_cramped;
         let computable = |k: Iteration| sim.halt.as_ref().is_none_or(|halt| k < halt.iteration);
-        let wanted = sim.lasting().chain(sim.pins.keys().copied());
+        let wanted = sim.lasting().chain(sim.pins.keys().copied().filter(|_| !readers_wait));
         let lost =
             wanted.filter(|&k| k < head_done && computable(k) && self.is_lost(ledger, sim, k, now));
         let mut replays = lost.filter_map(|k| Some((k, self.newest_readable(ledger, sim, k)?)));

@@ -39,6 +39,8 @@ pub struct Member {
     pub times_late: u32,
     /// How often it has been given up for dead.
     pub times_down: u32,
+    /// The last entry at which its disk was known to be full or failing.
+    pub(crate) full_at: Option<Index>,
     /// The process that joined, and which of its attempts this was.
     pub(crate) attempt: (u64, u64),
     /// The entry that began this incarnation.
@@ -239,6 +241,7 @@ impl Ledger {
             draining: same.as_ref().is_some_and(|m| m.draining && m.attempt.0 == join.attempt.0),
             times_late: same.as_ref().map_or(0, |member| member.times_late),
             times_down: same.as_ref().map_or(0, |member| member.times_down),
+            full_at: same.as_ref().and_then(|member| member.full_at),
             attempt: join.attempt,
             since: self.index,
             uploads_from: 0,
@@ -260,6 +263,9 @@ impl Ledger {
         member.times_late +=
             u32::from(was == Presence::Up && matches!(presence, Presence::Late(_)));
         member.times_down += u32::from(was < Presence::Down && presence == Presence::Down);
+        if [was, presence].contains(&Presence::Late(Cause::Disk)) {
+            member.full_at = Some(self.index);
+        }
         if presence != Presence::Up {
             for placement in self.runs.values_mut().flat_map(|run| &mut run.open) {
                 placement.absent.insert(node);
