@@ -2,7 +2,7 @@
 //! nobody outside could tell them apart.
 
 use std::cell::Cell;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 thread_local!(static SPENT: Cell<Spent> = Cell::default());
 
@@ -22,8 +22,9 @@ impl Spent {
     }
 
     /// Runs `work`, and adds its time to one `part`.
+    #[cfg(feature = "wasm")]
     pub(crate) fn on<T>(part: fn(&mut Spent) -> &mut Duration, work: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
+        let start = std::time::Instant::now();
         let value = work();
         let mut spent = SPENT.get();
         *part(&mut spent) += start.elapsed();

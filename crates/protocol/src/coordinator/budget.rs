@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::ledger::{Cause, Member, Presence, Simulation};
-use crate::shelf::CHAIN_ITERATIONS;
+use crate::shelf::chain_iterations;
 use crate::{Iteration, Ledger};
 
 pub(super) struct Budget {
@@ -37,10 +37,11 @@ impl Budget {
     pub fn leases(&self, newest: Iteration, leased: impl Iterator<Item = Iteration>) -> usize {
         // A commit keeps its whole chain on disk, and those in one chain share it. The newest has
         // room of its own, which also holds the chain before while its own is still short.
+        let length = chain_iterations(self.chain_blocks);
         let paid_for = [newest, newest.saturating_sub(WIDEST_WINDOW)];
-        let (mut chains, mut taken) = (BTreeSet::from(paid_for.map(|k| k / CHAIN_ITERATIONS)), 0.0);
+        let (mut chains, mut taken) = (BTreeSet::from(paid_for.map(|k| k / length)), 0.0);
         let fits = |iteration: &Iteration| {
-            let is_new = self.chain_blocks == 0 || chains.insert(iteration / CHAIN_ITERATIONS);
+            let is_new = self.chain_blocks == 0 || chains.insert(iteration / length);
             taken += if is_new { 1.0 + f64::from(self.chain_blocks) } else { SHARED_LEASE_STATES };
             taken <= self.lease_room
         };
@@ -94,14 +95,14 @@ mod tests {
 
     #[test]
     fn a_tight_disk_keeps_the_commits_that_readers_were_just_given() {
-        for newest in [20, CHAIN_ITERATIONS + 1] {
+        for newest in [20, chain_iterations(TIGHT.chain_blocks) + 1] {
             assert_eq!(TIGHT.leases(newest, (newest - 10..newest).rev()), 10);
         }
     }
 
     #[test]
     fn it_gives_up_those_that_would_keep_a_chain_of_their_own() {
-        let newest = 2 * CHAIN_ITERATIONS - 1;
+        let newest = 2 * chain_iterations(TIGHT.chain_blocks) - 1;
         assert_eq!(TIGHT.leases(newest, [newest, newest - 1, newest - 2, 2, 1].into_iter()), 3);
     }
 }

@@ -18,7 +18,7 @@ pub(crate) use catalog::{flushed, release_unwanted, restock, rotted, store};
 pub(crate) use load::{cells, copy, parcel};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
-pub(crate) use record::{CHAIN_ITERATIONS, History, Label};
+pub(crate) use record::{History, Label, chain_iterations};
 
 use crate::context::Cx;
 use crate::message::Share;

@@ -12,9 +12,15 @@ use crate::context::Cx;
 use crate::ledger::{ANCHOR_INTERVAL, Summary};
 use crate::{BlockId, Name};
 
+/// Differences from one anchor to the next seldom take less room than this many raw blocks.
+const LONG_CHAIN_BLOCKS: u8 = 8;
+
 /// A chain ends at every multiple of this, which bounds the cost of decoding and makes each
-/// anchor stand alone.
-pub(crate) const CHAIN_ITERATIONS: u64 = ANCHOR_INTERVAL;
+/// anchor stand alone. Where there is little room it would end sooner anyway, and ending it at a
+/// known iteration lets the leader count what leases hold.
+pub(crate) fn chain_iterations(chain_blocks: u8) -> u64 {
+    if chain_blocks < LONG_CHAIN_BLOCKS { ANCHOR_INTERVAL / 2 } else { ANCHOR_INTERVAL }
+}
 
 /// What is known of a record without reading it. A parcel's label is the default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,7 +44,8 @@ impl History {
     pub fn for_disk(cx: &Cx, id: BlockId, chain_blocks: u8) -> History {
         let catalog = cx.shelf.catalog.borrow();
         let before = id.earlier(1).and_then(|before| catalog.label(Name::Block(before)));
-        let Some(before) = before.filter(|_| !id.iteration.is_multiple_of(CHAIN_ITERATIONS)) else {
+        let ends = id.iteration.is_multiple_of(chain_iterations(chain_blocks));
+        let Some(before) = before.filter(|_| !ends) else {
             return History::default();
         };
         let history = History::in_memory(cx, id, before.history + 1, before.chain_bytes);
