@@ -36,7 +36,7 @@ the median of 41, on a very busy 32-core Xeon VM (load 139):
 A machine takes three such batches in a cycle of the main job, so isolation costs it under 0.1 s. A
 stream of one-row batches is held to some hundreds a second for each core. A pool of decoders would
 lift that, but a thousand local nodes would each keep idle processes, and one user's file would run
-in a process that then sees another's. Nobody has needed it yet.
+in a process that then sees another's. [Entry 82](82-small-batches.md) meets both objections.
 
 The child is the node's own binary, so there is nothing more to install. The largest batch that is
 allowed (8.25 million rows, 264 MB) fits within its limits in both formats.
