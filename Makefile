@@ -73,6 +73,7 @@ fuzz: PACKAGES += --group fuzz
 fuzz: setup
 	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" \
 	CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked -p stratus-fuzz \
+		--config 'profile.dev.package."*".opt-level=2' \
 		--features libfuzzer --target-dir target/fuzz --target $$(rustc --print host-tuple)
 	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
 
