@@ -42,13 +42,17 @@ def step(state: Columns, live: Sequence[Columns]) -> Columns:
     u, v, w, dbz = (interpolate(state[name], obs) for name in FIELDS)
     miss = obs["vr"] - ((obs["ex"] * u + obs["ey"] * v) + obs["ez"] * w)
     pulls = (miss * obs["ex"], miss * obs["ey"], miss * obs["ez"], obs["dbz"] - dbz)
-    sums = np.zeros((*state["u"].shape, 5), "i8")
+    sums = np.zeros((5, *state["u"].shape), "i8")
     scatter(sums, np.stack([obs[axis] for axis in "zyx"], axis=1), np.stack(pulls, axis=1))
-    divisor = sums[..., 4] / QUANTA + 32
-    return {
-        name: (state[name].astype("f8") + sums[..., n] / QUANTA / divisor).astype("f4")
-        for n, name in enumerate(FIELDS)
-    }
+    return {name: aggregate(state[name], sums[n], sums[4]) for n, name in enumerate(FIELDS)}
+
+
+@numba.njit
+def aggregate(old: np.ndarray, pull: np.ndarray, weight: np.ndarray) -> np.ndarray:
+    new = np.empty_like(old)
+    for cell in np.ndindex(old.shape):
+        new[cell] = np.float64(old[cell]) + pull[cell] / QUANTA / (weight[cell] / QUANTA + 32)
+    return new
 
 
 def interpolate(field: np.ndarray, obs: Columns) -> np.ndarray:
@@ -81,10 +85,10 @@ def scatter(sums: np.ndarray, points: np.ndarray, pulls: np.ndarray) -> None:
     """Adds each observation's four pulls and its weight, in quanta, to its 125 cells."""
     for row in range(len(points)):
         z, y, x = points[row]
-        for k in around(z, sums.shape[0]):
-            for j in around(y, sums.shape[1]):
-                for i in around(x, sums.shape[2]):
+        for k in around(z, sums.shape[1]):
+            for j in around(y, sums.shape[2]):
+                for i in around(x, sums.shape[3]):
                     weight = (taper(k, z) * taper(j, y)) * taper(i, x)
                     for n in range(4):
-                        sums[k, j, i, n] += int(np.rint(weight * pulls[row, n] * QUANTA))
-                    sums[k, j, i, 4] += int(np.rint(weight * QUANTA))
+                        sums[n, k, j, i] += int(np.rint(weight * pulls[row, n] * QUANTA))
+                    sums[4, k, j, i] += int(np.rint(weight * QUANTA))
