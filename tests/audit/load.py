@@ -59,10 +59,8 @@ class Load:
         return event
 
     def create(self) -> None:
-        call, shape, nodes = self.client.call, self.scenario.shape, self.scenario.nodes
-        self.client.recorder.note(
-            "workload", seed=self.seed, shape=shape, nodes=nodes, unix_s=time.time()
-        )
+        call, shape = self.client.call, self.scenario.shape
+        self.client.recorder.note("workload", seed=self.seed, shape=shape, unix_s=time.time())
         model = stratus.models.storm.compile(3).to_json()
         body = {"shape": shape, "model": model, "retention": workload.RETENTION}
         made = self.insist(lambda node: call("create", node, "PUT $", body))
@@ -106,8 +104,18 @@ class Load:
         ack = self.insist(partial(self.client.observe, id=f"b{number}", content=number))
         until = ack.got["first_iteration"] + 10
         self.insist(self.client.describe, lambda event: event.got["committed"] >= until)
-        self.insist(lambda node: self.client.read(node, self.newest))
+        self.read_newest()
         self.client.recorder.note("went_on", start_s)
+
+    def read_newest(self) -> None:
+        """A commit may expire while its read waits. The checker judges each such answer."""
+        deadline_s = time.monotonic() + PATIENCE_S
+        while not (read := self.insist(self._read_whole, done=(410,))).ok:
+            if time.monotonic() > deadline_s:
+                raise StuckError(brief(read))
+
+    def _read_whole(self, node: str) -> Event:
+        return self.client.read(node, self.newest)
 
     def finish(self) -> None:
         """With every fault healed: new work must commit, and all that is kept must be readable."""

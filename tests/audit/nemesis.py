@@ -102,8 +102,13 @@ class Nemesis(Saboteur):
                 node.wipe()
         self._kill([unlucky])
         unlucky.wipe()
-        self.load.await_progress()
+        if self.load.scenario.tight:
+            # The rest have less disk than the documents ask for, and may fill it and refuse work.
+            self._linger(10, 30)
+        else:
+            self.load.await_progress()
         self._start([*leavers, unlucky], [*leavers, unlucky], "empty")
+        self.load.await_progress()
 
     def move(self) -> None:
         """The same disk at a new address."""
@@ -265,7 +270,7 @@ class Nemesis(Saboteur):
         self._kill(victims := [node for node in self.nodes if node.machine in machines])
         for node in victims:
             node.wipe()
-        self.load.insist(partial(self.client.read, iteration=self.load.newest), done=(410,))
+        self.load.read_newest()
         self._start(victims, victims, "empty")
 
     def wipe_and_kill_all(self) -> None:

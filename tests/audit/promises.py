@@ -14,7 +14,7 @@ import numpy as np
 from . import arithmetic, workload
 from .record import NO_ANSWER, Event, brief
 
-# docs/guarantees.md, promise 4.
+# docs/guarantees.md, promise 4, for fewer than 250 nodes.
 OPEN_AT_ONCE = 6
 
 

@@ -6,7 +6,6 @@ import sysconfig
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
-from dataclasses import replace
 from pathlib import Path
 
 from . import record
@@ -73,7 +72,7 @@ def elsewhere(
     with recording(folder) as recorder:
         name = f"audit-{seed}-{time.time_ns()}"
         client = Client(recorder, urls, token, name, scenario.shape, tls)
-        load = Load(client, replace(scenario, nodes=len(urls)), seed)
+        load = Load(client, scenario, seed)
         load.create()
         print("The load is running.", flush=True)
         with load.running():
