@@ -44,3 +44,6 @@ an anchor, and a reader's replay ran from an older one. The head made 7 iteratio
   be the ledger, because a leader whose disk is full hands over.
 - While many are full, records are whole rather than chained, readers' replays wait for the head, and a waiting
   lease no longer keeps an anchor past its retention.
+- A lease that waited for its commit never lapsed, so a replay outlived its reader. Readers now renew while they
+  wait. Started on the stalled cluster's disks, the mended nodes reached their goal within 10 s; the old ones had
+  not after 90.

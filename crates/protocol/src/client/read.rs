@@ -96,7 +96,14 @@ async fn await_stored(
             let lapsed = !simulation.pins.contains_key(&iteration);
             Ok((lapsed || stored(ledger, sim, iteration, region).is_some()).then_some(()))
         };
-        while_progressing(cx, sim, settled).await?;
+        // Renewing shows that somebody still waits, without which the replay is given up.
+        let renew = async {
+            loop {
+                cx.rt.sleep(RENEWAL).await;
+                log(cx, pin.clone()).await.ok();
+            }
+        };
+        beside(renew, while_progressing(cx, sim, settled)).await?;
     }
 }
 

@@ -62,29 +62,32 @@ impl Course {
             return;
         }
         let (budget, newest) = (Budget::of(ledger, sim), sim.committed.unwrap_or(0));
-        if budget.is_cramped {
-            // Past the retention, a lease that waits would keep an anchor that is due to expire.
-            let waits = |k: Iteration| !ledger.checkpoints.contains_key(&sim.state(k));
-            let due = sim.anchors.range(..=newest.saturating_sub(sim.definition.retention)).last();
-            let stale = sim.pins.range(..due.copied().unwrap_or(0)).map(|(&k, _)| k);
-            let stale = stale.filter(|&k| k >= sim.oldest() && waits(k));
-            out.extend(stale.map(|k| Decision::Unpin(sim.id, k)));
+        let mut has_lapsed = |&(renewal, k): &(Index, Iteration)| {
+            now >= self.leases.entry((sim.id, k)).or_insert((renewal, now)).1 + LEASE
+        };
+        // A lease that waits for its commit takes no room yet.
+        let waits = |&(_, k): &(Index, Iteration)| {
+            !ledger.checkpoints.contains_key(&sim.state(k)) && ledger.check_kept(sim, k).is_ok()
+        };
+        let (waiting, mut held): (Vec<_>, Vec<_>) =
+            sim.pins.iter().map(|(&k, &renewal)| (renewal, k)).partition(waits);
+        // But it keeps its anchor, which may be past the retention.
+        let due = sim.anchors.range(..=newest.saturating_sub(sim.definition.retention)).last();
+        let is_in_the_way = |k: Iteration| budget.is_cramped && due.is_some_and(|&due| k < due);
+        for lease @ (_, k) in waiting.into_iter().filter(|(_, k)| !sim.forking.contains(k)) {
+            out.extend(
+                (has_lapsed(&lease) || is_in_the_way(k)).then_some(Decision::Unpin(sim.id, k)),
+            );
         }
-        // A lease that waits for its commit takes no room yet, and its reader cannot renew it.
-        let mut held: Vec<(Index, Iteration)> = sim.pins.iter().map(|(&k, &at)| (at, k)).collect();
-        held.retain(|&(_, k)| {
-            ledger.checkpoints.contains_key(&sim.state(k)) || ledger.check_kept(sim, k).is_err()
-        });
         held.sort_unstable_by_key(|&(renewal, k)| {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
         let kept = budget.leases(newest, held.iter().rev().map(|&(_, k)| k));
         let surplus = held.len().saturating_sub(kept);
-        for (age_rank, (renewal, iteration)) in held.into_iter().enumerate() {
-            let (_, seen) = *self.leases.entry((sim.id, iteration)).or_insert((renewal, now));
-            if age_rank < surplus || now >= seen + LEASE {
-                out.push(Decision::Unpin(sim.id, iteration));
-            }
+        for (age_rank, lease @ (_, k)) in held.into_iter().enumerate() {
+            out.extend(
+                (has_lapsed(&lease) || age_rank < surplus).then_some(Decision::Unpin(sim.id, k)),
+            );
         }
     }
 

@@ -178,6 +178,20 @@ fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expi
 }
 
 #[test]
+fn rule_8_a_replay_that_nobody_waits_for_is_given_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 45).unwrap();
+        scene.world.set_times(SECOND / 1000, SECOND / 50);
+        scene.world.call(Request::Pin { sim, iteration: Some(44) }).unwrap();
+        scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
+        scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
+        assert!(scene.simulation().pins.is_empty());
+    });
+}
+
+#[test]
 fn rule_8_a_damaged_block_is_never_served() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
@@ -210,5 +224,21 @@ fn rule_9_the_window_shrinks_to_fit_the_disk() {
         };
         assert_eq!(widest_window(3 * Scene::STATE_BYTES), 1);
         assert!(widest_window(1 << 30) > 1);
+    });
+}
+
+#[test]
+fn rule_9_the_window_stays_shut_for_a_while_after_disks_were_full() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        scene.start_running(400);
+        hosts.iter().for_each(|&host| scene.world.set_disk_full(host, true));
+        scene.world.until("no two work", |it| !it.ledger().has_machines(2, |node| node.works()));
+        hosts.iter().for_each(|&host| scene.world.set_disk_full(host, false));
+        let resumed = scene.head().opened() + 10;
+        scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= resumed);
+        assert!(scene.head().open.len() <= 1);
+        scene.world.until("it widens", |it| it.ledger().head(sim).unwrap().1.open.len() > 1);
     });
 }
