@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::ledger::{Cause, Member, Presence, Simulation};
+use crate::ledger::{Member, Simulation};
 use crate::shelf::chain_iterations;
 use crate::{Iteration, Ledger};
 
@@ -13,8 +13,6 @@ pub(super) struct Budget {
     pub chain_blocks: u8,
     /// The disk that readers' leases may take, in pairs of raw states.
     pub lease_room: f64,
-    /// Whether so many disks have lately been full that only the head may go on.
-    pub is_cramped: bool,
 }
 
 /// A wide window hides the time that a commit takes, which only matters when iterations are short.
@@ -24,9 +22,6 @@ const MEMBERS_PER_ITERATION: u64 = 250;
 pub(super) const WIDEST_WINDOW: u64 = 12;
 const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
 const LONGEST_CHAIN: u64 = 12;
-/// A disk works again as soon as anything is freed. So it counts as full for this many entries, or
-/// the budget would fill it again at once.
-const FULL_FOR_ENTRIES: u64 = 128;
 /// The fewest and the most commits that readers hold at once.
 const LEASES: [usize; 2] = [2, 256];
 /// A chain may be broken, by a move or by data that does not compress; so sharing is not free.
@@ -70,28 +65,19 @@ impl Budget {
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
         // When disks are full after all, leases give way; when many are, so does everything else.
-        let (full, members) = (full_disks(ledger), ledger.members.len());
+        let (full, members) = (ledger.full_disks(), ledger.members.len());
         let left =
             if full > members / 64 { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
-        let is_cramped = full > 1 + members / 16;
-        let (window, chain) = if is_cramped { (1, 0) } else { (window, chain) };
-        Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75, is_cramped }
+        let (window, chain) = if ledger.is_cramped() { (1, 0) } else { (window, chain) };
+        Budget { window, chain_blocks: chain as u8, lease_room: left as f64 * 0.75 }
     }
-}
-
-fn full_disks(ledger: &Ledger) -> usize {
-    let is_full = |member: &&Member| {
-        member.presence == Presence::Late(Cause::Disk)
-            || member.full_at.is_some_and(|at| ledger.index.0 < at.0 + FULL_FOR_ENTRIES)
-    };
-    ledger.members.iter().filter(|member| member.is_alive()).filter(is_full).count()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const TIGHT: Budget = Budget { window: 6, chain_blocks: 5, lease_room: 4.0, is_cramped: false };
+    const TIGHT: Budget = Budget { window: 6, chain_blocks: 5, lease_room: 4.0 };
 
     #[test]
     fn a_tight_disk_keeps_the_commits_that_readers_were_just_given() {

@@ -71,14 +71,8 @@ impl Course {
         };
         let (waiting, mut held): (Vec<_>, Vec<_>) =
             sim.pins.iter().map(|(&k, &renewal)| (renewal, k)).partition(waits);
-        // But it keeps its anchor, which may be past the retention.
-        let due = sim.anchors.range(..=newest.saturating_sub(sim.definition.retention)).last();
-        let is_in_the_way = |k: Iteration| budget.is_cramped && due.is_some_and(|&due| k < due);
-        for lease @ (_, k) in waiting.into_iter().filter(|(_, k)| !sim.forking.contains(k)) {
-            out.extend(
-                (has_lapsed(&lease) || is_in_the_way(k)).then_some(Decision::Unpin(sim.id, k)),
-            );
-        }
+        let abandoned = waiting.iter().filter(|it| !sim.forking.contains(&it.1) && has_lapsed(it));
+        out.extend(abandoned.map(|&(_, k)| Decision::Unpin(sim.id, k)));
         held.sort_unstable_by_key(|&(renewal, k)| {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
@@ -110,10 +104,12 @@ impl Course {
     fn steer_replay(&self, ledger: &Ledger, sim: &Simulation, now: Time, out: &mut Vec<Decision>) {
         let Some((_, head)) = ledger.head(sim.id) else { return };
         let head_done = head.done;
-        // Where there is no room for both, the head goes before any reader.
-        let readers_wait = head_done < ledger.goal(head) && Budget::of(ledger, sim).is_cramped;
+        // Where there is no room for both, the head goes before readers; but not before those who
+        // keep an old anchor, since serving them frees it.
+        let is_head_first = head_done < ledger.goal(head) && ledger.is_cramped();
+        let served = sim.pins.keys().copied().filter(|&k| !is_head_first || k < sim.oldest_due());
         let computable = |k: Iteration| sim.halt.as_ref().is_none_or(|halt| k < halt.iteration);
-        let wanted = sim.lasting().chain(sim.pins.keys().copied().filter(|_| !readers_wait));
+        let wanted = sim.lasting().chain(served);
         let lost =
             wanted.filter(|&k| k < head_done && computable(k) && self.is_lost(ledger, sim, k, now));
         let mut replays = lost.filter_map(|k| Some((k, self.newest_readable(ledger, sim, k)?)));

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Checkpoint, Definition, Ledger, Member, Outcome, Simulation};
+use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
 use crate::{Error, Iteration, ParcelId, Response, SimId, StateId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
@@ -20,7 +20,17 @@ const EXPIRED_HISTORY: Iteration = 10_000;
 const LEAST_DISK_STATES: u64 = 7;
 const LEAST_MEMORY_STATES: u64 = 3;
 
+/// A disk works again as soon as anything is freed. So it counts as full for this many entries, or
+/// the budget would fill it again at once.
+const FULL_FOR_ENTRIES: u64 = 128;
+
 impl Simulation {
+    /// The anchor that will be the oldest, once nothing depends on those before it.
+    pub(crate) fn oldest_due(&self) -> Iteration {
+        let past = self.committed.unwrap_or(0).saturating_sub(self.definition.retention);
+        self.anchors.range(..=past).last().copied().unwrap_or(self.oldest())
+    }
+
     /// The commits that must last for their own sake.
     pub fn lasting(&self) -> impl Iterator<Item = Iteration> {
         self.anchors.iter().chain(self.tags.values()).chain(&self.forking).copied()
@@ -35,12 +45,26 @@ impl Simulation {
             "iteration {iteration} of {:?} has expired; the oldest kept is {}. \
              To keep a commit, tag it, or choose a longer retention",
             self.name,
-            self.oldest()
+            self.oldest_due()
         ))
     }
 }
 
 impl Ledger {
+    /// How many members' disks are full or failing, or lately were.
+    pub(crate) fn full_disks(&self) -> usize {
+        let is_full = |member: &&Member| {
+            member.presence == Presence::Late(Cause::Disk)
+                || member.full_at.is_some_and(|at| self.index.0 < at.0 + FULL_FOR_ENTRIES)
+        };
+        self.members.iter().filter(|member| member.is_alive()).filter(is_full).count()
+    }
+
+    /// Whether so many are that nothing should be kept which need not be.
+    pub(crate) fn is_cramped(&self) -> bool {
+        self.full_disks() > 1 + self.members.len() / 16
+    }
+
     /// An error unless `iteration` is committed and is on disk or can be recomputed.
     pub fn check_kept(&self, sim: &Simulation, iteration: Iteration) -> Result<(), Error> {
         let name = &sim.name;
@@ -108,6 +132,13 @@ impl Ledger {
         let (sim, index) = (self.simulation(id)?, self.index);
         let iteration = iteration.or(sim.committed).unwrap_or(0);
         self.check_kept(sim, iteration)?;
+        // One new reader after another would keep an anchor for ever, past its retention.
+        let is_new = !sim.pins.contains_key(&iteration)
+            && !self.checkpoints.contains_key(&sim.state(iteration))
+            && sim.tags.values().all(|&tagged| tagged != iteration);
+        if is_new && iteration < sim.oldest_due() && self.is_cramped() {
+            return Err(sim.expired(iteration));
+        }
         self.simulation_mut(id)?.pins.insert(iteration, index);
         Ok(Response::Iteration(iteration))
     }
