@@ -44,7 +44,9 @@ an anchor, and a reader's replay ran from an older one. The head made 7 iteratio
   be the ledger, because a leader whose disk is full hands over.
 - While many are full, records are whole rather than chained, readers' replays wait for the head, and no new
   lease may keep an anchor past its retention. At first we also ended those that were already waiting; the audit
-  (seed 4242) showed a reader who was given the newest commit, and 410 five seconds later.
+  (seed 4242) showed a reader who was given the newest commit, and 410 five seconds later. Then we ended
+  none, and the same seed wedged the cluster: readers kept anchor 50 while the head laid down four more. So they are
+  spared one overdue anchor, and none once fewer than two disks have room.
 - A lease that waited for its commit never lapsed, so a replay outlived its reader. Readers now renew while they
   wait. Started on the stalled cluster's disks, the mended nodes reached their goal within 10 s; the old ones had
   not after 90.

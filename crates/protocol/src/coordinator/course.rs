@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::budget::Budget;
-use crate::ledger::{Cause, Decision, Presence, Simulation};
+use crate::ledger::{ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Simulation};
 use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
 
 /// Every kept block is looked at this often.
@@ -71,8 +71,11 @@ impl Course {
         };
         let (waiting, mut held): (Vec<_>, Vec<_>) =
             sim.pins.iter().map(|(&k, &renewal)| (renewal, k)).partition(waits);
-        let abandoned = waiting.iter().filter(|it| !sim.forking.contains(&it.1) && has_lapsed(it));
-        out.extend(abandoned.map(|&(_, k)| Decision::Unpin(sim.id, k)));
+        let first_spared = first_spared(ledger, sim);
+        for lease @ (_, k) in waiting.into_iter().filter(|(_, k)| !sim.forking.contains(k)) {
+            let is_over = has_lapsed(&lease) || k < first_spared;
+            out.extend(is_over.then_some(Decision::Unpin(sim.id, k)));
+        }
         held.sort_unstable_by_key(|&(renewal, k)| {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
@@ -153,6 +156,16 @@ impl Course {
             ledger.checkpoints.contains_key(state) && !self.unreadable.contains_key(state)
         });
         readable.map(|state| state.iteration).filter(|&k| sim.oldest() <= k && k <= last).max()
+    }
+}
+
+/// The oldest commit that a reader may go on waiting for. Waiting keeps anchors past their
+/// retention: cramped disks spare one, and none once they are too full for any run to go on.
+fn first_spared(ledger: &Ledger, sim: &Simulation) -> Iteration {
+    match (ledger.is_cramped(), ledger.has_machines(2, Member::works)) {
+        (false, _) => 0,
+        (true, true) => sim.oldest_due().saturating_sub(ANCHOR_INTERVAL),
+        (true, false) => sim.oldest_due(),
     }
 }
 

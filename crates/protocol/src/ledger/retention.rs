@@ -136,7 +136,9 @@ impl Ledger {
         let is_new = !sim.pins.contains_key(&iteration)
             && !self.checkpoints.contains_key(&sim.state(iteration))
             && sim.tags.values().all(|&tagged| tagged != iteration);
-        if is_new && iteration < sim.oldest_due() && self.is_cramped() {
+        let is_overstaying =
+            self.runs_of(id).any(|(_, run)| run.replay_to.is_some() && run.done < sim.oldest_due());
+        if is_new && iteration < sim.oldest_due() && (is_overstaying || self.is_cramped()) {
             return Err(sim.expired(iteration));
         }
         self.simulation_mut(id)?.pins.insert(iteration, index);
