@@ -108,9 +108,10 @@ class Load:
         self.client.recorder.note("went_on", start_s)
 
     def read_newest(self) -> None:
-        """A commit may expire while its read waits. The checker judges each such answer."""
+        """On tight disks a commit may expire while its read waits. The checker judges that."""
+        expiry = (410,) if self.scenario.tight else ()
         deadline_s = time.monotonic() + PATIENCE_S
-        while not (read := self.insist(self._read_whole, done=(410,))).ok:
+        while not (read := self.insist(self._read_whole, done=expiry)).ok:
             if time.monotonic() > deadline_s:
                 raise StuckError(brief(read))
 

@@ -270,6 +270,7 @@ class Nemesis(Saboteur):
         self._kill(victims := [node for node in self.nodes if node.machine in machines])
         for node in victims:
             node.wipe()
+        self.load.insist(partial(self.client.read, iteration=self.load.newest), done=(410,))
         self.load.read_newest()
         self._start(victims, victims, "empty")
 
