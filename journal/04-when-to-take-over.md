@@ -70,3 +70,5 @@ second holder would have to be computing already, which doubles the arithmetic
 A slow disk or link has to be found out under work, so its first cycle costs more than the 15% aimed at.
 If *every* link is slow (100 Mbit/s), reports wait behind copies, and nodes are still declared late
 wrongly. That is not solved.
+
+[Journal 76](76-what-to-believe.md) has later rules and figures.
