@@ -50,3 +50,8 @@ an anchor, and a reader's replay ran from an older one. The head made 7 iteratio
 - A lease that waited for its commit never lapsed, so a replay outlived its reader. Readers now renew while they
   wait. Started on the stalled cluster's disks, the mended nodes reached their goal within 10 s; the old ones had
   not after 90.
+
+**Still slow.** With two of six nodes killed and the rest near the least disk that the operations guide allows,
+seed 4242 made no new commit for 80 s: the head's recovery and a reader's replay each crawled, one iteration
+at a time, between full disks. It ended by itself. Stopping readers' replays while the head recovers is the next
+thing to try.

@@ -28,19 +28,16 @@ impl Coordinator {
             counters: report.counters,
         });
         let heads = ledger.runs.iter().filter(|(_, run)| run.replay_to.is_none());
-        let simulations = heads.filter_map(|(id, run)| {
-            let track = tracks.get(id)?;
+        // A leader that has only just taken office has the plans, though no tracks yet.
+        let untracked = Track::default();
+        let simulations = heads.map(|(id, run)| {
+            let track = tracks.get(id).unwrap_or(&untracked);
             let holdup = track.due_since.map(|since| {
                 let (node, why) = holdup(ledger, run, track, &watch, now);
                 Holdup { node, why, waited_s: (now - since).as_secs_f64() }
             });
             let iterations_s = track.iterations_s.iter().copied().collect();
-            Some(Progress {
-                sim: run.sim,
-                iterations_s,
-                holdup,
-                blocks: blocks(ledger, run, track),
-            })
+            Progress { sim: run.sim, iterations_s, holdup, blocks: blocks(ledger, run, track) }
         });
         Status {
             leader: cx.me.get().map(|(node, _)| node),
