@@ -55,3 +55,11 @@ an anchor, and a reader's replay ran from an older one. The head made 7 iteratio
 seed 4242 made no new commit for 80 s: the head's recovery and a reader's replay each crawled, one iteration
 at a time, between full disks. It ended by itself. Stopping readers' replays while the head recovers is the next
 thing to try.
+
+## Two nodes on probation, and no third copy
+
+`test_full_disks_refuse_batches_and_keep_commits_readable` then failed once, on a loaded machine. After the space
+was freed, two of four nodes were on probation for their disks, and the other two did all the work. With two
+working, no anchor could get its third copy, so none expired, and in three seconds those two were full. The pairs
+swapped places like that for two minutes. The leader had always ended a probation if *two* copies needed the node.
+It now does so for the third as well.

@@ -1,6 +1,6 @@
 //! Decides which nodes are late. A wrong verdict costs some repeated work, and never a result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -156,7 +156,7 @@ impl Watch {
         for (_, presence) in verdicts.iter_mut().filter(|(member, _)| holds_up(member.id)) {
             *presence = Presence::Late(Cause::Slow).max(*presence);
         }
-        keep_two_machines(&mut verdicts);
+        keep_enough_machines(ledger, &mut verdicts);
         verdicts.retain(|(member, presence)| member.presence != *presence);
         let decide = |(member, presence): (&Member, Presence)| {
             tracing::info!(node = member.id.0, machine = member.machine, ?presence, "presence");
@@ -305,14 +305,15 @@ impl Watched {
 }
 
 /// A slow or half-reachable node is better than none, when two copies cannot be made without it.
-fn keep_two_machines(verdicts: &mut [(&Member, Presence)]) {
-    for cause in [Cause::Slow, Cause::Cut] {
+/// A slow one is also needed for a third: without that no anchor expires, and the disks fill.
+fn keep_enough_machines(ledger: &Ledger, verdicts: &mut [(&Member, Presence)]) {
+    let copies = if ledger.has_machines(4, Member::stays) { 3 } else { 2 };
+    for (cause, wanted) in [(Cause::Slow, copies), (Cause::Cut, 2)] {
         let up = verdicts
             .iter()
             .filter(|(member, presence)| *presence == Presence::Up && !member.draining);
-        let mut machines = up.map(|(member, _)| member.machine_id);
-        let first = machines.next();
-        if machines.any(|machine| Some(machine) != first) {
+        let mut seen = BTreeSet::new();
+        if up.filter(|(member, _)| seen.insert(member.machine_id)).nth(wanted - 1).is_some() {
             return;
         }
         let excused =

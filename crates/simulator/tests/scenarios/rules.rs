@@ -2,6 +2,7 @@
 
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::Fork;
+use stratus_protocol::ledger::{Cause, Presence};
 use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::model::{ENDLESS, POISON, with_last_value};
 use stratus_simulator::{HostId, Slowness};
@@ -240,5 +241,23 @@ fn rule_9_the_window_stays_shut_for_a_while_after_disks_were_full() {
         scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= resumed);
         assert!(scene.head().open.len() <= 1);
         scene.world.until("it widens", |it| it.ledger().head(sim).unwrap().1.open.len() > 1);
+    });
+}
+
+#[test]
+fn rule_9_disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let hosts = scene.world.hosts();
+        let full = |world: &stratus_simulator::World| {
+            let members = world.ledger().members.iter();
+            members.filter(|member| member.presence == Presence::Late(Cause::Disk)).count()
+        };
+        scene.start_running(2000);
+        hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, true));
+        scene.world.until("two are full", |world| full(world) == 2);
+        hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, false));
+        scene.world.until("they have room", |world| full(world) == 0);
+        assert!(scene.world.ledger().has_machines(3, |member| member.works()));
     });
 }
