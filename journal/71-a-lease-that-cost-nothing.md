@@ -35,7 +35,7 @@ went to another node, which had to connect to every holder of the window. A clie
 
 ## The other way round: a replay that starved the head
 
-The audit's `tight` scenario (seed 53602) then found a stall. Two of six disks were wiped, the head went back to
+The audit's `tight` scenario (seed 53602) then found a stall. Two of six nodes were killed, the head went back to
 an anchor, and a reader's replay ran from an older one. The head made 7 iterations in 140 s. No bit was wrong.
 
 - Each run had a budget as if it were alone. They now divide it.
