@@ -1,4 +1,4 @@
-"""Draws the pictures of docs/performance.md from the tables beside them."""
+"""Draws the pictures of docs/performance.md from the table beside them."""
 
 import csv
 from collections import defaultdict
@@ -9,20 +9,18 @@ from statistics import median
 from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
-from bench import job
-
 _FOLDER = Path(__file__).resolve().parents[1] / "docs" / "performance"
 _BASELINE = "550ae3b"
 
 
 def main() -> None:
-    runs = _table("runs.csv")
-    _cycles(runs, _table("floors.csv")).savefig(_FOLDER / "cycles.png", dpi=110)
+    runs = list(csv.DictReader((_FOLDER / "runs.csv").read_text().splitlines()))
+    _cycles(runs).savefig(_FOLDER / "cycles.png", dpi=110)
     longest = max(runs, key=lambda run: len(run["each_cycle_s"].split()))
     _long_run(longest).savefig(_FOLDER / "long-run.png", dpi=110)
 
 
-def _cycles(runs: list[dict], floors: list[dict]) -> Figure:
+def _cycles(runs: list[dict]) -> Figure:
     figure = Figure((8, 4.5), layout="constrained")
     axes = figure.subplots()
     ours = [run for run in runs if run["commit"] != _BASELINE]
@@ -30,28 +28,29 @@ def _cycles(runs: list[dict], floors: list[dict]) -> Figure:
     _series(axes, "its first version", "sC1", _calm(run for run in runs if run not in ours))
     mpi = [(run["nodes"], float(run["mpi_s"])) for run in ours if run["mpi_s"]]
     _series(axes, "MPI with durable writes, on the same 32 cores", "^C3", mpi)
-    floors_s = [
-        (row["nodes"], float(row["seconds"]) * job.ITERATIONS / int(row["iterations"]))
-        for row in floors
-    ]
+    floors_s = [(run["nodes"], float(run["floor_s"])) for run in ours if run["floor_s"]]
     _series(axes, "commit floor: two raw copies, no arithmetic", "_k", floors_s)
     counts = sorted({int(run["nodes"]) for run in runs})
-    axes.set(xscale="log", ylim=0, xlabel="nodes, all on one 32-core machine", ylabel="seconds")
+    axes.set(xscale="log", ylim=0, xlabel="nodes on one 32-core machine", ylabel="seconds")
     axes.set_xticks(counts, [f"{count:,}" for count in counts])
     axes.minorticks_off()
-    axes.set_title("A calm stand-in cycle: each run, and the line through the medians")
+    axes.set_title("A first calm stand-in cycle: each run, and the line through the medians")
     axes.grid(alpha=0.3)
-    axes.legend()
+    axes.legend(loc="upper right")
     return figure
 
 
 def _calm(runs: Iterable[dict]) -> list[tuple[str, float]]:
-    """Most scenarios with faults begin with a calm cycle, which counts too."""
+    """Each run's first cycle. Most scenarios with faults begin with a calm one."""
     return [
-        (run["nodes"], float(run["calm_cycle_s"] or run["cycle_s"]))
+        (run["nodes"], _first(run["calm_cycle_s"] or run["each_cycle_s"] or run["cycle_s"]))
         for run in runs
         if run["calm_cycle_s"] or run["scenario"] == "calm"
     ]
+
+
+def _first(cell: str) -> float:
+    return float(cell.split()[0])
 
 
 def _series(axes: Axes, label: str, style: str, points: list[tuple[str, float]]) -> None:
@@ -79,10 +78,6 @@ def _long_run(run: dict) -> Figure:
         axes.set_xticks([1, *range(5, len(values) + 1, 5)])
         axes.grid(alpha=0.3)
     return figure
-
-
-def _table(name: str) -> list[dict]:
-    return list(csv.DictReader((_FOLDER / name).read_text().splitlines()))
 
 
 if __name__ == "__main__":
