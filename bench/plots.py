@@ -36,7 +36,7 @@ def _cycles(runs: list[dict]) -> Figure:
     axes.minorticks_off()
     axes.set_title("A first calm stand-in cycle: each run, and the line through the medians")
     axes.grid(alpha=0.3)
-    axes.legend(loc="upper right")
+    axes.legend(loc="upper center")
     return figure
 
 
