@@ -136,3 +136,9 @@ After that fix, at commit 0b73fcb, 3,000 more from 200000 all passed.
   knew then left. The leader does not call a removed node, so such a node is now given new seeds.
 
 Seed 3162 no longer failed once other changes had shifted its schedule, so it does not prove its own fix.
+
+## Removed is not drained
+
+Seed 1798793058832666, one of 10,000 on 746a5f1, had an operator remove a silent node just as it began to drain. The
+node took "draining and gone" for "has left", and exited with status 0 while it still had a vote. The ledger now
+records that a node left by its own word. One that was removed joins again, and drains properly.

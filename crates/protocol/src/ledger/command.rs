@@ -79,7 +79,10 @@ impl Ledger {
                 member.uploads_from = member.uploads_from.max(serial);
             }
             Command::Drain(node) => self.member_mut(node)?.draining = true,
-            Command::Leave((node, _)) => self.set_presence(node, Presence::Gone),
+            Command::Leave((node, _)) => {
+                self.member_mut(node)?.has_left = true;
+                self.set_presence(node, Presence::Gone);
+            }
             Command::Remove(node) => self.remove(node)?,
             Command::Create { name, definition, plan } => {
                 return self.create(name, *definition, plan);

@@ -35,6 +35,8 @@ pub struct Member {
     pub presence: Presence,
     /// Whether it is handing over its work in order to leave.
     pub draining: bool,
+    /// Whether it is gone because it had handed everything over, and not by another's word.
+    pub(crate) has_left: bool,
     /// How often it has been found late.
     pub times_late: u32,
     /// How often it has been given up for dead.
@@ -242,6 +244,7 @@ impl Ledger {
             times_late: same.as_ref().map_or(0, |member| member.times_late),
             times_down: same.as_ref().map_or(0, |member| member.times_down),
             full_at: same.as_ref().and_then(|member| member.full_at),
+            has_left: false,
             attempt: join.attempt,
             since: self.index,
             uploads_from: 0,

@@ -22,7 +22,8 @@ pub(super) async fn leave(cx: &Cx) {
         let draining = |ledger: &Ledger| cx.me.get().filter(|&(me, _)| ledger.member(me).draining);
         let me = cx.until(draining).await;
         // With no one to take over, its data is better left where the next start will find it.
-        if !cx.ledger().has_machines(2, Member::stays) && !has_left(cx, me) {
+        let is_gone = cx.ledger().member(me.0).presence == Presence::Gone;
+        if !cx.ledger().has_machines(2, Member::stays) && !is_gone {
             return cx.rt.emit(Effect::Stop(Err(Quit::Stranded)));
         }
         if is_dispensable(&cx.ledger(), me) {
@@ -34,8 +35,7 @@ pub(super) async fn leave(cx: &Cx) {
 }
 
 pub(super) fn has_left(cx: &Cx, (me, _): Witness) -> bool {
-    let ledger = cx.ledger();
-    ledger.member(me).draining && ledger.member(me).presence == Presence::Gone
+    cx.ledger().member(me).has_left
 }
 
 fn is_dispensable(ledger: &Ledger, (me, _): Witness) -> bool {

@@ -261,3 +261,22 @@ fn rule_9_disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them
         assert!(scene.world.ledger().has_machines(3, |member| member.works()));
     });
 }
+
+#[test]
+fn rule_4_a_node_that_is_removed_while_it_drains_joins_again_and_hands_over() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        let (node, before) = (scene.member(host).id, scene.member(host).incarnation);
+        scene.world.set_paused(host, true);
+        scene.world.drain(host);
+        scene.world.until("it is silent", |it| !it.ledger().member(node).responds());
+        scene.world.call(Request::Drain { node }).unwrap();
+        scene.world.call(Request::Remove { node }).unwrap();
+        scene.world.set_paused(host, false);
+        scene.world.until("it has left in a new incarnation", |it| {
+            let member = it.ledger().member(node);
+            member.incarnation != before && member.presence == Presence::Gone
+        });
+    });
+}
