@@ -24,6 +24,10 @@ its checks of single iterations; its window through the first cycle was left unc
 the benchmark's own check began to read on its core. Against the undisturbed second cycle of the last
 row, seed 1's ratio is 1.24, and the other two would be about 1.25.
 
+On 746a5f1, on 16 other such machines, two runs took 24.8 s against 20.9 (**1.19**) and 29.4 s against 19.2
+(**1.53**). All 182 experiments had the right bits. A third run's result was not collected. We did not find what
+made the second slow; its experiments were slower too, with a median of 49 s against 28.
+
 ## Why it was slow
 
 The experiments' arithmetic was not the cost: the mean node's steps took 5.5 s of the 62.5, against
