@@ -23,7 +23,7 @@ fixes the data and the dice, but not the timing, so the record is the evidence.
 ## The promises, and how each was attacked
 
 Numbers in brackets are those of `docs/guarantees.md`, which the README and the design repeat.
-"Checks" are those of the final audit. None failed.
+"Checks" are those of the full audit of 746a5f1. None failed.
 
 | promise | attack, and what is required | checks |
 |---|---|---|
@@ -46,7 +46,24 @@ Numbers in brackets are those of `docs/guarantees.md`, which the README and the 
 The checker can fail: `doctorings.py` falsifies a sound record in 39 ways, at least one for each
 row, and `test_audit.py` requires the right complaint each time.
 
-## The final audit: 746a5f1
+## The last commit audited: 30b5d39
+
+One fix followed the full audit below: a removal is no longer taken for the end of a drain. Three
+shorter runs repeated the check on it, side by side on a busy 32-core Xeon VM, with new seeds.
+
+| arguments | seed | faults | requests | batches | commits | violations |
+|---|---|---|---|---|---|---|
+| `--duration-s 100` | 803852 | 18 | 12,208 | 1,935 | 2,339 | 0 |
+| `--duration-s 100 --scenario storm` | 989442 | 11 | 11,378 | 1,941 | 1,334 | 0 |
+| `--duration-s 100 --faults drain shrink_and_grow move replace_machine pause stutter lasting_pause` | 932565 | 19 | 10,882 | 1,803 | 2,323 | 0 |
+| in all | | 48 | 34,468 | 5,679 | 5,996 | 0 |
+
+Every promise was checked in at least one run. Nine drains were awaited, and all ended with status
+0. Four dead machines were removed and replaced. No fault removes a node *while* it drains, so these
+runs look for regressions and do not exercise the race itself, which is in
+[journal 22](22-simulating-the-protocol.md). `tight`, `large` and separate machines were not repeated.
+
+## The full audit: 746a5f1
 
 On a 32-core Xeon VM with other work on it, by `make audit ARGS="..."`, with new seeds.
 
@@ -73,7 +90,8 @@ The two violations are the empty block map, below.
 
 Eight one-core EPYC VMs and a client, with `--urls`. A power cut drops every write that was not
 flushed. The first two rows each had a `small` and a `storm` load at once, and the third a `storm`.
-**These runs precede 746a5f1**, which only ends a node's probation when a third copy needs it.
+**These runs precede 746a5f1**, which only ends a node's probation when a third copy needs it, and
+30b5d39.
 
 | commit | faults | requests | commits | violations |
 |---|---|---|---|---|
