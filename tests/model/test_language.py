@@ -3,6 +3,7 @@
 import math
 from collections import namedtuple
 from dataclasses import dataclass
+from types import SimpleNamespace
 
 import numba
 import numpy as np
@@ -264,6 +265,39 @@ def test_tables_helpers_and_constants_are_compiled_in():
         cell.t += total.t
 
     assert_same_as_python(model, (6,), (False,), rows=30)
+
+
+def test_objects_that_properties_make_afresh_keep_their_own_values():
+    def band(gain):
+        return property(lambda _: SimpleNamespace(gain=gain))
+
+    class Radar:
+        s, c, x, k, w = (band(10.0**n) for n in range(5))
+
+    model, radar = Model({"t": "f8"}), Radar()
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = radar.s.gain + radar.c.gain + radar.x.gain + radar.k.gain + radar.w.gain
+
+    assert stratus.reference(model, {"t": np.zeros(1)}, until=1).t.item() == 11111
+
+
+def test_a_helper_reads_any_field_of_a_dataclass_with_slots():
+    @dataclass(slots=True)
+    class Physics:
+        rate: float
+
+    def rate_of(physics):
+        return physics.rate
+
+    model, physics = Model({"t": "f8"}), Physics(0.5)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = rate_of(physics)
+
+    assert stratus.reference(model, {"t": np.zeros(1)}, until=1).t.item() == 0.5
 
 
 def many_functions(x):

@@ -324,6 +324,8 @@ def test_what_would_mislead_is_refused(function, saying):
         {"reach": 1.5},
         {"reach": (1, -1)},
         {"lifetime": 0},
+        {"attributes": {"units": "K"}},
+        {"attributes": {"temperature": {"units": "K"}}},
     ],
 )
 def test_a_wrong_declaration_is_refused_at_once(declaration):

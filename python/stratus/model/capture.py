@@ -78,6 +78,8 @@ class _Freezer:
     def __init__(self) -> None:
         self.functions: dict[FunctionType, Function] = {}
         self.namespaces: dict[_Place, Namespace] = {}
+        #: A property may make a new object at each use, and a dead object's `id` is reused.
+        self.kept_alive: list[Any] = []
 
     def freeze(self, value: Any, label: str, names: set[str]) -> Any:
         """`names` are those that the function which refers to `value` mentions."""
@@ -128,13 +130,19 @@ class _Freezer:
         place = _Place(id(value), frozenset(names))
         if place not in self.namespaces:
             frozen = self.namespaces[place] = Namespace(label, {})
-            # These can be handed to a helper, which may read any of their fields.
-            whole = isinstance(value, SimpleNamespace) or dataclasses.is_dataclass(value)
-            for name in sorted(names.union(getattr(value, "__dict__", ())) if whole else names):
+            self.kept_alive.append(value)
+            for name in sorted(names.union(_fields(value))):
                 if not name.startswith("__") and hasattr(value, name):
                     member = getattr(value, name)
                     frozen.attributes[name] = self.freeze(member, f"{label}.{name}", names)
         return self.namespaces[place]
+
+
+def _fields(value: Any) -> list[str]:
+    """Every field of a plain record. It can be handed to a helper, which may read any of them."""
+    if dataclasses.is_dataclass(value):
+        return [*getattr(value, "__dict__", ()), *(it.name for it in dataclasses.fields(value))]
+    return list(vars(value)) if isinstance(value, SimpleNamespace) else []
 
 
 def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:

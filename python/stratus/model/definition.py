@@ -67,7 +67,7 @@ class Model:
         self.neighbours = _reach("neighbours", neighbours)
         self.lifetime = lifetime
         self.parameters = SimpleNamespace(**dict(parameters or {}))
-        self.attributes = {name: dict(given) for name, given in (attributes or {}).items()}
+        self.attributes = _attributes(attributes or {}, self.state)
         self.trigger_function: Callable[..., Any] | None = None
         self.aggregate_function: Callable[..., Any] | None = None
         if not self.state:
@@ -171,6 +171,15 @@ def _folds(what: str, given: Mapping[str, Any], kind: Any, choices: str) -> dict
         if not isinstance(fold, kind):
             raise ModelError(f"{what} field {name!r} is {fold!r}. Use {choices}, as in Sum().")
     return dict(given)
+
+
+def _attributes(given: Mapping[str, Any], state: Mapping[str, str]) -> dict[str, dict[str, Any]]:
+    _check_names("attributes", given)
+    for name, own in given.items():
+        if name not in state or not isinstance(own, Mapping):
+            example = {next(iter(state), "t"): {"units": "K"}}
+            raise ModelError(f"attributes go by field of the state, as in {example}, not {name!r}.")
+    return {name: dict(own) for name, own in given.items()}
 
 
 def _reach(what: str, given: Any) -> int | tuple[int, ...]:
