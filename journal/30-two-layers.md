@@ -1,4 +1,4 @@
-# Plan in two layers, starting from the last plan
+# 30. Plan in two layers, starting from the last plan
 
 **Problem.** With equal volumes, the node under the storm does 6 to 37 times the mean arithmetic.
 Balancing that alone would give a few nodes nearly all the cells, and flushing is the larger cost.

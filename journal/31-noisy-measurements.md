@@ -1,4 +1,4 @@
-# Believe a measurement only where noise cannot explain it
+# 31. Believe a measurement only where noise cannot explain it
 
 **Problem.** The cost model is the storm's. Another model may cost ten times as much an
 observation, or more in one part of the grid than another. Blocks' processor times say so, but a

@@ -1,4 +1,4 @@
-# Check the promises from the clients' side, on real processes
+# 32. Check the promises from the clients' side, on real processes
 
 **Problem.** The simulator runs the real protocol, but not the real sockets, threads, files, HTTP or
 client. `tests/faults` covers those. It records every call that clients make while a nemesis breaks

@@ -1,4 +1,4 @@
-# The audit from outside
+# 60. The audit from outside
 
 The engine's own fault tests were written by people who knew how it works, so they share its blind
 spots. `tests/audit` was written from the documents and `--help` alone, without reading the engine,

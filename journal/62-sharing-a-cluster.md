@@ -1,4 +1,4 @@
-# Sharing a cluster
+# 62. Sharing a cluster
 
 The forecast should take at most 1.25 times its time alone while 40 users run small experiments. A
 node ran the steps of the highest priority first, and we supposed that this was enough. It was not.

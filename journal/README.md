@@ -1,0 +1,86 @@
+# The journal
+
+One entry for each key decision: the problem and how we knew, each option with its numbers, and the
+wrong guesses. An entry is true of the commit that it names; the [documents](../README.md#documents)
+are true of the present one. Numbers group the entries and are not dates. Start with 1, 2 and 3.
+
+## The protocol
+
+- [1](01-pull-by-name.md) Everything is pulled by name: seven reasons to move data, and one mechanism
+- [2](02-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
+- [3](03-async-without-io.md) A protocol with no I/O, written as async functions
+- [6](06-send-or-recompute.md) Send the second copy, or have its holder compute it again?
+- [8](08-gather-or-scatter.md) Copy the observations at a border, or send totals across it?
+- [11](11-the-cost-of-gathering.md) What gathering costs
+- [62](62-sharing-a-cluster.md) Sharing a cluster: running the forecast's steps first was not enough
+
+## Consensus
+
+- [15](15-disks-that-forget.md) A restarted voter counts only in a wide quorum
+- [17](17-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
+
+## Plans and slow nodes
+
+- [30](30-two-layers.md) Plan in two layers, starting from the last plan
+- [85](85-one-territory.md) Where shares are small, give each node one territory
+- [31](31-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
+- [4](04-when-to-take-over.md) When to take over, and when to wait
+- [76](76-what-to-believe.md) Most of what the leader saw on shared machines was noise
+
+## Disks and memory
+
+- [21](21-one-file-no-index.md) The store: one file, overwritten in place, with no index
+- [7](07-raw-or-differences.md) Raw blocks, or differences?
+- [20](20-predicting-cells.md) Predict each value from its own past
+- [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
+- [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [26](26-allocator.md) jemalloc, in one arena, without huge pages
+
+## Models and kernels
+
+- [13](13-a-compiler-process.md) Numba as a front end, in a process of its own
+- [10](10-the-host-folds.md) The module computes; the host folds
+- [14](14-the-plain-loop.md) A plain loop fills a box
+- [12](12-failing-the-same-way.md) A model fails in every layout, or in none
+- [80](80-where-a-step-goes.md) Where a step's time goes
+
+## Clients
+
+- [41](41-hedging-client.md) The client asks a second node when the first is late
+- [35](35-a-process-for-each-table.md) Each table is decoded in a process of its own
+- [82](82-small-batches.md) Small batches: the nodes were starting processes
+- [36](36-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
+- [37](37-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
+- [48](48-radar-files.md) Radar files: one adapter, judged by Py-ART
+
+## Many nodes, and separate machines
+
+- [25](25-link.md) The link frames its own calls, inside rustls
+- [27](27-a-thousand-nodes.md) What a thousand nodes on one machine pay for
+- [70](70-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
+- [47](47-first-separate-machines.md) What separate machines showed that one box had hidden
+- [75](75-full-size.md) The first cycle at full size ran every machine out of memory
+
+## Testing
+
+- [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
+- [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
+- [32](32-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
+- [5](05-power-cuts.md) Power cuts on separate machines
+- [38](38-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
+- [60](60-audit.md) The audit from outside: each promise, its attack and its record
+
+## Measuring
+
+- [45](45-checking-at-any-size.md) A workload made in pieces, and a check that fits any size
+- [46](46-baseline.md) The baseline
+- [86](86-what-the-figures-hid.md) Three figures of balance that misled us
+
+## Installing, starting and reading it
+
+- [40](40-one-wheel.md) One wheel, with a Rust program and a Python command
+- [42](42-local-cluster.md) A local cluster: no orphans, and ports that stay put
+- [43](43-what-the-launchers-found.md) Real Slurm and real Ray found two ways to stall the coordinator
+- [61](61-a-first-attempt.md) A first attempt, from the documents alone
+- [90](90-walking-the-house.md) A walk through the whole tree
+- [91](91-the-first-five-minutes.md) The first five minutes
