@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 
 import stratus
-from stratus.client.transport import Request
+from stratus.client.lease import Lease
 from stratus.synthetic import FIELDS
 
 _SIDE = 64
@@ -69,20 +69,14 @@ def _read(pipe: Connection, sim: stratus.Simulation, count: int) -> None:
 
 def _read_window(sim: stratus.Simulation) -> None:
     """The requests of `sim.read()[field][...]`, without xarray, which would take the nodes' CPU."""
-    transport, path = sim._transport, f"/v1/simulations/~{sim.id}/iterations"
     sides = [sim.shape[0], *(min(_SIDE, cells) for cells in sim.shape[1:])]
     low = [random.randint(0, cells - side) for cells, side in zip(sim.shape, sides, strict=True)]
-    high = [start + side for start, side in zip(low, sides, strict=True)]
-    query = f"low={_commas(low)}&high={_commas(high)}&field={random.choice(FIELDS)}"
-    size_bytes = 4 * math.prod(sides)
+    box = tuple(slice(start, start + side) for start, side in zip(low, sides, strict=True))
+    size_bytes, start = 4 * math.prod(sides), time.monotonic()
 
-    transport.timeout_s = _TIMEOUT_S
-    iteration = transport.json("POST", f"{path}/newest/pin")["iteration"]
-    cells = f"{path}/{iteration}/cells?{query}"
-    _, body = transport.send(Request("GET", cells, kind="cells", answer_bytes=size_bytes))
+    lease = Lease(sim._transport, sim._path, "newest")
+    body = lease.cells(random.choice(FIELDS), box, size_bytes)
     if len(body) != size_bytes:
-        raise ValueError(f"{cells} gave {len(body)} bytes, not {size_bytes}")
-
-
-def _commas(numbers: Sequence[int]) -> str:
-    return ",".join(map(str, numbers))
+        raise ValueError(f"{box} gave {len(body)} bytes, not {size_bytes}")
+    if time.monotonic() - start > _TIMEOUT_S:
+        raise TimeoutError(f"a read took over {_TIMEOUT_S} s")

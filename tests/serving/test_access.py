@@ -24,6 +24,7 @@ ROUTES = {
     ("GET", SIM + "/pieces"): ("read", None),
     ("GET", SIM + "/wait"): ("read", None),
     ("POST", SIM + "/iterations/{k}/pin"): ("read", None),
+    ("POST", SIM + "/release"): ("read", lambda: {"readers": [1]}),
     ("GET", SIM + "/iterations/{k}/cells"): ("read", None),
     ("GET", SIM + "/iterations/{k}/state.zarr/{*key}"): ("read", None),
     ("PUT", SIM): ("write", definition),

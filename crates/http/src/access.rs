@@ -80,7 +80,8 @@ pub(crate) async fn guard(
     request.extensions_mut().insert(caller);
     let response = next.run(request).await;
     let (path, status) = (uri.path(), response.status().as_u16());
-    let is_bulk = ["/batches/", "/pieces/", "/iterations/"].iter().any(|part| path.contains(part));
+    let is_bulk = ["/batches/", "/pieces/", "/iterations/"].iter().any(|part| path.contains(part))
+        || method == Method::POST && path.ends_with("/release");
     if method == Method::GET || is_bulk {
         tracing::debug!(token, %method, path, status, "request");
     } else {

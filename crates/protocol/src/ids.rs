@@ -44,6 +44,10 @@ id! {
     DiskId
 }
 id! {
+    /// One holder of a lease, by a random number of its own choosing.
+    Reader
+}
+id! {
     /// One leader's time in office.
     Term
 }

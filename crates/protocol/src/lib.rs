@@ -45,7 +45,8 @@ pub use event::{
     Quit, Record, Ticket, Time,
 };
 pub use ids::{
-    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, RunId, SimId, StateId, Term,
+    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId, StateId,
+    Term,
 };
 pub use ledger::{Ledger, Log};
 pub use node::Node;

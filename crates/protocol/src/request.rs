@@ -1,12 +1,14 @@
 //! What clients can ask of any node. Every request is safe to repeat.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
 use crate::ledger::{Ack, Definition, Fork, Token};
-use crate::{Iteration, SimId, Status};
+use crate::{Iteration, Reader, SimId, Status};
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
 #[derive(Clone, Debug)]
@@ -28,10 +30,12 @@ pub enum Request {
     /// with the newest commit that this node knows.
     Wait { sim: SimId, iteration: Iteration },
     /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
-    Pin { sim: SimId, iteration: Option<Iteration> },
+    Pin { sim: SimId, iteration: Option<Iteration>, reader: Option<Reader> },
+    /// Give up the leases that these readers took.
+    Release { sim: SimId, readers: BTreeSet<Reader> },
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
-    /// waits for as long as it takes to recompute the commit.
-    Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+    /// waits for as long as it takes to recompute the commit; or with `if_stored` does neither.
+    Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.

@@ -2,7 +2,7 @@
 
 use stratus_grid::{Cells, Region};
 use stratus_protocol::ledger::{Ack, Definition, Fork, Simulation};
-use stratus_protocol::{Error, Iteration, Request, Response, SimId};
+use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
 use crate::check::Promise;
 use crate::{World, model};
@@ -41,7 +41,7 @@ impl World {
     /// Reads a whole commit, which the checkers compare with the reference.
     pub fn read(&mut self, sim: SimId, iteration: Iteration) -> Result<(), Error> {
         let region = self.ledger().simulation(sim)?.definition.grid.whole();
-        self.call(Request::Read { sim, iteration, region, field: None }).map(drop)
+        self.call(Request::Read { sim, iteration, region, field: None, if_stored: false }).map(drop)
     }
 
     pub(crate) fn finish_loading(&mut self, sim: SimId) {
@@ -120,7 +120,10 @@ impl World {
             }
             44..46 => Request::Cancel { sim: id },
             46..50 => Request::Wait { sim: id, iteration: sim.until },
-            50..58 => Request::Pin { sim: id, iteration: self.rng.bool().then_some(iteration) },
+            50..58 => {
+                let reader = (iteration % 2 == 1).then_some(Reader(iteration % 8));
+                Request::Pin { sim: id, iteration: self.rng.bool().then_some(iteration), reader }
+            }
             58..61 => Request::Tag { sim: id, tag: self.new_name("tag"), iteration },
             61..64 => Request::Untag {
                 sim: id,
@@ -128,7 +131,8 @@ impl World {
             },
             64..67 if has_room => self.random_fork(&sim, iteration),
             67..73 if is_spent || self.one_in(12) => Request::Delete { sim: id },
-            73..77 => Request::Sync,
+            73..75 => Request::Sync,
+            75..77 => Request::Release { sim: id, readers: [1, 3, newest % 8].map(Reader).into() },
             77..79 => Request::Status,
             _ => self.random_read(&sim, iteration),
         }
@@ -180,6 +184,12 @@ impl World {
         let high = [0, 1, 2]
             .map(|axis| shape[axis] - self.rng.u32(..shape[axis] - low[axis]) * self.rng.u32(..2));
         let field = self.rng.bool().then(|| self.rng.usize(..sim.definition.model.state.0.len()));
-        Request::Read { sim: sim.id, iteration, region: Region { low, high }, field }
+        Request::Read {
+            sim: sim.id,
+            iteration,
+            region: Region { low, high },
+            field,
+            if_stored: false,
+        }
     }
 }

@@ -16,6 +16,7 @@ from stratus.client import batches
 from stratus.client.definition import cell_dtype, compiled
 from stratus.client.history import Ack, History
 from stratus.client.initial import Initial
+from stratus.client.lease import Lease
 from stratus.client.overlap import overlapped
 from stratus.client.transport import PATIENCE, Request, Transport, segment
 from stratus.client.waiting import Wait, committed
@@ -281,17 +282,21 @@ class Simulation:
             self.wait(0, timeout_s=self._transport.timeout_s * PATIENCE)
 
     def _pin(self, iteration: int | str | None) -> tuple[str, dict[str, Any]]:
-        if iteration is not None and not isinstance(iteration, str):
-            iteration = _whole(iteration)
-        which = "newest" if iteration is None else segment(str(iteration))
-        node, body = self._transport.send(Request("POST", f"{self._path}/iterations/{which}/pin"))
+        path = f"{self._path}/iterations/{_which(iteration)}/pin"
+        node, body = self._transport.send(Request("POST", path))
         return node, json.loads(body)
 
     def _state(self, iteration: int | str | None) -> "State":
         from stratus.client.state import State
 
-        _, pin = self._pin(iteration)
-        return State(self._transport, self._description, pin["iteration"], pin["digest"])
+        return State(self._description, Lease(self._transport, self._path, _which(iteration)))
+
+
+def _which(iteration: int | str | None) -> str:
+    """A commit as a segment of a path."""
+    if iteration is None:
+        return "newest"
+    return segment(iteration if isinstance(iteration, str) else str(_whole(iteration)))
 
 
 def _whole(iteration: Any) -> int:

@@ -19,8 +19,8 @@ import xarray as xr
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
+from stratus.client.lease import Lease
 from stratus.client.overlap import overlapped
-from stratus.client.transport import Request, Transport
 from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES
 from stratus.progress import bar
@@ -35,10 +35,8 @@ Box = tuple[slice, ...]
 class State:
     """An iteration of a simulation, and the way to its cells."""
 
-    transport: Transport
     description: dict[str, Any]
-    iteration: int
-    digest: str
+    lease: Lease
 
     def dataset(self) -> xr.Dataset:
         """Its fields, which are read only when and where they are used."""
@@ -49,7 +47,7 @@ class State:
         if obstacle := export_obstacle(path):
             raise (ConflictError if path.exists() else InvalidError)(obstacle)
         if path.exists() and not overwrite:
-            if _exported_digest(path) == self.digest:
+            if _exported_digest(path) == self.lease.digest:
                 return
             raise ConflictError(f"{path} holds another commit. Choose another path, or overwrite.")
         draft = path.with_name(f"{path.name}.partial")
@@ -64,14 +62,7 @@ class State:
     def window(self, field: str, dtype: np.dtype, box: Box) -> np.ndarray:
         """One field's values in a box that is small enough for one request."""
         extent = [side.stop - side.start for side in box]
-        path = (
-            f"/v1/simulations/~{self.description['id']}/iterations/{self.iteration}/cells"
-            f"?low={','.join(str(side.start) for side in box)}"
-            f"&high={','.join(str(side.stop) for side in box)}&field={field}"
-        )
-        size_bytes = math.prod(extent) * dtype.itemsize
-        request = Request("GET", path, kind="cells", answer_bytes=size_bytes, patient=True)
-        _, body = self.transport.send(request)
+        body = self.lease.cells(field, box, math.prod(extent) * dtype.itemsize)
         return np.frombuffer(body, dtype).reshape(extent)
 
     def _write(self, path: Path, progress: bool | None) -> None:
@@ -151,8 +142,8 @@ class _Backend(BackendEntrypoint):
             )
         attributes = metadata.get("attributes", {}) | {
             "stratus_simulation": state.description["name"],
-            "stratus_iteration": state.iteration,
-            "stratus_digest": state.digest,
+            "stratus_iteration": state.lease.iteration,
+            "stratus_digest": state.lease.digest,
         }
         return xr.Dataset(fields, as_coordinates(metadata.get("coordinates", {})), attributes)
 

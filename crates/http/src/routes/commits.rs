@@ -1,5 +1,6 @@
 //! What comes out: committed iterations, pinned, tagged, and read as Zarr or as plain windows.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use axum::extract::State;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
 use stratus_grid::{Cell, Digest, Region};
-use stratus_protocol::{Iteration, Request, Response, SimId};
+use stratus_protocol::{Iteration, Reader, Request, Response, SimId};
 use tokio::time::sleep;
 
 use super::{Answer, brief, done};
@@ -24,6 +25,7 @@ use crate::zarr::{Chunk, Store};
 pub(crate) const MOST_WINDOW_BYTES: usize = 256 << 20;
 /// Zarr readers do not retry, so they wait for room rather than being turned away.
 pub(crate) const READERS_PATIENCE: Duration = Duration::from_secs(120);
+const MOST_READERS: usize = 1024;
 const NEWEST: &str = "newest";
 
 #[derive(Deserialize)]
@@ -34,10 +36,24 @@ pub(super) struct Tagging {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub(super) struct Pinning {
+    reader: Option<Reader>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Releasing {
+    readers: BTreeSet<Reader>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Window {
     low: Option<String>,
     high: Option<String>,
     field: Option<String>,
+    #[serde(default)]
+    if_stored: bool,
 }
 
 pub(super) async fn tag(
@@ -67,6 +83,7 @@ pub(super) async fn pin(
     Extension(caller): Extension<Caller>,
     Readable(Subject { id, .. }): Readable,
     Path((_, which)): Path<(String, String)>,
+    Query(Pinning { reader }): Query<Pinning>,
 ) -> Answer {
     let wanted = match which.parse() {
         Ok(number) => Some(number),
@@ -80,7 +97,7 @@ pub(super) async fn pin(
             Some(tagged.await?)
         }
     };
-    let iteration = lease(&server, id, wanted).await?;
+    let iteration = lease(&server, id, wanted, reader).await?;
     brief(json!({
         "iteration": iteration,
         "digest": digest(&server, &caller, id, iteration).await?.to_string(),
@@ -88,8 +105,24 @@ pub(super) async fn pin(
     }))
 }
 
-pub(super) async fn lease(server: &Shared, sim: SimId, iteration: Option<u64>) -> Result<u64> {
-    match server.cluster.ask(Request::Pin { sim, iteration }).await? {
+pub(super) async fn release(
+    State(server): State<Shared>,
+    Readable(sim): Readable,
+    Given(Releasing { readers }): Given<Releasing>,
+) -> Answer {
+    if readers.len() > MOST_READERS {
+        return Err(Kind::TooLarge.says(format!("name {MOST_READERS} readers at most")));
+    }
+    done(&server, Request::Release { sim: sim.id, readers }).await
+}
+
+pub(super) async fn lease(
+    server: &Shared,
+    sim: SimId,
+    iteration: Option<u64>,
+    reader: Option<Reader>,
+) -> Result<u64> {
+    match server.cluster.ask(Request::Pin { sim, iteration, reader }).await? {
         Response::Iteration(iteration) => Ok(iteration),
         _ => unreachable!("a pin gives an iteration"),
     }
@@ -138,7 +171,9 @@ async fn read_chunk(
 ) -> Result<Bytes> {
     digest(server, caller, sim.id, iteration).await?;
     let share = server.answers.reserve(store.chunk_bytes(&chunk)).await?;
-    let values = read(server, sim.id, iteration, chunk.region, Some(chunk.field)).await?;
+    let (region, field) = (chunk.region, Some(chunk.field));
+    let request = Request::Read { sim: sim.id, iteration, region, field, if_stored: false };
+    let values = read(server, request).await?;
     Ok(share.attach(store.pad(&chunk, values)))
 }
 
@@ -158,7 +193,9 @@ pub(super) async fn cells(
     }
     digest(&server, &caller, sim.id, iteration).await?;
     let share = server.answers.reserve(bytes).await?;
-    Ok(binary(share.attach(read(&server, sim.id, iteration, region, field).await?)))
+    let if_stored = window.if_stored;
+    let request = Request::Read { sim: sim.id, iteration, region, field, if_stored };
+    Ok(binary(share.attach(read(&server, request).await?)))
 }
 
 /// The digest of a commit that can be read, or else why it cannot.
@@ -172,16 +209,10 @@ async fn digest(server: &Shared, caller: &Caller, id: SimId, iteration: u64) -> 
 }
 
 /// Reads a commit that was known to exist, so one that is not found has been deleted.
-async fn read(
-    server: &Shared,
-    sim: SimId,
-    iteration: Iteration,
-    region: Region,
-    field: Option<usize>,
-) -> Result<Bytes> {
+async fn read(server: &Shared, request: Request) -> Result<Bytes> {
     let started = Instant::now();
     loop {
-        match server.cluster.ask(Request::Read { sim, iteration, region, field }).await {
+        match server.cluster.ask(request.clone()).await {
             Ok(Response::Cells(cells)) => return Ok(cells),
             Ok(_) => unreachable!("a read gives cells"),
             Err(error) if error.kind == Kind::Busy && started.elapsed() < READERS_PATIENCE => {

@@ -74,7 +74,7 @@ pub(super) async fn fork(
     let iteration = match existing {
         // A repeat must mean the same commit, though the parent may have a newer one by now.
         Some((_, base)) => iteration.unwrap_or(base),
-        None => commits::lease(&server, parent.id, iteration).await?,
+        None => commits::lease(&server, parent.id, iteration, None).await?,
     };
     let fork = Fork { parent: parent.id, iteration, name, without, definition };
     make(&server, Request::Fork(fork)).await

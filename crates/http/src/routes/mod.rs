@@ -64,6 +64,7 @@ fn reading() -> Router<Shared> {
         .route("/v1/simulations/{sim}", get(simulations::describe))
         .route("/v1/simulations/{sim}/history", get(simulations::history))
         .route("/v1/simulations/{sim}/iterations/{k}/pin", post(commits::pin))
+        .route("/v1/simulations/{sim}/release", post(commits::release))
         .route("/v1/simulations/{sim}/pieces", get(inputs::pieces))
         .route("/v1/simulations/{sim}/wait", get(simulations::wait))
 }

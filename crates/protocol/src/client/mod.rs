@@ -25,8 +25,8 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
     let command = match request {
         Request::Load { sim, piece, cells } => return load::load(cx, sim, piece, cells).await,
         Request::Observe { sim, id, rows } => return ingest::observe(cx, sim, id, rows).await,
-        Request::Read { sim, iteration, region, field } => {
-            return read::read(cx, sim, iteration, region, field).await;
+        Request::Read { sim, iteration, region, field, if_stored } => {
+            return read::read(cx, sim, iteration, region, field, if_stored).await;
         }
         Request::Wait { sim, iteration } => return wait(cx, sim, iteration).await,
         Request::Fork(request) => return fork(cx, request).await,
@@ -45,7 +45,8 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
         Request::Sync => Command::Sync,
         Request::Run { sim, until } => Command::Run { sim, until },
         Request::Cancel { sim } => Command::Cancel(sim),
-        Request::Pin { sim, iteration } => Command::Pin { sim, iteration },
+        Request::Pin { sim, iteration, reader } => Command::Pin { sim, iteration, reader },
+        Request::Release { sim, readers } => Command::Release(sim, readers),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
         Request::Drain { node } => Command::Drain(node),

@@ -39,6 +39,7 @@ pub(super) async fn read(
     iteration: Iteration,
     region: Region,
     field: Option<usize>,
+    if_stored: bool,
 ) -> Outcome {
     let definition = look(cx, |ledger| Ok(ledger.simulation(sim)?.definition.clone())).await?;
     let schema = &definition.model.state;
@@ -49,7 +50,10 @@ pub(super) async fn read(
     };
     let _room = cx.intake.admit(cx, region.volume() * cell_bytes)?;
     let parts = loop {
-        let (state, plan) = await_stored(cx, sim, iteration, region).await?;
+        let (state, plan) = match if_stored {
+            true => stored(&cx.ledger(), sim, iteration, region).ok_or_else(not_stored)?,
+            false => await_stored(cx, sim, iteration, region).await?,
+        };
         let mut gather = Gather::new(cx, &definition, (state, &plan), Purpose::Read(field));
         let blocks = gather.add(&[region], None);
         let lost = cx.when(|ledger| {
@@ -79,7 +83,7 @@ async fn await_stored(
     iteration: Iteration,
     region: Region,
 ) -> Result<(StateId, Arc<Plan>), Error> {
-    let pin = Command::Pin { sim, iteration: Some(iteration) };
+    let pin = Command::Pin { sim, iteration: Some(iteration), reader: None };
     loop {
         if let Some(found) = stored(&cx.ledger(), sim, iteration, region) {
             // A read that can be served does not wait for the log, which may be out of reach.
@@ -144,6 +148,10 @@ async fn while_progressing(
             None => {}
         }
     }
+}
+
+fn not_stored() -> Error {
+    Error::Conflict("this commit has to be recomputed; ask again without `if_stored`".into())
 }
 
 fn unreachable() -> Error {

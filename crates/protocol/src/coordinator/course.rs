@@ -40,7 +40,8 @@ impl Course {
         let since = |&state| (state, self.unreadable.get(&state).copied().unwrap_or(now));
         self.unreadable = unreadable.map(since).collect();
         self.leases.retain(|(sim, k), (renewal, _)| {
-            ledger.simulations.get(sim).and_then(|sim| sim.pins.get(k)) == Some(renewal)
+            let lease = ledger.simulations.get(sim).and_then(|sim| sim.pins.get(k));
+            lease.is_some_and(|lease| lease.renewed == *renewal)
         });
         let mut decisions = Vec::new();
         for sim in ledger.simulations.values().filter(|sim| sim.committed.is_some()) {
@@ -70,7 +71,7 @@ impl Course {
             !ledger.checkpoints.contains_key(&sim.state(k)) && ledger.check_kept(sim, k).is_ok()
         };
         let (waiting, mut held): (Vec<_>, Vec<_>) =
-            sim.pins.iter().map(|(&k, &renewal)| (renewal, k)).partition(waits);
+            sim.pins.iter().map(|(&k, lease)| (lease.renewed, k)).partition(waits);
         let first_spared = first_spared(ledger, sim);
         for lease @ (_, k) in waiting.into_iter().filter(|(_, k)| !sim.forking.contains(k)) {
             let is_over = has_lapsed(&lease) || k < first_spared;
@@ -110,7 +111,8 @@ impl Course {
         // Where there is no room for both, the head goes before readers; but not before those who
         // keep an old anchor, since serving them frees it.
         let is_head_first = head_done < ledger.goal(head) && ledger.is_cramped();
-        let served = sim.pins.keys().copied().filter(|&k| !is_head_first || k < sim.oldest_due());
+        let awaited = sim.pins.keys().copied().filter(|&k| self.is_awaited(sim, k));
+        let served = awaited.filter(|&k| !is_head_first || k < sim.oldest_due());
         let computable = |k: Iteration| sim.halt.as_ref().is_none_or(|halt| k < halt.iteration);
         let wanted = sim.lasting().chain(served);
         let lost =
@@ -129,6 +131,14 @@ impl Course {
                 replay_to: Some(iteration),
             })),
         }
+    }
+
+    /// Whether anybody has asked for a leased commit since it went out of reach. Leases are not
+    /// repaired, so two lost disks take blocks of many that nobody will read again.
+    fn is_awaited(&self, sim: &Simulation, iteration: Iteration) -> bool {
+        let renewal = self.leases.get(&(sim.id, iteration));
+        let loss = self.unreadable.get(&sim.state(iteration));
+        renewal.zip(loss).is_none_or(|(&(_, renewed), &lost)| renewed + PATIENCE >= lost)
     }
 
     fn is_lost(&self, ledger: &Ledger, sim: &Simulation, iteration: Iteration, now: Time) -> bool {

@@ -1,6 +1,8 @@
 //! What any node may propose. A command can be delayed or logged twice, so each is checked when
 //! it is applied, and a repeat changes nothing.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
 use stratus_planner::{NodeId, Plan};
@@ -8,7 +10,7 @@ use stratus_planner::{NodeId, Plan};
 use super::{
     Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
 };
-use crate::{Error, Iteration, Response, SimId};
+use crate::{Error, Iteration, Reader, Response, SimId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -45,7 +47,9 @@ pub(crate) enum Command {
     Pin {
         sim: SimId,
         iteration: Option<Iteration>,
+        reader: Option<Reader>,
     },
+    Release(SimId, BTreeSet<Reader>),
     Tag {
         sim: SimId,
         tag: String,
@@ -95,7 +99,8 @@ impl Ledger {
                 let sim = self.simulation_mut(sim)?;
                 sim.until = sim.opened;
             }
-            Command::Pin { sim, iteration } => return self.pin(sim, iteration),
+            Command::Pin { sim, iteration, reader } => return self.pin(sim, iteration, reader),
+            Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
             Command::Untag { sim, tag } => drop(self.simulation_mut(sim)?.tags.remove(&tag)),
             Command::Fork(fork) => return self.fork(*fork),

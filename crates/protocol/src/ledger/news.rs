@@ -30,7 +30,8 @@ impl Ledger {
             }
             _ => false,
         };
-        let command_is_routine = |it: &Command| matches!(it, Command::Sync | Command::Pin { .. });
+        let command_is_routine =
+            |it: &Command| matches!(it, Command::Sync | Command::Pin { .. } | Command::Release(..));
         match entry.decisions.iter().all(decision_is_routine)
             && entry.commands.iter().all(command_is_routine)
         {

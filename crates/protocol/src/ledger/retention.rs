@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
-use crate::{Error, Iteration, ParcelId, Response, SimId, StateId};
+use crate::{Error, Iteration, ParcelId, Reader, Response, SimId, StateId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
 pub const ANCHOR_INTERVAL: Iteration = 50;
@@ -128,7 +128,12 @@ impl Ledger {
         )))
     }
 
-    pub(super) fn pin(&mut self, id: SimId, iteration: Option<Iteration>) -> Outcome {
+    pub(super) fn pin(
+        &mut self,
+        id: SimId,
+        iteration: Option<Iteration>,
+        reader: Option<Reader>,
+    ) -> Outcome {
         let (sim, index) = (self.simulation(id)?, self.index);
         let iteration = iteration.or(sim.committed).unwrap_or(0);
         self.check_kept(sim, iteration)?;
@@ -141,7 +146,7 @@ impl Ledger {
         if is_new && iteration < sim.oldest_due() && (is_overstaying || self.is_cramped()) {
             return Err(sim.expired(iteration));
         }
-        self.simulation_mut(id)?.pins.insert(iteration, index);
+        self.simulation_mut(id)?.pins.entry(iteration).or_default().renew(reader, index);
         Ok(Response::Iteration(iteration))
     }
 

@@ -8,8 +8,8 @@ use stratus_grid::{Digest, Grid, Region, RowFormat};
 use stratus_kernel::Model;
 use stratus_planner::{Capacity, Plan, Problem};
 
-use super::{Ack, Checkpoint, Ledger, Outcome, Portion, Witness};
-use crate::{Error, Index, Iteration, Response, SimId, StateId};
+use super::{Ack, Checkpoint, Lease, Ledger, Outcome, Portion, Witness};
+use crate::{Error, Iteration, Response, SimId, StateId};
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -88,8 +88,8 @@ pub struct Simulation {
     pub anchors: BTreeSet<Iteration>,
     /// Commits that are kept by name.
     pub tags: BTreeMap<String, Iteration>,
-    /// Commits that readers have leased, with the entry that last renewed each lease.
-    pub pins: BTreeMap<Iteration, Index>,
+    /// Commits that readers have leased.
+    pub pins: BTreeMap<Iteration, Lease>,
     /// Those of the leased commits that somebody wants to fork.
     pub(crate) forking: BTreeSet<Iteration>,
     /// The kept batches, by their first iteration.
@@ -312,7 +312,7 @@ impl Ledger {
         self.check_fork(parent, &fork)?;
         // A fork cannot recompute its first commit, so that has all its copies before it begins.
         if !self.has_copies(base, self.copies_wanted()) {
-            self.pin(fork.parent, Some(from))?;
+            self.pin(fork.parent, Some(from), None)?;
             self.simulation_mut(fork.parent)?.forking.insert(from);
             return Err(Error::Unavailable("the commit is being copied; try again".into()));
         }

@@ -21,12 +21,13 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         Request::Read { sim, iteration, .. } | Request::Tag { sim, iteration, .. } => {
             (Some(sim), Some(iteration))
         }
-        Request::Pin { sim, iteration } => (Some(sim), iteration),
+        Request::Pin { sim, iteration, .. } => (Some(sim), iteration),
         Request::Fork(ref fork) => (Some(fork.parent), Some(fork.iteration)),
         Request::Load { sim, .. }
         | Request::Observe { sim, .. }
         | Request::Run { sim, .. }
         | Request::Cancel { sim }
+        | Request::Release { sim, .. }
         | Request::Wait { sim, .. }
         | Request::Untag { sim, .. }
         | Request::Delete { sim } => (Some(sim), None),
@@ -68,6 +69,9 @@ impl World {
         let response = match result {
             Ok(response) => response,
             Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,
+            Err(Error::Conflict(_)) if matches!(request, Request::Read { if_stored: true, .. }) => {
+                return;
+            }
             Err(error) => {
                 let is_due = self.is_due(error, now, iteration, then)
                     || matches!(error, Error::NotFound(_)) && self.made_a_deleted_fork(request);
@@ -144,7 +148,7 @@ impl World {
 
     /// `None` if the iteration has not been committed.
     fn expected_read(&self, request: &Request) -> Option<Vec<u8>> {
-        let &Request::Read { sim, iteration, region, field } = request else { return None };
+        let &Request::Read { sim, iteration, region, field, .. } = request else { return None };
         let Simulation { base, definition, .. } = &self.oracle.origins[&sim];
         let state = stratus_protocol::StateId { sim, iteration };
         let whole =

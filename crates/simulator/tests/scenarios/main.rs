@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod leases;
 mod rules;
 mod scene;
 mod sharing;

@@ -1,0 +1,73 @@
+//! A lease costs disk and, once lost, computing. It should cost neither when nobody is reading.
+
+use crate::scene::{SECOND, Scene, each_seed};
+use stratus_protocol::{Error, Iteration, Reader, Request};
+
+fn pin(scene: &mut Scene, reader: Option<u64>) {
+    let (sim, reader) = (scene.sim, reader.map(Reader));
+    scene.world.call(Request::Pin { sim, iteration: None, reader }).unwrap();
+}
+
+fn release(scene: &mut Scene, reader: u64) -> Vec<Iteration> {
+    let readers = [Reader(reader)].into();
+    scene.world.call(Request::Release { sim: scene.sim, readers }).unwrap();
+    scene.simulation().pins.keys().copied().collect()
+}
+
+fn read_if_stored(scene: &mut Scene, iteration: Iteration) -> Result<(), Error> {
+    let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+    let read = Request::Read { sim, iteration, region, field: None, if_stored: true };
+    scene.world.call(read).map(drop)
+}
+
+#[test]
+fn a_lease_ends_with_its_last_reader_unless_one_gave_no_name() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        for (iteration, readers) in [(1, [Some(7), Some(8)]), (2, [None, Some(7)])] {
+            scene.world.run(scene.sim, iteration).unwrap();
+            readers.into_iter().for_each(|reader| pin(&mut scene, reader));
+        }
+        scene.world.run(scene.sim, 3).unwrap();
+        assert_eq!(release(&mut scene, 7), [1, 2]);
+        assert_eq!(release(&mut scene, 7), [1, 2]);
+        read_if_stored(&mut scene, 1).unwrap();
+        assert_eq!(release(&mut scene, 8), [2]);
+    });
+}
+
+#[test]
+fn a_read_that_arrives_after_its_release_starts_no_replay() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.run(scene.sim, 4).unwrap();
+        pin(&mut scene, Some(7));
+        scene.world.run(scene.sim, 5).unwrap();
+        release(&mut scene, 7);
+        scene.world.pass(SECOND);
+        assert!(matches!(read_if_stored(&mut scene, 4), Err(Error::Conflict(_))));
+        assert!(scene.simulation().pins.is_empty());
+    });
+}
+
+#[test]
+fn a_leased_commit_that_is_lost_is_recomputed_only_when_it_is_read() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |it| it.retention = 100);
+        let sim = scene.sim;
+        scene.world.run(sim, 4).unwrap();
+        pin(&mut scene, None);
+        scene.world.run(sim, 50).unwrap();
+        scene.world.call(Request::Tag { sim, tag: "start".into(), iteration: 50 }).unwrap();
+        scene.world.pass(3 * SECOND);
+        let state = scene.simulation().state(4);
+        for node in scene.world.ledger().checkpoints[&state].holders(0).into_iter().take(2) {
+            scene.world.destroy(scene.host_of(node));
+        }
+        for _ in 0..2000 {
+            scene.world.pass(SECOND / 100);
+            assert_eq!(scene.world.ledger().runs_of(sim).count(), 1);
+        }
+        scene.world.read(sim, 4).unwrap();
+    });
+}

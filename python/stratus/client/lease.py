@@ -1,0 +1,121 @@
+"""A lease on one commit, which ends as soon as nothing in this process can read it any more.
+
+Left alone, a lease lasts for a minute, and keeps on disk all that the commit was coded against.
+"""
+
+import contextlib
+import itertools
+import json
+import os
+import queue
+import secrets
+import threading
+import time
+import weakref
+from collections import defaultdict
+from typing import Any
+
+from stratus import errors
+from stratus.client.transport import Request, Transport
+
+#: Reads within this time of the pin do not renew it. A renewal cannot be released.
+FRESH_S = 5.0
+#: Leases that end within this time of each other share a request.
+GATHERING_S = 0.1
+MOST_READERS = 1024
+RELEASE_TIMEOUT_S = 2.0
+
+
+class Lease:
+    """Pins the commit `which` of the simulation at `path`, and reads its cells."""
+
+    def __init__(self, transport: Transport, path: str, which: str) -> None:
+        reader = secrets.randbits(53)
+        self._transport, self._fresh_until = transport, time.monotonic() + FRESH_S
+        pin = transport.json("POST", f"{path}/iterations/{which}/pin?reader={reader}")
+        self.iteration: int = pin["iteration"]
+        self.digest: str = pin["digest"]
+        self._cells = f"{path}/iterations/{self.iteration}/cells"
+        _releaser.watch(self, transport, path, reader)
+
+    def __getstate__(self) -> dict[str, Any]:
+        # A copy may be read when the original is long gone.
+        _releaser.forget(self)
+        return self.__dict__ | {"_fresh_until": 0.0}
+
+    def cells(self, field: str, box: tuple[slice, ...], size_bytes: int) -> bytes:
+        """One field's packed values in a box."""
+        low, high = (",".join(str(getattr(side, end)) for side in box) for end in ("start", "stop"))
+        path = f"{self._cells}?low={low}&high={high}&field={field}"
+        if time.monotonic() < self._fresh_until:
+            with contextlib.suppress(errors.ConflictError):
+                return self._get(f"{path}&if_stored=true", size_bytes)
+        return self._get(path, size_bytes)
+
+    def _get(self, path: str, size_bytes: int) -> bytes:
+        request = Request("GET", path, kind="cells", answer_bytes=size_bytes, patient=True)
+        return self._transport.send(request)[1]
+
+
+class _Releaser:
+    """Tells clusters of the leases that have been dropped. One that it misses merely lapses."""
+
+    def __init__(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        self._endings: weakref.WeakKeyDictionary[Lease, weakref.finalize] = (
+            weakref.WeakKeyDictionary()
+        )
+        # The garbage collector may run anywhere, and only this kind of queue is safe there.
+        self._ended: queue.SimpleQueue[tuple[Transport, str, int]] = queue.SimpleQueue()
+        self._thread: threading.Thread | None = None
+        self._lock = threading.Lock()
+
+    def watch(self, lease: Lease, transport: Transport, path: str, reader: int) -> None:
+        with self._lock:
+            self._endings[lease] = weakref.finalize(
+                lease, self._ended.put, (transport, path, reader)
+            )
+            if self._thread is None or not self._thread.is_alive():
+                self._thread = threading.Thread(target=self._release, daemon=True)
+                self._thread.start()
+
+    def forget(self, lease: Lease) -> None:
+        with self._lock:
+            if ending := self._endings.get(lease):
+                ending.detach()
+
+    def before_fork(self) -> None:
+        """Neither process will know when the other is done with the leases that they share."""
+        self._lock.acquire()
+        for ending in list(self._endings.values()):
+            ending.detach()
+
+    def after_fork(self) -> None:
+        self._lock.release()
+
+    def _release(self) -> None:
+        while True:
+            for (transport, path), readers in self._gather().items():
+                for start in range(0, len(readers), MOST_READERS):
+                    body = json.dumps({"readers": readers[start : start + MOST_READERS]}).encode()
+                    with contextlib.suppress(errors.Error):
+                        transport.send(Request("POST", f"{path}/release", body), RELEASE_TIMEOUT_S)
+
+    def _gather(self) -> dict[tuple[Transport, str], list[int]]:
+        first = self._ended.get()
+        time.sleep(GATHERING_S)
+        others = [self._ended.get() for _ in range(self._ended.qsize())]
+        readers = defaultdict(list)
+        for transport, path, reader in itertools.chain([first], others):
+            readers[transport, path].append(reader)
+        return readers
+
+
+_releaser = _Releaser()
+os.register_at_fork(
+    before=_releaser.before_fork,
+    after_in_parent=_releaser.after_fork,
+    after_in_child=_releaser.reset,
+)

@@ -1,0 +1,80 @@
+"""When the client gives up a lease, and when it must not."""
+
+import os
+import pickle
+import queue
+from types import SimpleNamespace
+
+import pytest
+
+from stratus import errors
+from stratus.client.lease import Lease
+from stratus.client.state import State
+
+DESCRIPTION = {
+    "name": "a",
+    "shape": [4],
+    "metadata": {},
+    "model": {"state": [{"name": "t", "dtype": "f4"}]},
+}
+
+
+class Recorder:
+    """A transport that notes what it is asked."""
+
+    def __init__(self, is_stored=True):
+        self.seen = SimpleNamespace(readers=[], reads=[], released=queue.Queue())
+        self.is_stored = is_stored
+
+    def __reduce__(self):
+        return Recorder, ()
+
+    def json(self, _method, path):
+        self.seen.readers.append(path.rpartition("=")[2])
+        return {"iteration": 3, "digest": "d"}
+
+    def send(self, request, _timeout_s=None):
+        if request.path.endswith("/release"):
+            self.seen.released.put(request.body.decode())
+            return "", b"{}"
+        self.seen.reads.append(request.path)
+        if "if_stored" in request.path and not self.is_stored:
+            raise errors.ConflictError("it has to be recomputed")
+        return "", bytes(request.answer_bytes)
+
+    def next_release(self):
+        """Drops a lease of its own, and gives all that was released up to that one."""
+        Lease(self, "/a", "newest")
+        released = ""
+        while self.seen.readers[-1] not in released:
+            released += self.seen.released.get(timeout=60)
+        return released
+
+
+def test_a_lease_ends_with_the_last_lazy_array_of_its_dataset():
+    transport = Recorder()
+    part = State(DESCRIPTION, Lease(transport, "/a", "newest")).dataset().t[1:3]
+    assert transport.seen.readers[0] not in transport.next_release()
+    assert part.values.tolist() == [0, 0]
+    del part
+    assert transport.seen.readers[0] in transport.next_release()
+
+
+def fork(_lease):
+    if (child := os.fork()) == 0:
+        os._exit(0)
+    os.waitpid(child, 0)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork.*")
+@pytest.mark.parametrize("share", [pickle.dumps, fork])
+def test_a_lease_that_another_process_may_have_is_left_to_lapse(share):
+    transport = Recorder()
+    share(Lease(transport, "/a", "newest"))
+    assert transport.seen.readers[0] not in transport.next_release()
+
+
+def test_a_commit_that_is_not_stored_is_asked_for_again_in_the_way_that_recomputes_it():
+    transport = Recorder(is_stored=False)
+    assert Lease(transport, "/a", "2").cells("t", (slice(0, 1),), 4) == bytes(4)
+    assert "if_stored" not in transport.seen.reads[-1]
