@@ -24,7 +24,7 @@ class Roster:
     def __init__(self, seeds: Iterable[str]) -> None:
         self.seeds = list(seeds)
         self._urls: list[str] = []
-        self._unwell: set[str] = set()
+        self.unwell: set[str] = set()
         self._shunned_until: dict[str, float] = {}
         self._last_good: str | None = None
         self._turn = _random.randrange(1 << 30)
@@ -39,7 +39,7 @@ class Roster:
     def learn(self, well: Collection[str], unwell: Collection[str]) -> None:
         """Takes the cluster's own list. Seeds stay, in case that list is all out of reach."""
         self._know({*self.seeds, *well, *unwell})
-        self._unwell = set(unwell)
+        self.unwell = set(unwell)
 
     def add(self, seeds: Collection[str]) -> None:
         """Takes more seeds."""
@@ -55,7 +55,7 @@ class Roster:
         regulars, start = min(len(urls), REGULARS), self._turn
         for step in range(1, len(urls) + 1):
             url = urls[(start + step) % regulars if step <= regulars else step - 1]
-            faults = (url in tried, self._shunned_until.get(url, 0) > now, url in self._unwell)
+            faults = (url in tried, self._shunned_until.get(url, 0) > now, url in self.unwell)
             if url not in busy and (best is None or faults < best[0]):
                 best, self._turn = (faults, url), start + step
                 if not any(faults):

@@ -20,7 +20,7 @@ from urllib.parse import quote
 
 from stratus import errors
 from stratus.client.connections import Answer, Attempt, Body, Pool
-from stratus.client.roster import Pace, Roster
+from stratus.client.roster import LEAST_HEDGE_S, Pace, Roster
 from stratus.folder import ClusterFolder
 
 DEFAULT_TIMEOUT_S = 60.0
@@ -92,7 +92,10 @@ class Transport:
 
     def __reduce__(self) -> tuple[Any, ...]:
         options = self._ca, self.timeout_s, self._discover, self._folder
-        return Transport, (self.roster.urls, self.token, *options)
+        return Transport, (self.roster.urls, self.token, *options), {"unwell": self.roster.unwell}
+
+    def __setstate__(self, state: dict[str, Any]) -> None:
+        self.roster.learn(well=[], unwell=state["unwell"])
 
     def json(self, method: str, path: str, content: Any = None, **expectations: Any) -> Any:
         """Sends JSON, if any, and returns the JSON answer."""
@@ -169,9 +172,10 @@ class _Call:
                     hedge_at = now + self._request.held_s + self._hedge_s
                     next_at = hedge_at if self._request.repeatable else deadline
                 try:
-                    attempt, outcome = self._outcomes.get(timeout=min(next_at, deadline) - now)
+                    wait_s = min(next_at - now, deadline - now, LEAST_HEDGE_S)
+                    attempt, outcome = self._outcomes.get(timeout=wait_s)
                 except queue.Empty:
-                    self._hedge_s = max(self._hedge_s, min(1.5 * self._hedge_s, LONGEST_HEDGE_S))
+                    next_at = self._reconsider(next_at)
                     continue
                 if attempt not in self._started:
                     continue
@@ -187,6 +191,18 @@ class _Call:
             f"The cluster gave no answer in {timeout_s:g} s: {last}. "
             "See `stratus status`. The call may have taken effect, and is safe to repeat."
         ) from last
+
+    def _reconsider(self, next_at: float) -> float:
+        """When to launch the next attempt, after a while with no outcome."""
+        request = self._request
+        if request.repeatable and len(self._tried) == len(self._started) == 1:
+            # Others like it may have been answered meanwhile, which shows sooner that it is late.
+            hedge_s = self._transport.pace.hedge_after_s(request.kind, request.size_bytes)
+            next_at -= max(self._hedge_s - hedge_s, 0)
+            self._hedge_s = min(self._hedge_s, hedge_s)
+        if time.monotonic() >= next_at:
+            self._hedge_s = max(self._hedge_s, min(1.5 * self._hedge_s, LONGEST_HEDGE_S))
+        return next_at
 
     def _launch(self) -> None:
         # Python waits at exit for a thread that is still trying.
