@@ -21,7 +21,7 @@ from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
 from stratus.errors import InvalidError, LaunchError
 from stratus.folder import ClusterFolder, StrPath
 from stratus.local import ports, processes, shares
-from stratus.local.node import JOIN_TIMEOUT_S, LocalNode
+from stratus.local.node import JOIN_TIMEOUT_S, Home, LocalNode
 from stratus.status import has_its_voters
 from stratus.warden import Warden
 
@@ -66,6 +66,7 @@ class LocalCluster(Cluster):
         self.dir: Path = self._folder.path
         self.nodes: list[LocalNode] = []
         self.timeout_s = timeout_s
+        self._home = Home(self.dir, self._command, self._group, self._save, self.status)
         self._configure = configure
         self._binary = binary.path()
         self._owner = os.getpid()
@@ -184,13 +185,15 @@ class LocalCluster(Cluster):
             return
         for index, entry in enumerate(record["nodes"]):
             kept = ("machine", "port", "http_port", "ip", "advertise")
-            self._enrol(LocalNode(self, index, **{name: entry[name] for name in kept}))
+            self._enrol(LocalNode(self._home, index, **{name: entry[name] for name in kept}))
         ports.renew(self.dir, self._ports())
 
     def _add(self, machines: Sequence[str], **fields: Any) -> list[LocalNode]:
         free = iter(ports.claim(self.dir, 2 * len(machines), self._ports()))
         return [
-            self._enrol(LocalNode(self, len(self.nodes), machine, next(free), next(free), **fields))
+            self._enrol(
+                LocalNode(self._home, len(self.nodes), machine, next(free), next(free), **fields)
+            )
             for machine in machines
         ]
 

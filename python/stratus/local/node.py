@@ -11,22 +11,32 @@ import warnings
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from stratus.errors import InvalidError, LaunchError
 
-if TYPE_CHECKING:
-    from stratus.local.cluster import LocalCluster
-
 JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
+
+
+@dataclass(frozen=True)
+class Home:
+    """All that a node needs of the cluster that it belongs to."""
+
+    dir: Path
+    #: The command line that would start a node now, and the process group for it.
+    command: Callable[["LocalNode"], list[str]]
+    group: Callable[[], int]
+    #: Records the nodes' processes in `dir`, where `stratus down` finds them.
+    save: Callable[[], None]
+    status: Callable[[], dict[str, Any]]
 
 
 @dataclass(eq=False, repr=False)
 class LocalNode:
     """A node of a `LocalCluster`. Changes to its fields take effect at its next start."""
 
-    cluster: "LocalCluster"
+    _home: Home
     index: int
     #: Nodes with the same label are treated as one machine: they never hold both copies.
     machine: str
@@ -46,12 +56,12 @@ class LocalNode:
     @property
     def dir(self) -> Path:
         """Its disk."""
-        return self.cluster.dir / "nodes" / str(self.index)
+        return self._home.dir / "nodes" / str(self.index)
 
     @property
     def log(self) -> Path:
         """Its log, across restarts and wipes."""
-        return self.cluster.dir / "logs" / f"{self.index}.log"
+        return self._home.dir / "logs" / f"{self.index}.log"
 
     @property
     def url(self) -> str:
@@ -86,7 +96,7 @@ class LocalNode:
     @property
     def id(self) -> int | None:
         """The cluster's number for it, as in `cluster.status()`."""
-        known = [n["id"] for n in self.cluster.status()["nodes"] if n["address"] == self.address]
+        known = [n["id"] for n in self._home.status()["nodes"] if n["address"] == self.address]
         return max(known, default=None)
 
     def start(self) -> None:
@@ -96,7 +106,7 @@ class LocalNode:
         """
         if not self.running:
             self.spawn(found=False)
-            self.cluster._save()
+            self._home.save()
             self.wait_to_listen()
 
     def wait_to_listen(self) -> None:
@@ -166,7 +176,7 @@ class LocalNode:
         """Starts its process, and waits for nothing."""
         if not ipaddress.ip_address(self.ip).is_loopback:
             raise InvalidError(f"A local node listens on loopback only, not on {self.ip}.")
-        command = [*self.wrapper, *self.cluster._command(self), *(["--found"] if found else [])]
+        command = [*self.wrapper, *self._home.command(self), *(["--found"] if found else [])]
         self.dir.mkdir(parents=True, exist_ok=True)
         self.log.parent.mkdir(exist_ok=True)
         with self.log.open("ab") as log:
@@ -176,7 +186,7 @@ class LocalNode:
                 stdout=log,
                 stderr=log,
                 env=os.environ | self.environment if self.environment else None,
-                process_group=self.cluster._group(),
+                process_group=self._home.group(),
             )
 
     def record(self) -> dict[str, Any]:
