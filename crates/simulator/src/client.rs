@@ -7,7 +7,7 @@ use stratus_protocol::{Error, Event, Request, Response, Ticket, inspect};
 
 use crate::World;
 use crate::check::Circumstances;
-use crate::host::{HostId, ProcessId};
+use crate::ids::{HostId, ProcessId};
 
 /// What came of a request: `None` if no reply did.
 pub type Reply = Option<Result<Response, Error>>;

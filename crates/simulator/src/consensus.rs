@@ -12,7 +12,7 @@ use bytes::Bytes;
 use stratus_protocol::{Event, Log, Term};
 
 use crate::World;
-use crate::host::{HostId, ProcessId};
+use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
 

@@ -7,7 +7,8 @@ use stratus_protocol::{DiskError, Event, Op};
 use stratus_store::{Error, Failure, Record};
 
 use crate::World;
-use crate::host::{Process, ProcessId};
+use crate::host::Process;
+use crate::ids::ProcessId;
 use crate::world::Happening;
 
 #[derive(Default)]

@@ -7,7 +7,8 @@ use stratus_protocol::Event;
 use stratus_store::{Disk, Failure, PAGE_BYTES, SimulatedDisk};
 
 use crate::World;
-use crate::host::{HostId, Slowness};
+use crate::host::Slowness;
+use crate::ids::HostId;
 
 impl World {
     /// Cuts the power: the process ends without a word, and unflushed writes are lost or torn.

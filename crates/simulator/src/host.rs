@@ -1,7 +1,6 @@
 //! A place where a node runs: an address and a disk on some machine, and the process there.
 
-use std::fmt;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
@@ -12,22 +11,9 @@ use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 use crate::check::Promise;
 use crate::clock::Clock;
 use crate::disk::DiskQueue;
+use crate::ids::{CLUSTER, HostId, ProcessId};
 use crate::processor::Processor;
 use crate::{World, kernel, model};
-
-/// The id that every disk of the simulated cluster carries.
-pub(crate) const CLUSTER: u64 = 1;
-
-/// A host, by the order in which hosts were added.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct HostId(pub usize);
-
-/// One start of a node on a host. Whatever is addressed to an earlier start is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct ProcessId {
-    pub host: HostId,
-    pub start: u64,
-}
 
 /// What outlives a process.
 pub struct Host {
@@ -80,29 +66,6 @@ pub(crate) struct Process {
 impl Slowness {
     /// Full speed.
     pub const NONE: Slowness = Slowness { processor: 1, disk: 1, link: 1 };
-}
-
-impl HostId {
-    /// Where other nodes reach it.
-    pub fn address(self) -> SocketAddr {
-        SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
-    }
-
-    /// The inverse of [`HostId::address`].
-    pub fn at(address: SocketAddr) -> HostId {
-        HostId(address.port().into())
-    }
-}
-
-impl ProcessId {
-    /// The inverse of `to_string`. A node gives that as its URL, so the ledger shows who joined.
-    pub fn from_url(url: &str) -> ProcessId {
-        let parse = || {
-            let (host, start) = url.strip_prefix('h')?.split_once('.')?;
-            Some(ProcessId { host: HostId(host.parse().ok()?), start: start.parse().ok()? })
-        };
-        parse().expect("the simulator made this URL")
-    }
 }
 
 impl World {
@@ -346,17 +309,5 @@ impl Index<HostId> for World {
 impl IndexMut<HostId> for World {
     fn index_mut(&mut self, host: HostId) -> &mut Host {
         &mut self.hosts[host.0]
-    }
-}
-
-impl fmt::Display for HostId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "h{}", self.0)
-    }
-}
-
-impl fmt::Display for ProcessId {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}.{}", self.host, self.start)
     }
 }

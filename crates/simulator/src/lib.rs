@@ -20,6 +20,7 @@ mod consensus;
 mod disk;
 mod faults;
 mod host;
+mod ids;
 mod kernel;
 pub mod model;
 mod nemesis;
@@ -31,7 +32,8 @@ mod workload;
 mod world;
 
 pub use client::Reply;
-pub use host::{HostId, Slowness};
+pub use host::Slowness;
+pub use ids::HostId;
 pub use run::{Report, Violation, simulate};
 pub use sweep::{Sweep, sweep};
 pub use world::World;

@@ -12,7 +12,8 @@ use stratus_store::{Failure, SimulatedDisk, Store};
 use strum::{EnumIter, IntoEnumIterator};
 
 use crate::World;
-use crate::host::{CLUSTER, HostId, ProcessId, Slowness};
+use crate::host::Slowness;
+use crate::ids::{CLUSTER, HostId, ProcessId};
 
 const MOST_HOSTS: usize = 24;
 

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
 
 use crate::World;
-use crate::host::{HostId, ProcessId};
+use crate::ids::{HostId, ProcessId};
 
 /// How long a link goes unheard before it is given up.
 const SILENCE: Duration = Duration::from_secs(3);

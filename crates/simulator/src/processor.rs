@@ -7,7 +7,7 @@ use std::time::Duration;
 use stratus_protocol::{Event, Job, Op, Priority};
 
 use crate::World;
-use crate::host::ProcessId;
+use crate::ids::ProcessId;
 use crate::kernel::Gauge;
 
 /// A job keeps the speed that it began with for at most this long.

@@ -11,7 +11,8 @@ use stratus_protocol::Ledger;
 use crate::check::{Oracle, Promise};
 use crate::client::Clients;
 use crate::consensus::Consensus;
-use crate::host::{Host, HostId};
+use crate::host::Host;
+use crate::ids::HostId;
 use crate::network::Network;
 
 /// No run needs nearly this many happenings, unless a node is spinning.

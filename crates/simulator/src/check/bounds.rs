@@ -4,7 +4,7 @@ use stratus_protocol::ledger::Presence;
 
 use super::Promise;
 use crate::World;
-use crate::host::ProcessId;
+use crate::ids::ProcessId;
 
 /// Far more than the blocks of a few small simulations times a window of iterations, and far less
 /// than what a queue that only grows reaches in a run.

@@ -18,7 +18,7 @@ use stratus_store::{Record, SimulatedDisk, Store};
 
 use super::Promise;
 use crate::World;
-use crate::host::{CLUSTER, HostId, ProcessId};
+use crate::ids::{CLUSTER, HostId, ProcessId};
 use crate::model::FIELD_BYTES;
 
 /// Payloads by what they hold and the number of earlier iterations that they were coded against.

@@ -6,7 +6,7 @@ use stratus_protocol::{Error, Index, Iteration, Request, Response, SimId};
 
 use super::Promise;
 use crate::World;
-use crate::host::ProcessId;
+use crate::ids::ProcessId;
 
 /// What the log had committed when a request was sent.
 pub(crate) struct Circumstances {
