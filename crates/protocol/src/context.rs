@@ -4,25 +4,18 @@
 //! parts refer to each other. The ledger and the runtime stand below them all.
 
 use std::cell::{Cell, Ref, RefCell};
-use std::net::SocketAddr;
 use std::rc::Rc;
-use std::time::Duration;
-
-use bytes::Bytes;
 
 use crate::client::{Intake, Leases};
 use crate::coordinator::Coordinator;
-use crate::fetch::{self, Doubts};
+use crate::fetch::Doubts;
 use crate::ledger::{Feed, News, Witness};
 use crate::member::{Leadership, Outbox};
-use crate::message::{self, Answer, Question, Reply};
 use crate::meter::Meter;
 use crate::runtime::{Runtime, Signal};
 use crate::shelf::Shelf;
 use crate::worker::{Kernels, Observations};
-use crate::{Config, Ledger, LinkError, Priority};
-
-const VIGIL: Duration = Duration::from_secs(30);
+use crate::{Config, Ledger, Priority};
 
 pub(crate) type Cx = Rc<Context>;
 
@@ -105,43 +98,4 @@ impl Context {
         self.meter.count(|counters| counters.other_s += timed.cpu.as_secs_f64());
         timed.value
     }
-}
-
-/// Asks a node, which may be this one.
-pub(crate) async fn ask(
-    cx: &Cx,
-    to: SocketAddr,
-    question: Question,
-    body: Bytes,
-) -> Result<(Reply, Bytes), LinkError> {
-    if to == cx.config.address {
-        return Ok(Box::pin(answer(cx, question, body)).await);
-    }
-    let message = cx.rt.ask(to, question.lane(), message::pack(&question, body)).await?;
-    message::unpack(&message).ok_or(LinkError::Closed)
-}
-
-/// Answers a question, which may take until the value is computed.
-pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, Bytes) {
-    let asked_at = cx.rt.now();
-    let (answer, body) = match question {
-        Question::For(index, want) => fetch::serve(cx, index, want, body).await,
-        Question::Lead(term, address) => {
-            cx.leadership.announce(term, address);
-            (Answer::Noted(term), Bytes::new())
-        }
-        Question::Vigil => {
-            cx.rt.sleep(VIGIL).await;
-            (Answer::Later, Bytes::new())
-        }
-        Question::ToLeader(petition) => {
-            let coordinator = cx.coordinator.borrow().clone();
-            let heard = match coordinator {
-                Some(coordinator) => coordinator.hear(cx, petition).await,
-                None => None,
-            };
-            (heard.unwrap_or_else(|| Answer::NotLeader(cx.leadership.hint())), Bytes::new())
-        }
-    };
-    (Reply { answer, held: cx.rt.now() - asked_at }, body)
 }

@@ -34,6 +34,7 @@ mod member;
 mod message;
 mod meter;
 mod node;
+mod questions;
 mod request;
 mod runtime;
 mod shelf;

@@ -8,9 +8,10 @@ use futures_executor::LocalPool;
 use futures_util::FutureExt;
 use stratus_planner::NodeId;
 
-use crate::context::{self, Context, Cx};
+use crate::context::{Context, Cx};
 use crate::coordinator::Coordinator;
 use crate::message::{self, Answer, Reply};
+use crate::questions;
 use crate::runtime::{Runtime, Task};
 use crate::{Config, Counters, Effect, Event, Found, Ledger, Ticket, Time, client, member, shelf};
 
@@ -103,7 +104,7 @@ impl Node {
             | Event::Loaded { op, .. } => cx.rt.complete(op, event),
             Event::Asked { ticket, message } => self.attend(ticket, async move {
                 let (reply, body) = match message::unpack(&message) {
-                    Some((question, body)) => context::answer(&cx, question, body).await,
+                    Some((question, body)) => questions::answer(&cx, question, body).await,
                     None => (Reply { answer: Answer::Missing, held: Time::ZERO }, <_>::default()),
                 };
                 Effect::Answer { ticket, parts: message::pack(&reply, body) }

@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Coordinator;
-use crate::context::{self, Cx};
+use crate::context::Cx;
 use crate::ledger::{Presence, Witness};
 use crate::message::Question;
+use crate::questions;
 use crate::runtime::{Task, unless};
 use crate::{Incarnation, Index, Ledger, LinkError, NodeId, Term};
 
@@ -54,7 +55,7 @@ impl Vigils {
 async fn call_the_lost(cx: Cx, term: Term, address: SocketAddr) {
     loop {
         cx.rt.sleep(CALL_THE_LOST).await;
-        context::ask(&cx, address, Question::Lead(term, cx.config.address), Bytes::new())
+        questions::ask(&cx, address, Question::Lead(term, cx.config.address), Bytes::new())
             .await
             .ok();
     }
@@ -69,7 +70,7 @@ async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: S
         (Question::Lead(coordinator.term, cx.config.address), false);
     loop {
         let is_vigil = matches!(question, Question::Vigil);
-        let asking = context::ask(&cx, address, question, Bytes::new());
+        let asking = questions::ask(&cx, address, question, Bytes::new());
         let ended =
             if is_vigil { unless(until_work_is(false), asking).await } else { Some(asking.await) };
         let error = ended.and_then(Result::err);

@@ -13,9 +13,10 @@ use futures_util::stream::FuturesUnordered;
 use stratus_planner::NodeId;
 
 use crate::Ledger;
-use crate::context::{self, Cx};
+use crate::context::Cx;
 use crate::ledger::Holders;
 use crate::message::{Answer, Question, Want};
+use crate::questions;
 use crate::runtime::unless;
 
 /// Items for one source are asked for together, up to about this much at a time.
@@ -109,7 +110,7 @@ pub(crate) async fn call(
         // This node's ledger may be behind the coordinator's own, for which it also asks.
         let address = cx.until(|ledger| Some(ledger.members.get(node.0 as usize)?.address)).await;
         let (question, asked_at) = (Question::For(cx.ledger().index, want.clone()), cx.rt.now());
-        let result = context::ask(cx, address, question, body.clone()).await;
+        let result = questions::ask(cx, address, question, body.clone()).await;
         cx.doubts.note(node, result.as_ref().err().copied(), cx.rt.now());
         let (reply, body) = result.ok()?;
         if address != cx.config.address {

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::context::{self, Cx};
+use crate::context::Cx;
 use crate::ledger::{Command, Outcome};
 use crate::message::{Answer, Petition, Question};
+use crate::questions;
 use crate::runtime::{Signal, unless};
 use crate::{Config, Effect, Ledger, LinkError, Term};
 
@@ -91,7 +92,7 @@ pub(crate) async fn petition(cx: &Cx, petition: impl Fn() -> Petition) -> Answer
     loop {
         let (to, announced) = (leadership.guess.get(), leadership.announced.next());
         let replaced = leadership.announced.until(|| (leadership.guess.get() != to).then_some(()));
-        let asking = context::ask(cx, to, Question::ToLeader(petition()), Bytes::new());
+        let asking = questions::ask(cx, to, Question::ToLeader(petition()), Bytes::new());
         let hint = match unless(replaced, asking).await {
             None => continue,
             Some(Ok((reply, _))) => match reply.answer {

@@ -1,0 +1,52 @@
+//! Asking a node, and handing each question that arrives to the part that answers it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::context::Cx;
+use crate::message::{self, Answer, Question, Reply};
+use crate::{LinkError, fetch};
+
+/// How long the leader's standing question is held before it is sent back.
+const VIGIL: Duration = Duration::from_secs(30);
+
+/// Asks a node, which may be this one.
+pub(crate) async fn ask(
+    cx: &Cx,
+    to: SocketAddr,
+    question: Question,
+    body: Bytes,
+) -> Result<(Reply, Bytes), LinkError> {
+    if to == cx.config.address {
+        return Ok(Box::pin(answer(cx, question, body)).await);
+    }
+    let message = cx.rt.ask(to, question.lane(), message::pack(&question, body)).await?;
+    message::unpack(&message).ok_or(LinkError::Closed)
+}
+
+/// Answers a question, which may take until the value is computed.
+pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, Bytes) {
+    let asked_at = cx.rt.now();
+    let (answer, body) = match question {
+        Question::For(index, want) => fetch::serve(cx, index, want, body).await,
+        Question::Lead(term, address) => {
+            cx.leadership.announce(term, address);
+            (Answer::Noted(term), Bytes::new())
+        }
+        Question::Vigil => {
+            cx.rt.sleep(VIGIL).await;
+            (Answer::Later, Bytes::new())
+        }
+        Question::ToLeader(petition) => {
+            let coordinator = cx.coordinator.borrow().clone();
+            let heard = match coordinator {
+                Some(coordinator) => coordinator.hear(cx, petition).await,
+                None => None,
+            };
+            (heard.unwrap_or_else(|| Answer::NotLeader(cx.leadership.hint())), Bytes::new())
+        }
+    };
+    (Reply { answer, held: cx.rt.now() - asked_at }, body)
+}
