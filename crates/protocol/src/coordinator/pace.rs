@@ -28,6 +28,9 @@ const SPEEDS: [f64; 2] = [0.05, 1.5];
 /// A takeover slows the nodes that take over and those that feed them. To judge them meanwhile
 /// would lead to further takeovers, so the cluster gets this long to settle.
 const SETTLING: (u64, Duration) = (6, Duration::from_secs(30));
+/// A write-off is a guess, which comparing corrects. But two nodes cannot be compared, nor any
+/// while several runs share them; so it lapses once its node has worked for this long without.
+const WRITE_OFF: Duration = Duration::from_secs(60);
 /// A process whose timers are this late, and this many times later than is usual, is being stopped.
 const STUTTER_S: f64 = 0.02;
 const STUTTER_RATIO: f64 = 2.5;
@@ -47,6 +50,8 @@ struct Gait {
     mark: (Report, Time),
     /// What the planner is told.
     speed: Speed,
+    /// While that is only a write-off: how much longer it holds.
+    written_off_for: Option<Duration>,
     stutters: bool,
     load: f64,
 }
@@ -83,7 +88,9 @@ impl Pace {
 
     /// A node has held everybody up, so its next try is with a small share.
     pub fn write_off(&mut self, node: NodeId) {
-        self.nodes.entry(node).and_modify(|gait| gait.speed = Speed::at(SPEEDS[0]));
+        if let Some(gait) = self.nodes.get_mut(&node) {
+            (gait.speed, gait.written_off_for) = (Speed::at(SPEEDS[0]), Some(WRITE_OFF));
+        }
     }
 
     /// A node has come or gone.
@@ -134,7 +141,9 @@ impl Pace {
             efforts.extend(effort.filter(|_| is_telling).map(|effort| (node, effort)));
         }
         if is_due {
-            self.next_review = now + (iteration * 3).clamp(WINDOW[0], WINDOW[1]).max(iteration);
+            let window = (iteration * 3).clamp(WINDOW[0], WINDOW[1]).max(iteration);
+            self.next_review = now + window;
+            self.forgive(ledger, window);
         }
         // The steps of different models cannot be compared.
         let active = ledger.runs.values().filter(|run| !run.open.is_empty());
@@ -145,6 +154,19 @@ impl Pace {
             }
             self.compare(&efforts, ledger.is_spread_thin());
             self.revise(commits(ledger));
+        }
+    }
+
+    fn forgive(&mut self, ledger: &Ledger, window: Duration) {
+        let is_under_way = ledger.runs.values().any(|run| !run.open.is_empty());
+        for (&node, gait) in &mut self.nodes {
+            let is_working = is_under_way && ledger.member(node).works();
+            if let Some(left) = gait.written_off_for.filter(|_| is_working) {
+                gait.written_off_for = left.checked_sub(window);
+                if gait.written_off_for.is_none() {
+                    gait.speed = Speed::default();
+                }
+            }
         }
     }
 
@@ -184,23 +206,25 @@ impl Pace {
             return self.nodes.values_mut().for_each(|gait| gait.speed.suspicion = None);
         }
         for (node, effort) in efforts {
-            self.nodes
-                .entry(*node)
-                .and_modify(|gait| gait.speed.learn(speed(effort), effort.is_steady));
+            let gait = self.nodes.get_mut(node).expect("its gait gave this effort");
+            gait.speed.learn(speed(effort), effort.is_steady);
+            gait.written_off_for.take_if(|_| effort.is_steady && gait.speed.noise().is_some());
         }
     }
 }
 
 impl Gait {
     fn new(mark: &(Report, Time)) -> Gait {
-        Gait { mark: mark.clone(), speed: Speed::default(), stutters: false, load: 0.0 }
+        let (speed, written_off_for, stutters, load) = Default::default();
+        Gait { mark: mark.clone(), speed, written_off_for, stutters, load }
     }
 
     /// Its effort since the mark, if it has finished enough to tell.
     fn close_window(&mut self, latest: &(Report, Time)) -> Option<Effort> {
         let ((old, then), (new, now)) = (&self.mark, latest);
         let seconds = Some((*now - *then).as_secs_f64()).filter(|&seconds| seconds > 0.0)?;
-        let since = |count: fn(&Report) -> u64| (count(new) - count(old)) as f64;
+        // A report that was given up on can still arrive, after a later one.
+        let since = |count: fn(&Report) -> u64| count(new).saturating_sub(count(old)) as f64;
         let cells = since(|r| r.counters.cells + CELLS_PER_OBSERVATION * r.counters.observations);
         let flushed = since(|r| r.counters.flushed_bytes);
         let received = since(|r| r.counters.halo_bytes + r.counters.copy_bytes);

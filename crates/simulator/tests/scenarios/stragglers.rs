@@ -1,7 +1,8 @@
 //! Nodes that are slow, or stop for a moment, and what the leader makes of them.
 
 use stratus_protocol::ledger::{Cause, Presence};
-use stratus_simulator::{HostId, Slowness};
+use stratus_protocol::{Request, Response};
+use stratus_simulator::{HostId, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -96,5 +97,31 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
         assert_eq!(scene.member(host).presence, Presence::Late(Cause::Slow));
         scene.world.set_slowness(host, Slowness::NONE);
         scene.world.until("all work", |it| it.ledger().has_machines(7, |member| member.works()));
+    });
+}
+
+#[test]
+fn a_mended_disk_gets_its_share_back_where_speeds_cannot_be_compared() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let other = scene.world.create((*scene.simulation().definition).clone());
+        scene.world.set_times(SECOND / 10, SECOND / 1000);
+        for sim in [scene.sim, other] {
+            scene.world.call(Request::Run { sim, until: 1_000_000 }).unwrap();
+        }
+        let host = scene.follower();
+        let node = scene.member(host).id;
+        let speed = |world: &mut World| match world.call(Request::Status) {
+            Ok(Response::Status(status)) => status.nodes[node.0 as usize].speed,
+            other => panic!("{other:?}"),
+        };
+        scene.world.set_slowness(host, Slowness { disk: 200, ..Slowness::NONE });
+        scene.world.until("it is found", |it| !it.ledger().member(node).works());
+        assert!(speed(&mut scene.world) < 1.0);
+        scene.world.set_slowness(host, Slowness::NONE);
+        scene.world.until("it has its share", |world| {
+            world.pass(SECOND);
+            speed(world) == 1.0
+        });
     });
 }
