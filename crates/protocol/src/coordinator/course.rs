@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::budget::Budget;
-use crate::ledger::{ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Simulation};
+use crate::ledger::{ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Run, Simulation};
 use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
 
 /// Every kept block is looked at this often.
@@ -81,7 +81,8 @@ impl Course {
             renewal.max(ledger.checkpoints.get(&sim.state(k)).map_or(renewal, |kept| kept.since))
         });
         let kept = budget.leases(newest, held.iter().rev().map(|&(_, k)| k));
-        let surplus = held.len().saturating_sub(kept);
+        let is_in_the_way = ledger.runs_of(sim.id).any(|(_, run)| is_jammed(ledger, run));
+        let surplus = held.len().saturating_sub(if is_in_the_way { 0 } else { kept });
         for (age_rank, lease @ (_, k)) in held.into_iter().enumerate() {
             out.extend(
                 (has_lapsed(&lease) || age_rank < surplus).then_some(Decision::Unpin(sim.id, k)),
@@ -101,6 +102,9 @@ impl Course {
                 Decision::Stop(id),
                 Decision::Start { sim: sim.id, from, replay_to: None },
             ]);
+        } else if is_too_wide(ledger, head) {
+            let again = Decision::Start { sim: sim.id, from: head.done, replay_to: None };
+            out.extend([Decision::Stop(id), again]);
         }
     }
 
@@ -121,7 +125,10 @@ impl Course {
         match ledger.runs_of(sim.id).find(|(_, run)| run.replay_to.is_some()) {
             Some((id, run)) => {
                 let is_useful = replays.any(|(k, _)| Some(k) == run.replay_to);
-                if !is_useful || self.is_lost(ledger, sim, run.done, now) {
+                if !is_useful
+                    || is_too_wide(ledger, run)
+                    || self.is_lost(ledger, sim, run.done, now)
+                {
                     out.push(Decision::Stop(id));
                 }
             }
@@ -167,6 +174,17 @@ impl Course {
         });
         readable.map(|state| state.iteration).filter(|&k| sim.oldest() <= k && k <= last).max()
     }
+}
+
+/// Whether `run` has iterations to go, and disks are too full for it to.
+fn is_jammed(ledger: &Ledger, run: &Run) -> bool {
+    run.done < ledger.goal(run) && !ledger.has_machines(2, Member::works) && ledger.is_cramped()
+}
+
+/// Whatever is freed for a jammed run goes to parts of all its open iterations, and none may ever
+/// commit. They cannot be closed, since their receipts stand; so another run takes its place.
+fn is_too_wide(ledger: &Ledger, run: &Run) -> bool {
+    run.open.len() > 1 && is_jammed(ledger, run)
 }
 
 /// The oldest commit that a reader may go on waiting for. Waiting keeps anchors past their

@@ -66,6 +66,7 @@ impl Voters {
         let merit = |member: &&Member| {
             let sits = ledger.voters.contains(&member.address) || asked.contains(&member.address);
             let is_fit = member.presence == Presence::Up
+                || is_merely_full(member, ledger)
                 || member.address == own && is_merely_busy(member, ledger, watch, now)
                 || sits && watch.unchanged_for(member, now) < PATIENCE;
             (!is_fit, !is_fit && !member.responds(), member.address != own, !sits, member.id)
@@ -95,7 +96,8 @@ impl Voters {
         let due = *self.next_hand_over.get_or_insert(now + LEAST_TENURE);
         let has_heir =
             ledger.members.iter().any(|m| m.works() && ledger.voters.contains(&m.address));
-        if !me.works() && has_heir && now >= due && !is_merely_busy(me, ledger, watch, now) {
+        let is_excused = is_merely_busy(me, ledger, watch, now) || is_merely_full(me, ledger);
+        if !me.works() && has_heir && now >= due && !is_excused {
             self.next_hand_over = Some(now + PATIENCE);
             cx.rt.emit(Effect::HandOver);
         }
@@ -108,4 +110,13 @@ fn is_merely_busy(leader: &Member, ledger: &Ledger, watch: &Watch, now: Time) ->
     leader.presence == Presence::Late(Cause::Slow)
         && !leader.draining
         && watch.unchanged_for(leader, now) < SLOW_TENURE_PER_MEMBER * ledger.members.len() as u32
+}
+
+/// A voter that still keeps the log has no better heir while most disks are as full as its own.
+/// Each new leader would have to plan again, and would give every lease a new life.
+fn is_merely_full(member: &Member, ledger: &Ledger) -> bool {
+    member.presence == Presence::Late(Cause::Disk)
+        && !member.draining
+        && ledger.voters.contains(&member.address)
+        && ledger.are_most_disks_full()
 }

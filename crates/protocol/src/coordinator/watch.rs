@@ -183,6 +183,7 @@ impl Watch {
         let first_due = (self.since + FIRST_GRACE_PER_MEMBER * ledger.members.len() as u32)
             .max(now)
             + FIRST_GRACE;
+        let is_room_scarce = ledger.are_most_disks_full();
         for member in ledger.members.iter().filter(|member| member.is_alive()) {
             let watched = self.nodes.entry(member.id).or_insert_with(|| Watched::new(first_due));
             let stale = |(report, _): &mut (Report, Time)| report.from.1 != member.incarnation;
@@ -196,6 +197,8 @@ impl Watch {
             }
             // Were a new leader to serve a probation of its own making, it would hand over at once.
             watched.benched.take_if(|_| is_new && member.address == self.own);
+            // Where room is scarce, benching a disk that has some only fills the others sooner.
+            watched.benched.take_if(|(cause, _)| *cause == Cause::Disk && is_room_scarce);
             // A stutter shows without work, so its end needs no waiting for.
             watched
                 .benched

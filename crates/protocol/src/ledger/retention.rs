@@ -65,6 +65,12 @@ impl Ledger {
         self.full_disks() > 1 + self.members.len() / 16
     }
 
+    /// Whether the cluster is short of room as a whole, so that a full disk is nobody's fault.
+    pub(crate) fn are_most_disks_full(&self) -> bool {
+        let alive = self.members.iter().filter(|member| member.is_alive());
+        self.full_disks() * 2 > alive.count()
+    }
+
     /// An error unless `iteration` is committed and is on disk or can be recomputed.
     pub fn check_kept(&self, sim: &Simulation, iteration: Iteration) -> Result<(), Error> {
         let name = &sim.name;

@@ -5,6 +5,7 @@
 
 mod faults;
 mod leases;
+mod room;
 mod rules;
 mod scene;
 mod sharing;
