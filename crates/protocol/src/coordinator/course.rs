@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::budget::Budget;
 use crate::ledger::{ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Run, Simulation};
-use crate::{Index, Iteration, Ledger, SimId, StateId, Time};
+use crate::{Index, Iteration, Ledger, RunId, SimId, StateId, Time};
 
 /// Every kept block is looked at this often.
 const PERIOD: Duration = Duration::from_millis(100);
@@ -102,9 +102,8 @@ impl Course {
                 Decision::Stop(id),
                 Decision::Start { sim: sim.id, from, replay_to: None },
             ]);
-        } else if is_too_wide(ledger, head) {
-            let again = Decision::Start { sim: sim.id, from: head.done, replay_to: None };
-            out.extend([Decision::Stop(id), again]);
+        } else {
+            unjam(ledger, id, head, out);
         }
     }
 
@@ -125,11 +124,10 @@ impl Course {
         match ledger.runs_of(sim.id).find(|(_, run)| run.replay_to.is_some()) {
             Some((id, run)) => {
                 let is_useful = replays.any(|(k, _)| Some(k) == run.replay_to);
-                if !is_useful
-                    || is_too_wide(ledger, run)
-                    || self.is_lost(ledger, sim, run.done, now)
-                {
+                if !is_useful || self.is_lost(ledger, sim, run.done, now) {
                     out.push(Decision::Stop(id));
+                } else {
+                    unjam(ledger, id, run, out);
                 }
             }
             None => out.extend(replays.min().map(|(iteration, from)| Decision::Start {
@@ -181,10 +179,13 @@ fn is_jammed(ledger: &Ledger, run: &Run) -> bool {
     run.done < ledger.goal(run) && !ledger.has_machines(2, Member::works) && ledger.is_cramped()
 }
 
-/// Whatever is freed for a jammed run goes to parts of all its open iterations, and none may ever
-/// commit. They cannot be closed, since their receipts stand; so another run takes its place.
-fn is_too_wide(ledger: &Ledger, run: &Run) -> bool {
-    run.open.len() > 1 && is_jammed(ledger, run)
+/// Parts of a jammed run's open iterations take the room that one whole iteration needs. They
+/// cannot be closed, since their receipts stand; so another run goes on from the same commit.
+fn unjam(ledger: &Ledger, id: RunId, run: &Run, out: &mut Vec<Decision>) {
+    if !run.open.is_empty() && is_jammed(ledger, run) {
+        let Run { sim, done: from, replay_to, .. } = *run;
+        out.extend([Decision::Stop(id), Decision::Start { sim, from, replay_to }]);
+    }
 }
 
 /// The oldest commit that a reader may go on waiting for. Waiting keeps anchors past their

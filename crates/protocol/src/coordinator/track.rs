@@ -11,10 +11,12 @@ use super::planning::Planning;
 use super::precedence::Allowance;
 use super::tally::Tally;
 use crate::context::Cx;
-use crate::ledger::{Decision, Member, Run, Simulation};
+use crate::ledger::{Cause, Decision, Member, Presence, Run, Simulation};
 use crate::{Iteration, Ledger, RunId, Time};
 
 const TIMES_KEPT: usize = 200;
+/// Long enough for every node to try its disk again.
+const ROOM_PATIENCE: Duration = Duration::from_secs(5);
 
 /// A run as the ledger has it now.
 pub(super) struct View<'a> {
@@ -36,6 +38,8 @@ pub(super) struct Track {
     pub iterations_s: VecDeque<(Iteration, f64)>,
     /// When it last opened iterations, and how many.
     last_opened: (Time, u32),
+    /// Since when some disk has been full, while most have lately been.
+    short_of_room_since: Option<Time>,
 }
 
 impl View<'_> {
@@ -68,7 +72,7 @@ impl Track {
         {
             return;
         }
-        if !ledger.has_machines(2, Member::works) {
+        if self.awaits_room(view) || !ledger.has_machines(2, Member::works) {
             return;
         }
         let Some(plan) = self.planning.review(view, done) else { return };
@@ -91,6 +95,16 @@ impl Track {
         }
         let count = self.admit(view, done, room as u32);
         decisions.extend((0..count).map(|_| Decision::Open { run: id, chain_blocks }));
+    }
+
+    /// Whether to wait for disks that may have room again. The first two to come back would
+    /// otherwise be given the whole iteration, and be full at once.
+    fn awaits_room(&mut self, view: &View) -> bool {
+        let (ledger, now) = (view.ledger, view.cx.rt.now());
+        let is_short = ledger.members.iter().any(|it| it.presence == Presence::Late(Cause::Disk))
+            && ledger.are_most_disks_full();
+        self.short_of_room_since = is_short.then(|| self.short_of_room_since.unwrap_or(now));
+        self.short_of_room_since.is_some_and(|since| now < since + ROOM_PATIENCE)
     }
 
     /// How many iterations to open now, of those that there is room for: all or none, so that they

@@ -50,7 +50,10 @@ impl Ledger {
             self.need(Name::Parcel(id), parcel.holders.clone(), wanted)
         });
         let states = self.simulations.values().flat_map(move |sim| {
-            let is_idle = self.head(sim.id).is_some_and(|(_, run)| run.open.is_empty());
+            // A head that has gone back will make the newest commit again.
+            let is_idle = self
+                .head(sim.id)
+                .is_some_and(|(_, run)| run.open.is_empty() && Some(run.done) == sim.committed);
             let newest =
                 sim.committed.filter(|&k| is_idle && sim.lasting().all(|other| other != k));
             let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));

@@ -70,3 +70,21 @@ fn while_most_disks_are_full_the_leader_stays_and_a_disk_with_room_works_at_once
         }
     });
 }
+
+#[test]
+fn the_first_disks_to_have_room_wait_a_little_for_the_others_and_then_go_on_alone() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        scene.start_running(100_000);
+        fill_every_disk(&mut scene);
+        scene.world.until("all are full", |world| full_disks(world) >= 5);
+        scene.world.until("it gives up", |it| it.ledger().head(sim).unwrap().1.open.is_empty());
+        hosts[..3].iter().for_each(|&host| scene.world.set_disk_full(host, false));
+        scene.world.until("three work", |it| it.ledger().has_machines(3, Member::works));
+        scene.world.pass(SECOND / 2);
+        assert!(scene.head().open.is_empty());
+        let iteration = scene.head().done + 3;
+        scene.world.call(Request::Wait { sim, iteration }).unwrap();
+    });
+}
