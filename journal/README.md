@@ -34,6 +34,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [20](20-predicting-cells.md) Predict each value from its own past
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
 - [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [72](72-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
 - [26](26-allocator.md) jemalloc, in one arena, without huge pages
 
 ## Models and kernels
