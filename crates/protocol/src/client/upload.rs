@@ -18,6 +18,8 @@ use crate::{Error, Ledger, Name};
 /// One more node is asked whenever none has answered for this long, plus the time for the bytes.
 const HEDGE: Duration = Duration::from_millis(250);
 const HEDGE_BYTES_PER_S: f64 = 10e6;
+/// Another machine's answer shows what the bytes take. The rest get this many times as long again.
+const HEDGE_IN_ANSWERS: u32 = 2;
 const MOST_HEDGES: u32 = 40;
 
 /// What came of asking one node.
@@ -36,6 +38,7 @@ pub(super) async fn upload(
     nodes: Vec<NodeId>,
 ) -> Result<Vec<Witness>, Error> {
     let patience = HEDGE + Duration::from_secs_f64(payload.len() as f64 / HEDGE_BYTES_PER_S);
+    let (began, mut next_patience) = (cx.rt.now(), patience);
     let mut untried = candidates(cx, nodes);
     let (mut kept, mut asked) = (Vec::<Witness>::new(), Vec::<NodeId>::new());
     let (mut keeps, mut hedges) = (FuturesUnordered::new(), 0);
@@ -59,13 +62,19 @@ pub(super) async fn upload(
                 keeps.push(keep(cx, node, Want::Keep(name, label.clone()), payload.clone()));
             }
         }
-        match cx.rt.within(patience, keeps.next()).await {
-            None => hedges += 1,
+        match cx.rt.within(next_patience, keeps.next()).await {
+            None => (hedges, next_patience) = (hedges + 1, patience),
             Some(None) => break,
             Some(Some((node, outcome))) => {
                 asked.retain(|&other| other != node);
                 match outcome {
-                    Outcome::Kept(witness) => kept.push(witness),
+                    Outcome::Kept(witness) => {
+                        kept.push(witness);
+                        if hedges == 0 && cx.me.get().is_some_and(|(me, _)| me != node) {
+                            let like_that = (cx.rt.now() - began) * HEDGE_IN_ANSWERS;
+                            next_patience = like_that.clamp(HEDGE, patience);
+                        }
+                    }
                     Outcome::Unwritten => troubled = Some(node),
                     Outcome::Unanswered => {}
                 }
