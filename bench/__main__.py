@@ -45,6 +45,7 @@ def run(args: Namespace, crew: Crew) -> dict | None:
     if not crew.leads:
         return None
 
+    result["lost_machines"] = crew.size - len(crew.present)
     result |= record.start_up | _verdict(args, storm, record)
     if not args.hosts:
         check.settle(result)

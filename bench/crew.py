@@ -4,31 +4,38 @@ Every copy runs the same program, as under MPI, and they exchange only small JSO
 rank 0. One box is a crew of one.
 """
 
+import contextlib
 import ipaddress
 import json
 import socket
 import time
-from collections.abc import Sequence
+from collections.abc import Collection, Iterator, Sequence
 from multiprocessing.connection import Client, Connection, Listener
 from typing import Any
 
+from bench import job
+
 _PATIENCE_S = 600
+# A machine that vanishes closes no connection. It is given up after this long a silence.
+_SILENCE_S = 40
 
 
 class Crew:
-    """If any rank ends early, the others fail at their next exchange."""
+    """If rank 0 ends early, the others fail at their next exchange. Any other is left behind."""
 
     def __init__(self, hosts: Sequence[str] = (), rank: int = 0, port: int = 0, secret: str = ""):
         self.rank, self.size = rank, max(len(hosts), 1)
         self.leads = rank == 0
-        self._links: list[Connection] = []
+        #: The ranks that were still there at the last barrier.
+        self.present = list(range(self.size))
+        self._links: dict[int, Connection] = {}
         if self.size > 1 and self.leads:
             self._links = _accept(hosts, port, secret.encode())
         elif self.size > 1:
-            self._links = [_dial((hosts[0], port), rank, secret.encode())]
+            self._links = {0: _dial((hosts[0], port), rank, secret.encode())}
 
     def close(self) -> None:
-        for link in self._links:
+        for link in self._links.values():
             link.close()
 
     def broadcast(self, value: Any = None) -> Any:
@@ -36,44 +43,62 @@ class Crew:
         if not self.leads:
             return json.loads(self._links[0].recv_bytes())
         message = json.dumps(value).encode()
-        for link in self._links:
-            link.send_bytes(message)
+        for rank in list(self._links):
+            with self._unless_lost(rank) as link:
+                link.send_bytes(message)
         return value
 
-    def gather(self, value: Any = None) -> list[Any]:
-        """Every rank's value on rank 0, and an empty list elsewhere."""
-        if self.leads:
-            return [value, *(json.loads(link.recv_bytes()) for link in self._links)]
-        self._links[0].send_bytes(json.dumps(value).encode())
-        return []
+    def gather(self, value: Any = None, among: Collection[int] | None = None) -> list[Any]:
+        """The values of rank 0 and the others, or those `among`, on rank 0. Elsewhere, none."""
+        others = self.present[1:] if among is None else sorted(set(among) - {0})
+        if not self.leads:
+            if self.rank in others:
+                self._links[0].send_bytes(json.dumps(value).encode())
+            return []
+        values = [value]
+        for rank in filter(self._links.__contains__, others):
+            with self._unless_lost(rank) as link:
+                values.append(json.loads(link.recv_bytes()))
+        return values
 
-    def gather_lists(self, values: list[Any]) -> list[Any]:
-        return [value for theirs in self.gather(values) for value in theirs]
+    def gather_lists(self, values: list[Any], among: Collection[int] | None = None) -> list[Any]:
+        return [value for theirs in self.gather(values, among) for value in theirs]
 
     def barrier(self) -> None:
         self.gather()
-        self.broadcast()
+        self.present = self.broadcast([0, *self._links])
+
+    def doers(self, count: int) -> list[int]:
+        """The rank for each of `count` chores: spread evenly, and last of all to busy rank 0."""
+        return [self.present[-1 - n * len(self.present) // count] for n in range(count)]
 
     def share(self, count: int) -> list[int]:
-        """This rank's part of `count` chores, spread evenly, and last of all to busy rank 0."""
-        last = self.size - 1
-        return [n for n in range(count) if last - n * self.size // count == self.rank]
+        """This rank's part of `count` chores."""
+        return [n for n, rank in enumerate(self.doers(count)) if rank == self.rank]
 
     def addresses(self, hosts: Sequence[str]) -> list[str]:
         """Each host's IP address, as a neighbour sees it: its own name often means loopback."""
         found = self.gather(socket.gethostbyname(hosts[(self.rank + 1) % self.size]))
         return self.broadcast(found[-1:] + found[:-1])
 
+    @contextlib.contextmanager
+    def _unless_lost(self, rank: int) -> Iterator[Connection]:
+        try:
+            yield self._links[rank]
+        except (OSError, EOFError) as error:
+            job.say(f"going on without rank {rank}: {error!r}")
+            self._links.pop(rank).close()
 
-def _accept(hosts: Sequence[str], port: int, secret: bytes) -> list[Connection]:
+
+def _accept(hosts: Sequence[str], port: int, secret: bytes) -> dict[int, Connection]:
     one_box = ipaddress.ip_address(socket.gethostbyname(hosts[-1])).is_loopback
     address = (hosts[0] if one_box else "0.0.0.0", port)
     links: dict[int, Connection] = {}
     with Listener(address, backlog=len(hosts), authkey=secret) as listener:
         while len(links) < len(hosts) - 1:
             link = listener.accept()
-            links[int(link.recv_bytes())] = _prompt(link)
-    return [links[rank] for rank in sorted(links)]
+            links[int(link.recv_bytes())] = _tuned(link)
+    return dict(sorted(links.items()))
 
 
 def _dial(address: tuple[str, int], rank: int, secret: bytes) -> Connection:
@@ -82,15 +107,19 @@ def _dial(address: tuple[str, int], rank: int, secret: bytes) -> Connection:
         try:
             link = Client(address, authkey=secret)
             link.send_bytes(str(rank).encode())
-            return _prompt(link)
+            return _tuned(link)
         except OSError:
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.5)
 
 
-def _prompt(link: Connection) -> Connection:
-    """Nagle's algorithm would hold a fault's announcement back by tens of milliseconds."""
+def _tuned(link: Connection) -> Connection:
     with socket.fromfd(link.fileno(), socket.AF_INET, socket.SOCK_STREAM) as twin:
+        # Nagle's algorithm would hold a fault's announcement back by tens of milliseconds.
         twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        twin.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _SILENCE_S // 2)
+        twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _SILENCE_S // 10)
+        twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, 1000 * _SILENCE_S)
     return link

@@ -119,6 +119,7 @@ class Day:
         job.say(f"starting cycle {cycle + 1}")
         crew.barrier()
         timing = figures.Timing(start=time.monotonic())
+        crew.broadcast()
         self._ingest(senders, scenario, timing)
         if tally is None:
             self._saboteur.inflict(())
@@ -144,7 +145,7 @@ class Day:
             self._crew.gather()
             timing.killed_s = timing.elapsed_s()
             timing.faults += self._saboteur.inflict([Fault(self._unlucky_node)])
-        timing.acks = self._crew.gather_lists(senders.acks())
+        timing.acks = self._crew.gather_lists(senders.acks(), among=senders.ranks)
         timing.ingested_s = timing.elapsed_s()
 
     def _iterate(

@@ -32,6 +32,7 @@ def find(args: Namespace, storm: SyntheticStorm, crew: Crew, ips: Sequence[str])
         "floor_median_machine_s": floors_s[len(floors_s) // 2],
         "floor_iterations": args.floor_iterations,
     }
+    job.say(json.dumps(floor))
     if args.limit == "floor":
         return floor | {"limit_s": floors_s[-1], "limit": "floor"}
     single_s = _single_s(args, storm)

@@ -38,6 +38,8 @@ class Senders:
     ) -> None:
         count = max(_LEAST_CLIENTS, math.ceil(storm.observations / _MOST_ROWS_A_CLIENT))
         count = _SMALL_PROCESSES if small else count
+        #: The ranks that have any.
+        self.ranks = crew.doers(count)
         context = multiprocessing.get_context("spawn")
         self._pipes: list[Connection] = []
         for client in crew.share(count):

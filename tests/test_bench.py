@@ -3,6 +3,8 @@
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +12,7 @@ import pytest
 
 import stratus
 from bench import check, cone, job, users
+from bench.crew import Crew
 from bench.job import Box
 from stratus.folder import ClusterFolder
 from stratus.local import ports
@@ -101,3 +104,17 @@ def test_the_check_notices_one_wrong_bit():
     assert check.Step(1, box, before, job.digest(after)).is_right(storm)
     after["w"][3, 4, 5] = np.nextafter(after["w"][3, 4, 5], np.float32(np.inf))
     assert not check.Step(1, box, before, job.digest(after)).is_right(storm)
+
+
+def test_a_crew_goes_on_without_a_lost_rank_and_shares_out_its_chores(tmp_path):
+    hosts, port = ["127.0.9.1"] * 4, ports.claim(tmp_path, 1, set())[0]
+
+    def serve(rank):
+        with closing(Crew(hosts, rank, port, "secret")) as crew:
+            if rank == 2:
+                return None
+            crew.barrier()
+            return crew.present, crew.gather(crew.share(3))
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        assert next(pool.map(serve, range(len(hosts)))) == ([0, 1, 3], [[2], [1], [0]])
