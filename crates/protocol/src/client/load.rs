@@ -31,6 +31,10 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
         move || (stratus_planner::plan(&definition.problem(&name, &nodes)), name, definition);
     let (plan, name, definition): (Option<Plan>, _, _) = cx.urgently(planned).await;
     let plan = plan.expect("with no plan before, there is none to keep");
+    // Many loaders create it at once, and every node would be sent each one's plan.
+    if let Some(existing) = cx.ledger().named(&name) {
+        return existing.resume(&definition);
+    }
     log(cx, Command::Create { name, definition, plan }).await
 }
 

@@ -42,6 +42,9 @@ use crate::{Effect, Index, Log, NodeId, RunId, Term, Time};
 const TICK: Duration = Duration::from_millis(25);
 /// A follower that is up to date is sent away after this long, to show that the leader lives.
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(10);
+/// For each member, how long followers may be left without entries that are not pressing. Readers
+/// and senders make tens of entries a second, and each would otherwise be a message to every node.
+const LULL_PER_MEMBER: Duration = Duration::from_millis(2);
 /// An entry that has not been applied by then is given up. Applied later, it still does no harm.
 const ENTRY_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_QUEUED: usize = 8192;
@@ -54,6 +57,8 @@ pub(crate) struct Coordinator {
     log: RefCell<Log>,
     /// Notified when an entry has been applied.
     grown: Signal,
+    /// The ledger's index after the last pressing entry, and a signal that it has changed.
+    pressing: (Cell<Index>, Signal),
     /// Notified when there may be something to log.
     stirred: Signal,
     deposed: Signal,
@@ -79,6 +84,7 @@ impl Coordinator {
             term,
             log: Log::restore(snapshot).expect("this process made the snapshot").into(),
             grown: Signal::default(),
+            pressing: Default::default(),
             stirred: Signal::default(),
             deposed: Signal::default(),
             queue: RefCell::default(),
@@ -136,8 +142,7 @@ impl Coordinator {
         let answer = async {
             match petition {
                 Petition::Follow(after) => {
-                    let news = || (self.log.borrow().ledger().index > after).then_some(());
-                    cx.rt.within(FOLLOW_PATIENCE, self.grown.until(news)).await;
+                    self.await_news(cx, after).await;
                     Answer::Feed(self.feed(after))
                 }
                 Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(node) => {
@@ -152,6 +157,20 @@ impl Coordinator {
             }
         };
         unless(self.deposed.next(), answer).await
+    }
+
+    async fn await_news(&self, cx: &Cx, after: Index) {
+        let any = || (self.log.borrow().ledger().index > after).then_some(());
+        if cx.rt.within(FOLLOW_PATIENCE, self.grown.until(any)).await.is_some() {
+            let lull = LULL_PER_MEMBER * self.log.borrow().ledger().members.len() as u32;
+            let (index, changed) = &self.pressing;
+            cx.rt.within(lull, changed.until(|| (index.get() > after).then_some(()))).await;
+        }
+    }
+
+    fn press(&self) {
+        self.pressing.0.set(self.log.borrow().ledger().index);
+        self.pressing.1.notify();
     }
 
     fn can_spare(&self, node: NodeId) -> bool {
@@ -200,6 +219,7 @@ impl Coordinator {
 
     async fn lead(self: &Rc<Self>, cx: &Cx) {
         let (mut next_tick, mut vigils) = (cx.rt.now(), vigil::Vigils::default());
+        self.press();
         for serial in 0.. {
             let is_tick = cx.rt.now() >= next_tick;
             if is_tick {
@@ -212,12 +232,15 @@ impl Coordinator {
                 continue;
             }
             let basis = self.log.borrow().ledger().index;
-            let entry = encode(&Entry { mark: (self.term, serial), basis, decisions, commands });
+            let entry = Entry { mark: (self.term, serial), basis, decisions, commands };
             self.in_flight.replace(Some((serial, waiting)));
-            cx.rt.emit(Effect::Propose { term: self.term, entry });
+            cx.rt.emit(Effect::Propose { term: self.term, entry: encode(&entry) });
             let applied = self.grown.until(|| self.in_flight.borrow().is_none().then_some(()));
             cx.rt.within(ENTRY_PATIENCE, applied).await;
             self.in_flight.take();
+            if entry.is_pressing() {
+                self.press();
+            }
         }
     }
 

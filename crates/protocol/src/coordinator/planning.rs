@@ -27,6 +27,8 @@ const CORRECTION_GAP: Duration = Duration::from_millis(500);
 /// Every node has to read every plan, so in a large cluster even a loss waits for company.
 const GAP_PER_NODE: Duration = Duration::from_millis(3);
 const MEASURED_ITERATIONS: u32 = 4;
+/// Hearing this many nodes takes much of a core, and one share less is little to lose.
+const LEADER_ONLY_LEADS_FROM: usize = 50;
 
 /// The number of observations in each live cohort.
 type Cohorts = BTreeMap<Iteration, u64>;
@@ -204,7 +206,9 @@ impl Planning {
 fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
     let (watch, now) = (view.coordinator.watch.borrow(), view.cx.rt.now());
     let members = view.ledger.members.iter();
+    let is_large = members.clone().filter(|it| it.works()).count() >= LEADER_ONLY_LEADS_FROM;
     members
+        .filter(|member| !is_large || member.address != view.cx.config.address)
         .filter(|member| member.works() || lenient && watch.may_be_back_soon(member, now))
         .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: watch.speed(m.id) })
         .collect()

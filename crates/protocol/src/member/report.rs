@@ -14,8 +14,10 @@ use crate::{Iteration, Ledger, RunId, Term};
 /// The time between reports while an iteration is open, and while none is.
 const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
-/// Each member adds this, which bounds what the leader has to hear.
-const PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
+/// Each member adds this, which bounds what the leader has to hear; but less where shares are thin,
+/// since iterations are then short and a silence costs more of them.
+const PERIOD_PER_MEMBER: Duration = Duration::from_millis(1);
+const THIN_PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
 
 /// Neither is round, so that a process which is stopped periodically cannot keep in step.
 const PULSE: Duration = Duration::from_millis(233);
@@ -100,9 +102,10 @@ fn compose(cx: &Cx, me: Witness) -> Report {
     let ledger = cx.ledger();
     let busy = ledger.runs.values().any(|run| !run.open.is_empty());
     let period = if busy { BUSY_PERIOD } else { IDLE_PERIOD };
+    let each = if ledger.is_spread_thin() { THIN_PERIOD_PER_MEMBER } else { PERIOD_PER_MEMBER };
     Report {
         from: me,
-        next_in: period + PERIOD_PER_MEMBER * ledger.members.len() as u32,
+        next_in: period + each * ledger.members.len() as u32,
         results: cx.outbox.unsent(&ledger),
         times_late: ledger.member(me.0).times_late,
         disk_works: cx.shelf.failed_write.get().is_none(),
