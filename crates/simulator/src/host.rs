@@ -101,6 +101,11 @@ impl World {
         self[host].process.as_ref().is_some_and(|process| process.ready)
     }
 
+    /// Whether a host's own ledger has every entry of the log.
+    pub fn is_up_to_date(&self, host: HostId) -> bool {
+        self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
+    }
+
     /// Starts the node on `host`, unless it runs already or its disk cannot be opened.
     pub fn start(&mut self, host: HostId) {
         if self[host].process.is_some() || self[host].retired {

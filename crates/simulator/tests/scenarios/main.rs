@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod faults;
+mod large;
 mod leases;
 mod room;
 mod rules;

@@ -1,0 +1,42 @@
+//! What the leader of a large cluster is spared.
+
+use stratus_protocol::Request;
+use stratus_simulator::World;
+
+use crate::scene::{SECOND, Scene};
+
+#[test]
+fn the_leader_of_many_has_no_blocks_and_neither_has_its_heir() {
+    let mut scene = Scene::new(0, 56, |_| {});
+    scene.start_running(1_000_000);
+    for _ in 0..2 {
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        let node = scene.member(leader).id;
+        scene.world.until("the leader is left out", |world| {
+            let plan = world.ledger().head(sim).unwrap().1.plan.as_ref().unwrap();
+            plan.assignments.iter().all(|it| !it.nodes.contains(&node))
+        });
+        assert!(scene.member(leader).works());
+        scene.world.kill(leader);
+        scene.world.until("another leads", |it| it.leader().is_some_and(|heir| heir != leader));
+    }
+}
+
+#[test]
+fn entries_that_nobody_else_waits_for_go_out_together_and_the_rest_at_once() {
+    let mut scene = Scene::new(0, 56, |_| {});
+    scene.world.set_times(SECOND / 10_000, SECOND / 100_000);
+    scene.world.pass(5 * SECOND);
+    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    let told = |it: &World| it.hosts().into_iter().filter(|&host| it.is_up_to_date(host)).count();
+    let mut told_soon_of = |request| {
+        scene.world.call_once(leader, request, SECOND).unwrap().unwrap();
+        scene.world.pass(SECOND / 25);
+        let soon = told(&scene.world);
+        scene.world.until("all are told", |it| told(it) == 56);
+        scene.world.pass(SECOND / 25);
+        soon
+    };
+    assert_eq!(told_soon_of(Request::Pin { sim, iteration: None }), 1);
+    assert_eq!(told_soon_of(Request::Cancel { sim }), 56);
+}
