@@ -44,7 +44,8 @@ const TICK: Duration = Duration::from_millis(25);
 const FOLLOW_PATIENCE: Duration = Duration::from_secs(10);
 /// For each member, how long followers may be left without entries that are not pressing. Readers
 /// and senders make tens of entries a second, and each would otherwise be a message to every node.
-const LULL_PER_MEMBER: Duration = Duration::from_millis(2);
+const LULL_PER_MEMBER: Duration = Duration::from_millis(5);
+const LONGEST_LULL: Duration = Duration::from_secs(2);
 /// An entry that has not been applied by then is given up. Applied later, it still does no harm.
 const ENTRY_PATIENCE: Duration = Duration::from_secs(10);
 const MOST_QUEUED: usize = 8192;
@@ -162,7 +163,8 @@ impl Coordinator {
     async fn await_news(&self, cx: &Cx, after: Index) {
         let any = || (self.log.borrow().ledger().index > after).then_some(());
         if cx.rt.within(FOLLOW_PATIENCE, self.grown.until(any)).await.is_some() {
-            let lull = LULL_PER_MEMBER * self.log.borrow().ledger().members.len() as u32;
+            let members = self.log.borrow().ledger().members.len() as u32;
+            let lull = (LULL_PER_MEMBER * members).min(LONGEST_LULL);
             let (index, changed) = &self.pressing;
             cx.rt.within(lull, changed.until(|| (index.get() > after).then_some(()))).await;
         }

@@ -36,6 +36,7 @@ impl Entry {
                 command,
                 Command::Sync
                     | Command::Pin { .. }
+                    | Command::Release(..)
                     | Command::Declare { .. }
                     | Command::Load { .. }
                     | Command::Record(_)

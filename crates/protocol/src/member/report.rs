@@ -16,7 +16,7 @@ const BUSY_PERIOD: Duration = Duration::from_millis(100);
 const IDLE_PERIOD: Duration = Duration::from_millis(250);
 /// Each member adds this, which bounds what the leader has to hear; but less where shares are thin,
 /// since iterations are then short and a silence costs more of them.
-const PERIOD_PER_MEMBER: Duration = Duration::from_millis(1);
+const PERIOD_PER_MEMBER: Duration = Duration::from_millis(2);
 const THIN_PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
 
 /// Neither is round, so that a process which is stopped periodically cannot keep in step.
