@@ -10,7 +10,7 @@ use std::time::Duration;
 use stratus_planner::NodeId;
 
 use super::mix::{discount, median};
-use super::speed::Speed;
+use super::speed::{Company, Speed};
 use crate::ledger::{Cause, Presence, Run};
 use crate::message::Report;
 use crate::{Activity, Ledger, Time};
@@ -172,12 +172,13 @@ impl Pace {
 
     fn revise(&mut self, commits: u64) {
         let noise = median(self.nodes.values().filter_map(|gait| gait.speed.noise()));
+        let company = Company { nodes: self.nodes.len(), noise };
         let is_soon = self.revised.is_some_and(|last| commits.abs_diff(last) < REVISION_GAP);
-        if is_soon && !self.nodes.values().any(|gait| gait.speed.is_pressing(noise)) {
+        if is_soon && !self.nodes.values().any(|gait| gait.speed.is_pressing(company)) {
             return;
         }
         for (node, gait) in &mut self.nodes {
-            if gait.speed.revise(noise) {
+            if gait.speed.revise(company) {
                 tracing::info!(node = node.0, speed = gait.speed.get(), "a new speed");
                 self.revised = Some(commits);
             }

@@ -15,9 +15,21 @@ const LEAST_CHANGE: f64 = 0.3;
 /// samples if it is a fall, and this many if it is a rise.
 const PRESSING: f64 = 2.0;
 const LASTING_SAMPLES: [u32; 2] = [30, 60];
+/// Waiting for one node costs more, the more there are to wait, and relieving it does not. So a
+/// fall need only last for this many samples of all nodes together, and at least this many each.
+const FALL_IN_ALL_SAMPLES: u32 = 2000;
+const FALL_LEAST_SAMPLES: u32 = 6;
 /// A node has collapsed if two samples in a row are below this share of its speed; or the second
 /// share, while it is also moving data.
 const COLLAPSE: [f64; 2] = [0.2, 0.15];
+
+/// What one node's samples are judged by.
+#[derive(Clone, Copy)]
+pub(super) struct Company {
+    pub nodes: usize,
+    /// The usual node's.
+    pub noise: f64,
+}
 
 #[derive(Default)]
 pub(super) struct Speed {
@@ -69,25 +81,27 @@ impl Speed {
         Some((squares / (self.samples.len() - 1) as f64).sqrt())
     }
 
-    /// Whether a revision would be a large one. `noise` is the usual node's.
-    pub fn is_pressing(&self, noise: f64) -> bool {
-        self.change(noise).is_some_and(|change| change.abs() > PRESSING.ln())
+    /// Whether a revision would be a large one.
+    pub fn is_pressing(&self, company: Company) -> bool {
+        self.change(company).is_some_and(|change| change.abs() > PRESSING.ln())
     }
 
     /// Believes its samples if they leave no doubt, and says whether it did.
-    pub fn revise(&mut self, noise: f64) -> bool {
-        let Some(new) = self.change(noise).map(|change| self.believed + change) else {
+    pub fn revise(&mut self, company: Company) -> bool {
+        let Some(new) = self.change(company).map(|change| self.believed + change) else {
             return false;
         };
         (self.believed, self.streaks) = (if new.abs() < LEAST_CHANGE { 0.0 } else { new }, [0; 2]);
         true
     }
 
-    fn change(&self, noise: f64) -> Option<f64> {
+    fn change(&self, company: Company) -> Option<f64> {
         let change = self.mean()? - self.believed;
-        let error = noise / (self.samples.len() as f64).sqrt();
+        let error = company.noise / (self.samples.len() as f64).sqrt();
         let is_clear = change.abs() > LEAST_CHANGE.max(STANDARD_ERRORS * error);
-        let has_lasted = self.streaks.iter().zip(LASTING_SAMPLES).any(|(&run, least)| run >= least);
+        let [fall, rise] = LASTING_SAMPLES;
+        let fall = (FALL_IN_ALL_SAMPLES / company.nodes as u32).clamp(FALL_LEAST_SAMPLES, fall);
+        let has_lasted = self.streaks[0] >= fall || self.streaks[1] >= rise;
         (is_clear && (has_lasted || change.abs() > PRESSING.ln())).then_some(change)
     }
 
@@ -103,9 +117,13 @@ mod tests {
 
     /// Takes in `sample` this many times, and gives the number of revisions.
     fn run(speed: &mut Speed, sample: f64, times: usize) -> usize {
+        run_among(16, speed, sample, times)
+    }
+
+    fn run_among(nodes: usize, speed: &mut Speed, sample: f64, times: usize) -> usize {
         let revised = |_: &usize| {
             speed.learn(sample, true);
-            speed.revise(0.1)
+            speed.revise(Company { nodes, noise: 0.1 })
         };
         (0..times).filter(revised).count()
     }
@@ -126,6 +144,13 @@ mod tests {
         assert_eq!(run(&mut speed, 1.0, fall), 0);
         run(&mut speed, 1.0, rise - fall);
         assert_eq!(speed.get(), 1.0);
+    }
+
+    #[test]
+    fn among_many_nodes_a_fall_is_believed_sooner_and_a_rise_is_not() {
+        let mut speed = Speed::default();
+        assert_eq!(run_among(400, &mut speed, 0.6, SAMPLES[1]), 1);
+        assert_eq!(run_among(400, &mut speed, 1.0, LASTING_SAMPLES[0] as usize), 0);
     }
 
     #[test]
