@@ -15,6 +15,7 @@ import xarray as xr
 import stratus
 from cluster.cases import assert_same_bits, eventually
 from stratus import cli
+from stratus.cli import login
 from stratus.local import ports
 from stratus.synthetic import SyntheticStorm
 
@@ -49,6 +50,28 @@ def test_the_command_starts_without_the_heavy_libraries():
 
 def test_a_missing_cluster_is_an_error_that_says_what_to_do(tmp_path):
     assert "stratus up" in command("status", "--cluster", tmp_path, status=1)
+
+
+def test_a_stopped_local_cluster_gets_only_a_brief_try(tmp_path, monkeypatch):
+    stratus.LocalCluster(2, tmp_path).close()
+    tries = []
+
+    def connect(*arguments, timeout_s, **options):
+        tries.append(timeout_s)
+        return stratus.connect(*arguments, timeout_s=timeout_s, **options)
+
+    monkeypatch.setattr(login, "connect", connect)
+    with pytest.raises(stratus.UnavailableError, match="stratus up"):
+        login.log_in(str(tmp_path), None, None)
+    assert tries == [login.BRIEF_S]
+
+
+def test_run_looks_for_its_files_before_it_makes_a_simulation(cluster, name, tmp_path):
+    (tmp_path / "job.py").write_text(RADAR_JOB)
+    (tmp_path / "scans").mkdir()
+    words = [tmp_path / "job.py", tmp_path / "scans", "--name", name, "--cluster", cluster.dir]
+    assert "no files" in command("run", *words, status=1)
+    assert name not in command("list", "--cluster", cluster.dir)
 
 
 def test_run_does_the_whole_job_from_a_folder_of_parquet(tmp_path):

@@ -97,11 +97,12 @@ def run(
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
         raise click.UsageError("Give --until: no batch's lifetime says when to stop.")
+    paths = [path for source in observations for path in _files(source)]
     with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
             name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
         )
-        acks = _ingest(simulation, observations)
+        acks = _ingest(simulation, paths)
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         simulation.run(until)
@@ -130,10 +131,9 @@ def _cluster(
         yield cluster
 
 
-def _ingest(simulation: "Simulation", sources: Sequence[Path]) -> list["Ack"]:
+def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> list["Ack"]:
     from stratus.client.batches import SUFFIXES
 
-    paths = [path for source in sources for path in _files(source)]
     tables = [path for path in paths if path.suffix in SUFFIXES]
     scans = [path for path in paths if path.suffix not in SUFFIXES]
     dropped: Counter[str] = Counter()
@@ -142,7 +142,8 @@ def _ingest(simulation: "Simulation", sources: Sequence[Path]) -> list["Ack"]:
         acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
     if paths:
         rows = sum(ack.rows for ack in acks)
-        click.echo(f"{simulation.name}: {rows:,} observations in {len(acks)} batches.")
+        batches = "1 batch" if len(acks) == 1 else f"{len(acks)} batches"
+        click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
     for reason, count in dropped.most_common():
         click.echo(f"  dropped {count:,} gates: {reason}")
     return acks

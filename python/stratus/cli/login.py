@@ -10,9 +10,12 @@ import click
 
 from stratus.client.cluster import Cluster, connect
 from stratus.client.transport import DEFAULT_TIMEOUT_S
+from stratus.folder import ClusterFolder
+from stratus.local import processes
 
 DEFAULT_FOLDER = "stratus-cluster"
 IMPATIENT_S = 20.0
+BRIEF_S = 1.0
 
 Command = Callable[..., Any]
 
@@ -47,7 +50,16 @@ def log_in(
     where: str, token_file: Path | None, ca: str | None, timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> Cluster:
     """Connects as a command's options say."""
-    return connect(where, token_file or os.environ.get("STRATUS_TOKEN"), ca=ca, timeout_s=timeout_s)
+    token = token_file or os.environ.get("STRATUS_TOKEN")
+    # Nodes in another container cannot be seen from here, so they still get a brief try.
+    if _seems_stopped(where):
+        connect(where, token, ca=ca, timeout_s=BRIEF_S).close()
+    return connect(where, token, ca=ca, timeout_s=timeout_s)
+
+
+def _seems_stopped(where: str) -> bool:
+    record = {} if "://" in where else ClusterFolder(where).read()
+    return record.get("founded", False) and not processes.recorded(record)
 
 
 def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:

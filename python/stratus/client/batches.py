@@ -26,7 +26,7 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> memoryview:
     if isinstance(observations, str | os.PathLike):
         file = _open(Path(observations))
         _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
-        if not _is_geographic(file.schema_arrow.names):
+        if "x" in file.schema_arrow.names:
             with Path(observations).open("rb") as raw:
                 return memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ))
         observations = file.read()
@@ -101,20 +101,17 @@ def _check_size(rows: int, size_bytes: int) -> None:
         )
 
 
-def _is_geographic(names: Iterable[str]) -> bool:
-    return {"x", "longitude"} & set(names) == {"longitude"}
-
-
 def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
     columns = _columns(observations)
-    if _is_geographic(columns):
+    if "x" not in columns and "longitude" in columns:
         if "latitude" not in columns:
             raise InvalidError("The batch has a column `longitude` but no `latitude`.")
         columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
     # The node never sees the other columns, among which is the one that was misspelt.
     for name in fields:
         if name not in columns and name not in AXES[: -len(grid.shape)]:
-            raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.")
+            other = " Or give `latitude` and `longitude`." if name in AXES else ""
+            raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.{other}")
     arrays = {name: _array(name, columns[name]) for name in fields if name in columns}
     if len({len(array) for array in arrays.values()}) > 1:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())

@@ -47,7 +47,7 @@ def connect(
         if not (urls := folder.urls()):
             raise errors.InvalidError(
                 f"{where} is neither a URL nor the folder of a cluster with nodes. "
-                "`stratus up` starts a local one."
+                "A URL starts with http:// or https://, and `stratus up` starts a local cluster."
             )
         token, ca = token or folder.token(), ca or folder.ca
     else:
