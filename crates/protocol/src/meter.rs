@@ -14,8 +14,11 @@ use crate::{Activity, Counters, Time};
 const TELLING_BYTES: usize = 32 << 10;
 /// What is left of the weight of a peer's earlier answers at each new one.
 const FADING: f32 = 0.75;
-/// A long pause is not a stutter, so no late timer counts for more than this.
+const SUSPICIOUS_LAG_S: f32 = 0.01;
+/// A long pause is not a stutter, so a late timer counts for only so much; more if it is one of
+/// several in a row.
 const LONGEST_LAG_S: f32 = 0.03;
+const LONGEST_REPEATED_LAG_S: f32 = 0.09;
 const NAMED_IN_ACTIVITY: usize = 8;
 
 /// How much use a node has made of its processor and its link, since it started.
@@ -123,10 +126,11 @@ impl Meter {
     }
 
     /// Notes how late a timer was, and says whether that is suspicious.
-    pub fn lagged(&self, lag: Duration) -> bool {
-        let (mut usage, lag_s) = (self.usage.borrow_mut(), lag.as_secs_f32().min(LONGEST_LAG_S));
+    pub fn lagged(&self, lag: Duration, was_suspicious: bool) -> bool {
+        let longest_s = if was_suspicious { LONGEST_REPEATED_LAG_S } else { LONGEST_LAG_S };
+        let (mut usage, lag_s) = (self.usage.borrow_mut(), lag.as_secs_f32().min(longest_s));
         usage.lag_s += (lag_s - usage.lag_s) / 8.0;
-        lag_s >= LONGEST_LAG_S / 3.0
+        lag_s >= SUSPICIOUS_LAG_S
     }
 
     /// The usage so far.

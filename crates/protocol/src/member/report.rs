@@ -94,7 +94,7 @@ pub(super) async fn feel_pulse(cx: &Cx) {
         cx.rt.sleep(pause).await;
         // A node that is merely busy is late too, and taking its work would make others busier.
         let excused = cx.meter.occupied.get().saturating_sub(before);
-        suspicious = cx.meter.lagged((cx.rt.now() - due).saturating_sub(excused));
+        suspicious = cx.meter.lagged((cx.rt.now() - due).saturating_sub(excused), suspicious);
     }
 }
 
