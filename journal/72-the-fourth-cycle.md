@@ -73,6 +73,23 @@ With that gone, the slowest cycle is the first, when nobody knows yet which node
 before finding another holder, because neither had anything to compare with. Both now compare with what
 was sent at the same moment: the client's other batches, and the parcel's other copy.
 
+The verdict itself took nine late timers, because each counted for 30 ms at most, so that one long pause
+would not pass for a stutter. One that follows another now counts for 90, and three are enough. On the Xeon
+the verdict came after 0.6 and 0.8 s, where it had come after 1.1.
+
+## The cores of the dead
+
+With one of 16 nodes benched and one destroyed, the rest had 28 compute threads for 32 cores. Three threads
+a node in place of two, in turn on the EPYC, in three runs of three cycles each (a2b4d1c):
+
+| threads | first cycles | the others |
+|---|---|---|
+| 2 | 6.4, 6.6, 6.9 s | 5.4 to 6.0 s |
+| 3 | 6.0, 6.5, 6.6 s | 5.3 to 5.6 s |
+
+That is 4%, and the host took more time from the first row's runs, so it may be less. A local cluster now
+gives each node one and a half shares of the cores. A node with a machine to itself is unchanged.
+
 ## Reads on 1,000 nodes are still slow
 
 We timed both halves of each read through two cycles, on the busy Xeon. A pin takes 0.3 s and the cells

@@ -17,7 +17,7 @@ from stratus.status import render
 @click.option("--nodes", "-n", type=int, help="How many.  [default: as before, or 4]")
 @click.option("--machines", type=int, help="Machines to simulate.  [default: one for each node]")
 @login.where("The cluster folder. On the same one, the cluster comes back with its data.")
-@click.option("--threads", type=int, help="For each node.  [default: an equal share]")
+@click.option("--threads", type=int, help="For each node.  [default: 1.5 equal shares]")
 @click.option("--memory", metavar="BYTES", help="For each node, such as 4GiB.")
 @click.option("--disk", metavar="BYTES", help="For each node, such as 20GB.")
 def up(

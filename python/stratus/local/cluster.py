@@ -44,7 +44,7 @@ class LocalCluster(Cluster):
         machines: How many machines to deal the nodes among, or a label for each node. The
             default is one for each node. A commit needs two.
         threads, memory, disk: Each node's limits, as numbers or like "4GiB". The default is an
-            equal share of this machine.
+            equal share of this machine, with half as many threads again.
         configure: Called with each `LocalNode` before it first starts, to change its fields.
         timeout_s: As for `connect`.
     """

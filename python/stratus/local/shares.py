@@ -1,6 +1,7 @@
 """Dividing one machine's cores, memory and disk among the nodes that it runs."""
 
 import contextlib
+import math
 import os
 import shutil
 from pathlib import Path
@@ -15,8 +16,9 @@ DISK_SLACK_BYTES = 256 << 20
 
 
 def threads(nodes: int) -> int:
-    """Compute threads for each node, rounded up so that no core is left idle."""
-    return -(-len(os.sched_getaffinity(0)) // nodes)
+    """Compute threads for each node: half again its share, to use the cores of those that wait."""
+    cores = len(os.sched_getaffinity(0))
+    return min(cores, math.ceil(1.5 * cores / nodes))
 
 
 def memory_bytes(nodes: int) -> int:
