@@ -16,7 +16,7 @@ use super::budget::WIDEST_WINDOW;
 use super::outlines::samples;
 use super::tally::Tally;
 use super::track::View;
-use crate::ledger::Placement;
+use crate::ledger::{Member, Placement};
 use crate::runtime::Task;
 use crate::{Index, Iteration, Time};
 
@@ -207,8 +207,11 @@ fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
     let (watch, now) = (view.coordinator.watch.borrow(), view.cx.rt.now());
     let members = view.ledger.members.iter();
     let is_large = members.clone().filter(|it| it.works()).count() >= LEADER_ONLY_LEADS_FROM;
+    let follows = |member: &Member| member.address != view.cx.config.address;
+    // Many nodes may be few machines, and then the leader's is needed for a copy or a takeover.
+    let is_spared = is_large && view.ledger.has_machines(3, |it| it.works() && follows(it));
     members
-        .filter(|member| !is_large || member.address != view.cx.config.address)
+        .filter(|member| !is_spared || follows(member))
         .filter(|member| member.works() || lenient && watch.may_be_back_soon(member, now))
         .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: watch.speed(m.id) })
         .collect()

@@ -1,7 +1,8 @@
 //! What the leader of a large cluster is spared.
 
+use fastrand::Rng;
 use stratus_protocol::Request;
-use stratus_simulator::World;
+use stratus_simulator::{HostId, World, model};
 
 use crate::scene::{SECOND, Scene};
 
@@ -40,4 +41,17 @@ fn entries_that_nobody_else_waits_for_go_out_together_and_the_rest_at_once() {
     assert_eq!(told_soon_of(Request::Pin { sim, iteration: None, reader: None }), 1);
     assert_eq!(told_soon_of(Request::Release { sim, readers: [].into() }), 1);
     assert_eq!(told_soon_of(Request::Cancel { sim }), 56);
+}
+
+#[test]
+fn a_leader_that_is_one_of_only_two_machines_keeps_its_blocks() {
+    let mut world = World::new(0);
+    world.set_budgets(1 << 30, 1 << 30);
+    world.found((0..56).map(|host| host.min(1)));
+    world.until("the cluster has formed", |world| {
+        world.ledger().voters.len() == 2 && world.hosts().iter().all(|&it| world.is_ready(it))
+    });
+    assert_eq!(world.leader(), Some(HostId(0)));
+    let sim = world.create(model::random_definition(&mut Rng::with_seed(0)));
+    world.run(sim, 3).unwrap();
 }
