@@ -54,7 +54,7 @@ an anchor, and a reader's replay ran from an older one. The head made 7 iteratio
 **Still slow.** With two of six nodes killed and the rest near the least disk that the operations guide allows,
 seed 4242 made no new commit for 80 s: the head's recovery and a reader's replay each crawled, one iteration
 at a time, between full disks. It ended by itself. Stopping readers' replays while the head recovers is the next
-thing to try.
+thing to try. ([Entry 93](93-out-of-full-disks.md) tried it, and found other causes.)
 
 ## Two nodes on probation, and no third copy
 

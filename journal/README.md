@@ -34,6 +34,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [20](20-predicting-cells.md) Predict each value from its own past
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
 - [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [93](93-out-of-full-disks.md) Getting a run out of disks that are all full
 - [72](72-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
 - [26](26-allocator.md) jemalloc, in one arena, without huge pages
 
@@ -85,3 +86,4 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [61](61-a-first-attempt.md) A first attempt, from the documents alone
 - [90](90-walking-the-house.md) A walk through the whole tree
 - [91](91-the-first-five-minutes.md) The first five minutes
+- [92](92-a-second-walk.md) A second walk: reading the newest code for bugs
