@@ -5,6 +5,7 @@ import json
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cache
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -12,6 +13,8 @@ import numpy as np
 import zarr
 from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
+
+import stratus
 
 from . import workload
 from .record import NO_ANSWER, Event, Recorder
@@ -26,7 +29,8 @@ class Client:
     shape: Sequence[int]
     tls: ssl.SSLContext | None = None
     timeout_s: float = 6
-    fork_name: str | None = None
+    side: tuple[str, str] | None = None
+    """For another simulation than the main one: `fork` or `lease`, and its name."""
 
     def call(
         self,
@@ -44,8 +48,8 @@ class Client:
         status, answer = self._exchange(node, method, path, payload)
         end_s = self.recorder.now_s()
         got = decode(answer) if status == 200 else {"error": answer.decode(errors="replace")}
-        if self.fork_name:
-            kind, sent = f"fork_{kind}", {**sent, "name": self.fork_name}
+        if self.side:
+            kind, sent = f"{self.side[0]}_{kind}", {**sent, "name": self.side[1]}
         return self.recorder.add(Event(kind, start_s, end_s, sent, node, status, got))
 
     def _exchange(self, node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
@@ -82,11 +86,26 @@ class Client:
             "waiting_for": ours[0]["waiting_for"] if ours else None,
         }
 
+    def create(self, node: str, retention: int) -> Event:
+        body = {"shape": self.shape, "model": storm_model(), "retention": retention}
+        return self.call("create", node, "PUT $", body, progress)
+
+    def pieces(self, node: str) -> Event:
+        return self.call("pieces", node, "GET $/pieces")
+
+    def load(self, node: str, piece: dict[str, Any], seed: int) -> Event:
+        state = workload.initial(tuple(self.shape), seed)
+        cells = workload.packed(state, piece["low"], piece["high"], None)
+        return self.call("load", node, f"PUT $/pieces/{piece['index']}", cells, seed=seed)
+
     def describe(self, node: str) -> Event:
         return self.call("describe", node, "GET $", decode=progress)
 
     def run(self, node: str, until: int) -> Event:
         return self.call("run", node, "POST $/run", {"until": until}, progress, until=until)
+
+    def cancel(self, node: str) -> Event:
+        return self.call("cancel", node, "POST $/cancel", decode=progress)
 
     def wait(self, node: str, until: int) -> Event:
         route = f"GET $/wait?until={until}&timeout_s=2"
@@ -120,8 +139,23 @@ class Client:
         body: dict[str, Any] = {"name": name, "iteration": base, "without": without}
         return self.call("fork", node, "POST $/fork", body, progress, **body)
 
-    def pin(self, node: str) -> Event:
-        return self.call("pin", node, "POST $/iterations/newest/pin")
+    def pin(self, node: str, reader: int | None = None) -> Event:
+        route = "POST $/iterations/newest/pin" + (f"?reader={reader}" if reader else "")
+        return self.call("pin", node, route, reader=reader)
+
+    def hold(self, node: str, iteration: int, reader: int | None = None) -> Event:
+        """A pin by number."""
+        route = f"POST $/iterations/{iteration}/pin" + (f"?reader={reader}" if reader else "")
+        return self.call("hold", node, route, iteration=iteration, reader=reader)
+
+    def release(self, node: str, readers: list[int]) -> Event:
+        return self.call("release", node, "POST $/release", {"readers": readers}, readers=readers)
+
+    def members(self, node: str) -> Event:
+        def decode(answer: bytes) -> dict[str, Any]:
+            return {"ids": [member["id"] for member in json.loads(answer)["nodes"]]}
+
+        return self.call("members", node, "GET /v1/nodes", decode=decode)
 
     def read(
         self,
@@ -130,11 +164,14 @@ class Client:
         low: Sequence[int] = (0, 0, 0),
         high: Sequence[int] = (),
         field: str | None = None,
+        if_stored: bool = False,
     ) -> Event:
         high = high or self.shape
         query = f"low={','.join(map(str, low))}&high={','.join(map(str, high))}"
-        route = f"GET $/iterations/{iteration}/cells?{query}" + (f"&field={field}" if field else "")
+        query += (f"&field={field}" if field else "") + ("&if_stored=true" if if_stored else "")
+        route = f"GET $/iterations/{iteration}/cells?{query}"
         sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
+        sent["if_stored"] = if_stored
         return self.call(
             "read", node, route, decode=lambda b: {"cells": workload.fingerprint(b)}, **sent
         )
@@ -158,6 +195,12 @@ class Client:
 
         sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
         return self.call("read", node, f"{route}/{key}", decode=decode, zarr=True, **sent)
+
+
+@cache
+def storm_model() -> Any:
+    """The one use of the package."""
+    return stratus.models.storm.compile(3).to_json()
 
 
 def progress(answer: bytes) -> dict[str, Any]:

@@ -5,8 +5,8 @@ from dataclasses import replace
 from typing import Any
 
 from . import workload
-from .promises import Promise
 from .record import Event
+from .verdict import Promise
 
 Events = list[Event]
 Doctor = Callable[[Events], None]
@@ -246,3 +246,87 @@ def blame_the_model(events: Events) -> None:
 @breaks(Promise.CAUGHT_UP, "another cluster")
 def overwrite_a_foreign_disk(events: Events) -> None:
     note(events, "foreign", refused=True, untouched=False)
+
+
+@breaks(Promise.LEASED, "still leased")
+def let_one_reader_end_anothers_lease(events: Events) -> None:
+    last(events, "lease_read").status = 410
+
+
+@breaks(Promise.LEASED, "still leased")
+def recompute_a_leased_commit(events: Events) -> None:
+    last(events, "lease_read").status = 409
+
+
+@breaks(Promise.LEASED, "had let go")
+def ignore_a_release(events: Events) -> None:
+    again(events, last(events, "lease_read"))
+
+
+@breaks(Promise.EXACT, "other bits")
+def reuse_a_leased_commits_space(events: Events) -> None:
+    last(events, "lease_read").got["cells"] = "0"
+
+
+@breaks(Promise.UNWRITTEN, "no disk")
+def acknowledge_without_a_write(events: Events) -> None:
+    ack = last(events, "observe")
+    events.append(Event("unwritable", ack.start_s - 1, ack.end_s, {}))
+
+
+@breaks(Promise.REMOVED, "a live node")
+def remove_a_live_node(events: Events) -> None:
+    note(events, "spared", refused=False)
+
+
+@breaks(Promise.REMOVED, "said to respond")
+def never_miss_a_dead_node(events: Events) -> None:
+    events.append(Event("silenced", 0, 0, {"id": 9}))
+    events.append(Event("remove", 100, 101, {"id": 9}, "a node", 409))
+
+
+@breaks(Promise.REMOVED, "did not stop")
+def hang_after_a_removal(events: Events) -> None:
+    note(events, "removed", code=None)
+
+
+@breaks(Promise.RESUMES, "crashed")
+def crash_in_an_orderly_stop(events: Events) -> None:
+    note(events, "stopped", code=101)
+
+
+@breaks(Promise.ERRORS, "first try")
+def lose_a_token_before_it_is_revoked(events: Events) -> None:
+    last(events, "revoke").status = 404
+
+
+@breaks(Promise.ERRORS, "its body")
+def send_an_error_of_another_kind(events: Events) -> None:
+    last(events, "use_token", 401).status = 503
+
+
+@breaks(Promise.KEPT, "too little")
+def shorten_the_retention(events: Events) -> None:
+    last(events, "describe").got["oldest"] = 1
+
+
+@breaks(Promise.KEPT, "called uncommitted")
+def deny_a_commit(events: Events) -> None:
+    last(events, "read").status = 409
+
+
+@breaks(Promise.CURRENT, "are stale")
+def keep_a_tag_that_was_removed(events: Events) -> None:
+    state = last(events, "describe")
+    again(events, state, kind="untag", sent={"name": "t0", "iteration": 0}, got={})
+    again(events, state, got={**state.got, "tags": {"t0": 0}})
+
+
+@breaks(Promise.ONCE, "rows")
+def acknowledge_part_of_a_batch(events: Events) -> None:
+    last(events, "observe").got["rows"] += 1
+
+
+@breaks(Promise.BOUNDED, "cancelled")
+def run_on_after_a_cancel(events: Events) -> None:
+    last(events, "lease_describe").got["committed"] += 20

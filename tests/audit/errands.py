@@ -54,7 +54,7 @@ class Errands:
         made = self.attempt(rng, partial(self.client.fork, name=name, base=base, without=without))
         if not made:
             return
-        fork = replace(self.client, simulation=f"~{made.got['id']}", fork_name=name)
+        fork = replace(self.client, simulation=f"~{made.got['id']}", side=("fork", name))
         self._run(rng, fork, base + 3)
         if self.attempt(rng, fork.history):
             for iteration in (base + 3, base):
@@ -62,6 +62,59 @@ class Errands:
             if poison:
                 self._poison(rng, fork, base + 3)
         self._delete(rng, fork)
+
+    def lease(self, rng: random.Random) -> None:
+        """Two readers hold a commit past its retention. One lets go, and the other reads on.
+
+        It takes a simulation of its own, since any other read would renew the lease.
+        """
+        sim, iteration = self._loaded(rng), rng.randint(1, 45)
+        self.attempt(rng, partial(sim.observe, id="only", content=rng.getrandbits(48)))
+        self._run(rng, sim, iteration)
+        leaver, keeper, stranger = (rng.getrandbits(64) for _ in range(3))
+        hold = partial(sim.hold, iteration=iteration)
+        read = partial(sim.read, iteration=iteration)
+        keep = rng.choice([partial(hold, reader=keeper)] * 3 + [hold, read])
+        takes = [keep, *[partial(hold, reader=leaver)] * rng.randint(1, 2)]
+        for take in rng.sample(takes, len(takes)):
+            self.attempt(rng, take)
+        steps: list[Callable[[], object]] = [partial(self._run, rng, sim, 55)]
+        steps += [partial(self.attempt, rng, partial(sim.release, readers=[leaver, stranger]))] * 2
+        for step in rng.sample(steps, len(steps)):
+            step()
+        # The longest pauses outlast a lease that no read renews.
+        pause_s, renew = rng.choice([0.2, 0.2, 1, 2, 2, 15, 25]), rng.random() < 0.3
+        for until in (56, 57, 60):
+            self._stop.wait(pause_s)
+            self._run(rng, sim, until)
+            self.attempt(rng, partial(read, if_stored=not renew))
+        self.attempt(rng, partial(sim.release, readers=[keeper]))
+        self._run(rng, sim, 63)
+        self.attempt(rng, partial(read, if_stored=True))
+        self._cancel(rng, sim)
+        self.attempt(rng, sim.delete)
+
+    def _cancel(self, rng: random.Random, sim: Client) -> None:
+        self.attempt(rng, partial(sim.run, until=200))
+        self.attempt(rng, sim.cancel)
+        self._stop.wait(rng.uniform(0, 2))
+        self.attempt(rng, sim.describe)
+
+    def _loaded(self, rng: random.Random) -> Client:
+        """A new simulation. A piece that was confirmed is never sent again."""
+        name, seed, shape = self._name("lease"), rng.getrandbits(32), workload.LEASED_SHAPE
+        sim = replace(self.client, simulation=name, shape=shape, side=("lease", name))
+        made = self._need(rng, partial(sim.create, retention=workload.LEASED_RETENTION))
+        sim.simulation = f"~{made.got['id']}"
+        for piece in self._need(rng, sim.pieces).got["pieces"]:
+            self._need(rng, partial(sim.load, piece=piece, seed=seed))
+        self.attempt(rng, partial(sim.wait, until=0), lambda event: event.got["committed"] == 0)
+        return sim
+
+    def _need(self, rng: random.Random, request: Callable[[str], Event]) -> Event:
+        if event := self.attempt(rng, request):
+            return event
+        raise StuckError("a simulation could not be created")
 
     def revoke(self, rng: random.Random) -> None:
         """Makes a token, uses it, revokes it, and tries it at every node."""

@@ -10,8 +10,6 @@ from contextlib import contextmanager
 from dataclasses import replace
 from functools import partial
 
-import stratus
-
 from . import workload
 from .arithmetic import FIELDS
 from .client import Client
@@ -21,6 +19,7 @@ from .scenarios import Scenario
 
 SENDERS = 4
 READERS = 4
+LESSEES = 6
 QUESTIONS = 150
 TAGS = 12
 
@@ -59,16 +58,12 @@ class Load:
         return event
 
     def create(self) -> None:
-        call, shape = self.client.call, self.scenario.shape
-        self.client.recorder.note("workload", seed=self.seed, shape=shape, unix_s=time.time())
-        model = stratus.models.storm.compile(3).to_json()
-        body = {"shape": shape, "model": model, "retention": workload.RETENTION}
-        made = self.insist(lambda node: call("create", node, "PUT $", body))
+        shape, roomy, note = self.scenario.shape, self.scenario.roomy, self.client.recorder.note
+        note("workload", seed=self.seed, shape=shape, roomy=roomy, unix_s=time.time())
+        made = self.insist(partial(self.client.create, retention=workload.RETENTION))
         self.client.simulation = f"~{made.got['id']}"
-        state = workload.initial(shape, self.seed)
-        for piece in self.insist(lambda node: call("pieces", node, "GET $/pieces")).got["pieces"]:
-            cells = workload.packed(state, piece["low"], piece["high"], None)
-            self.insist(partial(call, "load", route=f"PUT $/pieces/{piece['index']}", body=cells))
+        for piece in self.insist(self.client.pieces).got["pieces"]:
+            self.insist(partial(self.client.load, piece=piece, seed=self.seed))
         self.insist(partial(self.client.wait, until=0), lambda e: e.got["committed"] == 0)
         self.insist(self.client.blocks)
 
@@ -77,6 +72,8 @@ class Load:
         turns = [self._send] * SENDERS + [self._read] * READERS
         turns += [self._look_back, self._revoke]
         turns += [self._hoard] * 2 if self.scenario.tight else [self._fork]
+        turns += [self._read_by_name, self._read_ahead]
+        turns += [self._errands.lease] * (LESSEES if self.scenario.roomy else 1)
         turns += [self._storm] if self.scenario.storm else []
         # With a runner for each node, iterations go on while some nodes hang.
         for node in self.client.urls:
@@ -212,6 +209,27 @@ class Load:
             self.client.read(node, iteration, low, high, rng.choice([*FIELDS, None]))
         else:
             self.client.read_chunk(node, iteration, rng.choice(FIELDS), low)
+
+    def _read_by_name(self, rng: random.Random) -> None:
+        """As docs/http.md asks of a program that reads often, but now and then too late."""
+        reader, back = rng.getrandbits(64), rng.choice([0, 0, 0, 1, rng.randrange(130)])
+        if back:
+            pin = self.client.hold(self._any(rng), max(0, self.newest - back), reader)
+        else:
+            pin = self.client.pin(self._any(rng), reader)
+        if pin.ok:
+            read = partial(self.client.read, iteration=pin.got["iteration"], if_stored=True)
+            read(self._any(rng))
+            self.client.release(self._any(rng), [reader])
+            read(self._any(rng))
+
+    def _read_ahead(self, rng: random.Random) -> None:
+        """Asks for iterations that may be computed and are not yet committed."""
+        iteration = self.newest + rng.randint(1, 8)
+        if rng.random() < 0.3:
+            self.client.read_chunk(self._any(rng), iteration, rng.choice(FIELDS), (0, 0, 0))
+        else:
+            self.client.read(self._any(rng), iteration, if_stored=rng.random() < 0.5)
 
     def _look_back(self, rng: random.Random) -> None:
         self._stop.wait(2)

@@ -10,16 +10,15 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from .errands import PATIENCE_S, StuckError
+from .errands import PATIENCE_S
 from .nodes import Node
-from .record import Event
-from .saboteur import Saboteur
+from .reshaper import Reshaper
 
 # These need every link to pass through the proxy.
 WHOLE_CUTS = ("cut_minority", "lasting_cut", "lasting_cut_pair", "roll_back_behind_cut")
 
 
-class Nemesis(Saboteur):
+class Nemesis(Reshaper):
     def faults(self) -> dict[str, Callable[[], None]]:
         faults = [
             *(
@@ -36,9 +35,11 @@ class Nemesis(Saboteur):
         ]
         faults += [self.lasting_kill, self.lasting_pause, self.lasting_cut, self.lasting_cut_pair]
         faults += [self.lasting_wipe, self.lasting_full_disk, self.fill_all_disks]
-        faults += [self.kill_many, self.move, self.replace_machine]
+        faults += [self.kill_many, self.move, self.replace_machine, self.remove_the_living]
+        faults += [self.lasting_failing_disk, self.fail_all_disks]
         if len(self.nodes) >= 5:
             faults += [self.wipe_two, self.wipe_machines, self.shrink_and_grow]
+            faults += [self.drain_many, self.remove_while_draining]
         left_out = () if all(node.proxied for node in self.nodes) else WHOLE_CUTS
         return {fault.__name__: fault for fault in faults if fault.__name__ not in left_out}
 
@@ -78,68 +79,6 @@ class Nemesis(Saboteur):
         self._kill(others)
         self._question(spared, 2, 5)
         self._start(others)
-
-    def drain(self) -> None:
-        """An orderly stop, which may be cut short."""
-        self.settle()
-        (node,) = self._victims(1)
-        node.stop(self.rng.choice([signal.SIGTERM, signal.SIGINT]), self.rng.uniform(0, 8))
-        node.start()
-
-    def shrink_and_grow(self) -> None:
-        """Drains up to three nodes and discards their disks. At once, one more disk is lost."""
-        self.settle()
-        *leavers, unlucky = self._victims(min(3, len(self.nodes) - 3) + 1)
-        for node in leavers:
-            if self.rng.random() < 0.5:
-                node.send(signal.SIGTERM)
-            else:
-                self._order("drain", f"POST /v1/nodes/{self._id(node)}/drain")
-        for node in leavers:
-            code = node.await_exit(PATIENCE_S)
-            self.recorder.note("drained", node=node.url, code=code)
-            if code == 0:
-                node.wipe()
-        self._kill([unlucky])
-        unlucky.wipe()
-        if self.load.scenario.tight:
-            # The rest have less disk than the documents ask for, and may fill it and refuse work.
-            self._linger(10, 30)
-        else:
-            self.load.await_progress()
-        self._start([*leavers, unlucky], [*leavers, unlucky], "empty")
-        self.load.await_progress()
-
-    def move(self) -> None:
-        """The same disk at a new address."""
-        self.settle()
-        self._kill(victims := self._victims())
-        for node in victims:
-            node.move(self.network)
-        self._start(victims)
-
-    def replace_machine(self) -> None:
-        """A machine dies for good and is removed, and one joins at a new address."""
-        self.settle()
-        (node,) = self._victims(1)
-        id, deadline_s = self._id(node), time.monotonic() + PATIENCE_S
-        node.kill()
-        node.wipe()
-        # A conflict says that the cluster has not missed it yet.
-        while self._order("remove", f"DELETE /v1/nodes/{id}").status == 409:
-            if time.monotonic() > deadline_s:
-                raise StuckError(f"node {id} is dead, and cannot be removed")
-            time.sleep(0.5)
-        node.move(self.network)
-        node.machine = node.ip
-        node.start("empty")
-
-    def _id(self, node: Node) -> int:
-        return self.load.insist(lambda _: self.client.status(node.url)).got["id"]
-
-    def _order(self, kind: str, route: str) -> Event:
-        """A 404 says that an earlier try took effect."""
-        return self.load.insist(partial(self.client.call, kind, route=route), done=(404, 409))
 
     def pause(self) -> None:
         victims = self._victims()
@@ -197,6 +136,25 @@ class Nemesis(Saboteur):
             node.start(room="1MB")
         self._linger(3)
         self.kill_all()
+
+    def fail_all_disks(self) -> None:
+        """No disk takes a byte, so nothing may be acknowledged. Then they work, with no restart."""
+        self.settle()
+        for node in self.nodes:
+            node.fail_writes(0)
+        self._question(self.nodes[:2], 2, 6, "unwritable")
+        for node in self.nodes:
+            node.fail_writes()
+        self.load.await_progress()
+
+    def lasting_failing_disk(self) -> None:
+        self.settle()
+        for node in (victims := self._victims()):
+            node.fail_writes(self.rng.choice([0, self.rng.randrange(1 << 21)]))
+        self.load.await_progress()
+        self._linger()
+        for node in victims:
+            node.fail_writes()
 
     def lasting_kill(self) -> None:
         """A lasting fault is healed only once work has gone on in spite of it."""
@@ -283,7 +241,7 @@ class Nemesis(Saboteur):
         def swap(node: Node) -> None:
             node.take_foreign_disk()
             node.start_in_vain(PATIENCE_S)
-            node.wipe()
+            node.discard()
 
         self._harm(1, "empty", swap, everyone=False)
 

@@ -1,15 +1,19 @@
 """Node processes on loopback addresses, and what can be done to one and to its disk."""
 
 import hashlib
+import os
 import random
+import resource
 import shutil
 import signal
 import socket
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 from .network import Network
 from .record import Recorder
@@ -52,10 +56,31 @@ class Node:
         how += ["--machine", self.machine, "--disk", room or self._room]
         self._recorder.note("start", node=self.url, disk=disk)
         with self.log.open("a") as log:
-            print(
-                f"--- started at {self._recorder.now_s():.3f} s, disk: {disk}", file=log, flush=True
-            )
-            self._process = subprocess.Popen([*self._command, *how], stdout=log, stderr=log)
+            print(f"--- started at {self._recorder.now_s():.3f} s, disk: {disk}", file=log)
+        # For `fail_writes`: the node goes on ignoring SIGXFSZ, and its log is not its own file.
+        self._process = subprocess.Popen(
+            [*self._command, *how],
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            restore_signals=False,
+        )
+        self._scribe = threading.Thread(target=self._copy_log, args=[self._process.stdout])
+        self._scribe.start()
+
+    def _copy_log(self, output: IO[bytes]) -> None:
+        with output, self.log.open("ab", buffering=0) as log:
+            while data := os.read(output.fileno(), 1 << 16):
+                log.write(data)
+
+    def _last_words(self) -> str:
+        self._scribe.join()
+        return self.log.read_text(errors="replace")[-300:]
+
+    def fail_writes(self, beyond_bytes: int = resource.RLIM_INFINITY) -> None:
+        """While it runs, and with no warning, writes past that offset of any file fail."""
+        if self._process and self._process.poll() is None:
+            limits = (beyond_bytes, resource.RLIM_INFINITY)
+            resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, limits)
 
     def move(self, network: Network) -> None:
         """To an address that no node has had. Clients still find it at its old URL."""
@@ -70,7 +95,9 @@ class Node:
         with suppress(subprocess.TimeoutExpired):
             self._process.wait(patience_s)
         code = self._process.poll()
-        self.stop(signal.SIGKILL, 0)
+        self._process.kill()
+        self._process.wait()
+        self._process = None
         return code
 
     def send(self, number: signal.Signals) -> None:
@@ -86,13 +113,9 @@ class Node:
 
     def stop(self, number: signal.Signals, grace_s: float) -> None:
         """Asks it to stop, and kills it if it takes longer."""
-        if process := self._process:
-            process.send_signal(number)
-            with suppress(subprocess.TimeoutExpired):
-                process.wait(grace_s)
-            process.kill()
-            process.wait()
-        self._process = None
+        self.send(number)
+        code = self.await_exit(grace_s)
+        self._recorder.note("stopped", node=self.url, code=code, log=self._last_words())
 
     def revive(self) -> None:
         """Restarts a node that ended by itself, as a service manager would."""
@@ -102,11 +125,15 @@ class Node:
     def _note_exit(self) -> bool:
         code = self._process.poll() if self._process else None
         if code is not None:
-            last_words = self.log.read_text(errors="replace")[-300:]
-            self._recorder.note("exit", node=self.url, code=code, log=last_words)
+            self._recorder.note("exit", node=self.url, code=code, log=self._last_words())
         return code is not None
 
     def wipe(self) -> None:
+        self._recorder.note("lost", node=self.url)
+        self.discard()
+
+    def discard(self) -> None:
+        """Of a disk that the cluster has no more need of."""
         shutil.rmtree(self.dir, ignore_errors=True)
 
     def snapshot(self) -> Path:
@@ -145,8 +172,7 @@ class Node:
         before = self._files()
         self.start("foreign")
         code = self.await_exit(patience_s)
-        last_words = self.log.read_text(errors="replace")[-300:]
-        refused = code == 1 and "holds the data of cluster" in last_words
+        refused = code == 1 and "holds the data of cluster" in self._last_words()
         untouched = self._files() == before
         self._recorder.note("foreign", node=self.url, refused=refused, untouched=untouched)
 
@@ -156,6 +182,7 @@ class Node:
 
     def flip_bits(self, rng: random.Random) -> None:
         """In half of the files, one bit in about every fourth page that holds anything."""
+        self._recorder.note("lost", node=self.url)
         for path in sorted(self.dir.rglob("*")):
             if not path.is_file() or rng.random() < 0.5:
                 continue

@@ -1,87 +1,26 @@
 """The checker: each promise, as conditions on a record."""
 
-import bisect
 import itertools
 import math
-from collections import Counter, defaultdict
-from collections.abc import Iterable
-from dataclasses import dataclass, field
-from enum import Enum
+from collections import defaultdict
 from typing import Any
 
 import numpy as np
 
-from . import arithmetic, workload
-from .record import NO_ANSWER, Event, brief
-
-# docs/guarantees.md, promise 4, for fewer than 250 nodes.
-OPEN_AT_ONCE = 6
+from . import answers, arithmetic, leases, workload
+from .record import Event
+from .verdict import OPEN_AT_ONCE, SIDES, Highest, Judge, Promise, Verdict, commit_seen, shows
 
 
-class Promise(Enum):
-    KEPT = "A commit is never lost or changed, and is readable for its retention"
-    EXACT = "Every read is one whole commit, with the reference's bits"
-    ONCE = "A batch counts once an iteration, whole or not at all"
-    DURABLE = "An acknowledged batch is kept, and is in the next iteration to start"
-    REFUSED = "A minority neither acknowledges nor names the newest commit"
-    RESUMES = "Work resumes by itself, and no node ends by itself"
-    CAUGHT_UP = "A node back with an old, empty, damaged or foreign disk answers nothing stale"
-    CURRENT = "An answer reflects all that was acknowledged before it was asked for"
-    BOUNDED = "No iteration beyond the highest `until` is opened"
-    FORKED = "A fork goes on from its commit with the other live batches"
-    FAILED = "A model's failure stops its own simulation, where the reference would"
-    GONE = "A revoked token and a deleted simulation are gone at once, at every node"
-    DRAINED = "A drain ends with status 0"
-    TILED = "Every plan's blocks cover each cell once"
-    ERRORS = "Errors are the documented ones"
-
-
-@dataclass
-class Verdict:
-    checked: Counter[Promise] = field(default_factory=Counter)
-    violations: dict[Promise, list[str]] = field(default_factory=dict)
-
-
-class Highest:
-    """The highest of some values up to any time."""
-
-    def __init__(self, timed: Iterable[tuple[float, int]]) -> None:
-        ordered = sorted(timed)
-        self._times_s = [time_s for time_s, _ in ordered]
-        self._values = list(itertools.accumulate((v for _, v in ordered), max, initial=-1))
-
-    def by(self, time_s: float) -> int:
-        return self._values[bisect.bisect_right(self._times_s, time_s)]
-
-
-def commit_seen(event: Event) -> int | None:
-    """The newest iteration that this answer shows to be committed."""
-    if not event.ok or event.kind.startswith("fork"):
-        return None
-    if event.kind == "history":
-        return max((commit["iteration"] for commit in event.got["commits"]), default=None)
-    if event.kind in ("read", "metadata", "tag"):
-        return event.sent["iteration"]
-    return event.got.get("committed", event.got.get("iteration"))
-
-
-def shows(read: Event, state: arithmetic.Columns) -> bool:
-    cells = workload.packed(state, read.sent["low"], read.sent["high"], read.sent["field"])
-    return read.got["cells"] == workload.fingerprint(cells)
-
-
-class Checker:
+class Checker(Judge):
     def __init__(self, events: list[Event]) -> None:
-        self.events = sorted(events, key=lambda event: event.end_s)
-        self.verdict = Verdict()
+        super().__init__(events)
         self.committed = Highest((e.end_s, k) for e in events if (k := commit_seen(e)) is not None)
         self.asked = Highest([(0, 0), *((e.start_s, e.sent["until"]) for e in self.of("run"))])
         self.sends: dict[str, list[Event]] = defaultdict(list)
         for event in sorted(self.of("observe"), key=lambda event: event.start_s):
             self.sends[event.sent["id"]].append(event)
         self.batches: dict[str, dict[str, Any]] = {}
-        self.faulted: set[int] = set()
-        self.setup = next((event.sent for event in self.of("workload")), {})
         # Time runs backwards here, to find the oldest commit that a later answer calls the newest.
         self._later = Highest(
             (-e.start_s, 2**32 - k) for e in self.of("describe", "pin") if (k := commit_seen(e))
@@ -90,21 +29,9 @@ class Checker:
     def newest_at_most(self, time_s: float) -> int:
         return min(2**32 - self._later.by(-time_s), self.asked.by(time_s))
 
-    def of(self, *kinds: str) -> list[Event]:
-        return [event for event in self.events if event.kind in kinds]
-
-    def answered(self, *kinds: str) -> list[Event]:
-        return [event for event in self.of(*kinds) if event.ok]
-
-    def require(self, promise: Promise, holds: object, event: Event, otherwise: str) -> None:
-        self.verdict.checked[promise] += 1
-        if not holds:
-            self.faulted.add(id(event))
-            self.verdict.violations.setdefault(promise, []).append(f"{otherwise}: {brief(event)}")
-
     def digests_never_change(self) -> None:
         digests: dict[int, str] = {}
-        for event in self.answered("describe", "run", "wait", "pin", "history"):
+        for event in self.answered("describe", "run", "wait", "pin", "hold", "history"):
             named = [{"iteration": commit_seen(event), "digest": event.got.get("digest")}]
             commits = [c for c in event.got.get("commits", named) if c["digest"]]
             changed = [
@@ -115,10 +42,13 @@ class Checker:
     def commits_stay_readable(self) -> None:
         untagged = {e.sent["iteration"]: e.start_s for e in reversed(self.of("untag"))}
         tagged = {e.sent["iteration"]: e.end_s for e in reversed(self.answered("tag"))}
-        for event in self.of("read", "metadata", "tag", "fork"):
+        for event in self.of("read", "metadata", "hold", "tag", "fork"):
             iteration = event.sent["iteration"]
-            if event.status == 404:
-                early = iteration > self.committed.by(event.start_s)
+            early = iteration > self.committed.by(event.start_s)
+            if event.status == 409 and not event.sent.get("if_stored"):
+                self.require(Promise.KEPT, early, event, "a commit is called uncommitted")
+            elif event.status == 404:
+                early &= not event.sent.get("zarr")
                 self.require(Promise.KEPT, early, event, "a commit is not found")
             elif event.status == 410:
                 newest = self.newest_at_most(event.end_s)
@@ -128,10 +58,16 @@ class Checker:
                 self.require(Promise.KEPT, past, event, f"expired at {newest}, tagged: {held}")
             elif event.ok:
                 self.verdict.checked[Promise.KEPT] += 1
+        for event in self.answered("describe", "run", "wait"):
+            limit = max(0, (event.got["committed"] or 0) - workload.RETENTION)
+            self.require(Promise.KEPT, event.got["oldest"] <= limit, event, "too little is kept")
 
     def answers_are_current(self) -> None:
         until = Highest((e.end_s, e.sent["until"]) for e in self.answered("run"))
         tags, untags = self.answered("tag"), self.of("untag")
+        # A request with no answer may yet take effect, and put a tag back.
+        unsure = {tag.sent["name"] for tag in self.of("tag") if not tag.ok}
+        gone = {e.sent["name"]: e.end_s for e in untags if e.ok and e.sent["name"] not in unsure}
         for event in self.answered("describe", "pin"):
             seen, floor = commit_seen(event) or 0, self.committed.by(event.start_s)
             self.require(Promise.CURRENT, seen >= floor, event, f"{floor} was committed before")
@@ -141,6 +77,10 @@ class Checker:
             lost = {t.sent["name"] for t in tags if t.end_s < event.start_s} - {*event.got["tags"]}
             lost -= {untag.sent["name"] for untag in untags if untag.start_s < event.end_s}
             self.require(Promise.CURRENT, not lost, event, f"tags {lost} are lost")
+            ended = {name for name, end_s in gone.items() if end_s < event.start_s}
+            stale = {name for name, k in event.got["tags"].items() if name != f"t{k}"}
+            stale |= ended & {*event.got["tags"]}
+            self.require(Promise.CURRENT, not stale, event, f"tags {stale} are stale")
 
     def only_what_was_asked_for_runs(self) -> None:
         for event in self.events:
@@ -173,6 +113,9 @@ class Checker:
         owners: dict[int, str] = {}
         for ack in acks:
             name, first, sequence = (ack.got[key] for key in ("id", "first_iteration", "sequence"))
+            rows = len(workload.observations(self.setup["shape"], ack.sent["content"])["z"])
+            whole = (name, ack.got["rows"]) == (ack.sent["id"], rows)
+            self.require(Promise.ONCE, whole, ack, f"it had {rows} rows")
             sent_s = self.sends[name][0].start_s
             low = max(self.committed.by(sent_s) + 1, firsts.by(sent_s))
             high = min(self.asked.by(ack.end_s), self.newest_at_most(ack.end_s) + OPEN_AT_ONCE) + 1
@@ -208,7 +151,7 @@ class Checker:
             for commit in event.got["commits"]:
                 counts[commit["iteration"]][commit["statistics"].get("count", 0)] = event
         for setup in self.of("workload"):
-            initial = workload.initial(setup.sent["shape"], setup.sent["seed"])
+            initial = workload.initial(tuple(setup.sent["shape"]), setup.sent["seed"])
             until = self.committed.by(math.inf)
             for iteration, state in enumerate(arithmetic.states(initial, batches, until)):
                 rows = sum(len(b.columns["z"]) for b in batches if b.takes_part_in(iteration))
@@ -275,10 +218,6 @@ class Checker:
                 else:
                     self.require(Promise.CURRENT, event.status != 401, event, "a token is lost")
 
-    def drains_finish(self) -> None:
-        for event in self.of("drained"):
-            self.require(Promise.DRAINED, event.sent["code"] == 0, event, "it did not drain")
-
     def blocks_tile_the_grid(self) -> None:
         for event in self.answered("blocks"):
             cover = np.zeros(self.setup["shape"], "i2")
@@ -294,26 +233,22 @@ class Checker:
             if event.node in cut.sent["nodes"] and cut.start_s < event.start_s < cut.end_s:
                 waited = not event.ok or event.end_s > cut.end_s
                 self.require(Promise.REFUSED, waited, event, "answered with no majority in reach")
+        for spell, event in itertools.product(self.of("unwritable"), firsts):
+            if spell.start_s < event.start_s < spell.end_s:
+                waited = not event.ok or event.end_s > spell.end_s
+                self.require(Promise.UNWRITTEN, waited, event, "acknowledged with no disk")
 
     def work_resumes(self) -> None:
         self.verdict.checked[Promise.RESUMES] += len(self.of("settled", "went_on"))
         for event in self.of("stuck", "exit"):
             self.require(Promise.RESUMES, False, event, event.kind)
+        for event in self.of("stopped"):
+            orderly = event.sent["code"] in (None, 0, 3)
+            self.require(Promise.RESUMES, orderly, event, "it crashed as it stopped")
         self.require(Promise.RESUMES, self.of("finished"), self.events[-1], "it never finished")
         for event in self.answered("describe", "run", "wait"):
             if event.got["failure"]:
                 self.require(Promise.RESUMES, False, event, "a sound model failed")
-
-    def errors_are_documented(self) -> None:
-        also = {"observe": (409,), "read": (404, 410), "metadata": (404, 410), "tag": (404, 410)}
-        also |= {"fork": (404, 410), "fork_delete": (404, 410), "fork_ghost": (404, 410)}
-        also |= {"fork_observe": (422,), "fork_run": (422,), "use_token": (401,)}
-        also |= dict.fromkeys(("revoke", "untag", "drain"), (404,)) | {"remove": (404, 409)}
-        for event in self.events:
-            if event.status not in (None, NO_ANSWER, 200):
-                bad_batch = event.status == 400 and event.sent.get("spoiled") == workload.NOT_FINITE
-                known = event.status in (429, 503, 507, *also.get(event.kind, ())) or bad_batch
-                self.require(Promise.ERRORS, known, event, "an error that the request did not earn")
 
     def foreign_disks_are_refused(self) -> None:
         for event in self.of("foreign"):
@@ -329,7 +264,7 @@ class Checker:
             end_s = min((s for s in later if s > start.start_s), default=math.inf)
             for event in self.events:
                 if event.node == node and event.ok and start.start_s < event.start_s < end_s:
-                    named = "committed" in event.got and not event.kind.startswith("fork")
+                    named = "committed" in event.got and not event.kind.startswith(SIDES)
                     newest = (commit_seen(event) or 0) if named else floor
                     fresh = newest >= floor and id(event) not in self.faulted
                     why = f"back with its {start.sent['disk']} disk after commit {floor}"
@@ -347,11 +282,11 @@ def check(events: list[Event]) -> Verdict:
     checker.bits_are_the_reference()
     checker.failures_are_outcomes()
     checker.what_is_gone_stays_gone()
-    checker.drains_finish()
+    leases.check(checker)
     checker.blocks_tile_the_grid()
     checker.minorities_refuse()
     checker.work_resumes()
-    checker.errors_are_documented()
+    answers.check(checker)
     checker.foreign_disks_are_refused()
     checker.returning_nodes_catch_up()
     return checker.verdict

@@ -3,8 +3,8 @@
 from collections import Counter
 from itertools import pairwise
 
-from .promises import Promise, Verdict, commit_seen
 from .record import Event
+from .verdict import Promise, Verdict, commit_seen
 
 EXAMPLES = 3
 

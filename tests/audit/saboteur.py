@@ -72,14 +72,16 @@ class Saboteur:
     def _linger(self, least_s: float = 0.5, most_s: float = 7) -> None:
         time.sleep(self.rng.uniform(least_s, most_s))
 
-    def _question(self, nodes: list[Node], least_s: float, most_s: float) -> None:
-        """Puts questions to nodes that can reach no majority of the voters, and notes when."""
+    def _question(
+        self, nodes: list[Node], least_s: float, most_s: float, plight: str = "stranded"
+    ) -> None:
+        """Puts questions to nodes that can reach no majority, or no disk, and notes when."""
         start_s = self.recorder.now_s()
         for _ in range(int(self.rng.uniform(least_s, most_s) / 0.25)):
             for node in nodes:
                 self.load.question(node.url)
             time.sleep(0.25)
-        self.recorder.note("stranded", start_s, nodes=[node.url for node in nodes])
+        self.recorder.note(plight, start_s, nodes=[node.url for node in nodes])
 
     def _around(self, side: list[Node]) -> list[Direction]:
         outward = [(a.ip, b.ip) for a in side for b in self.nodes if b not in side]

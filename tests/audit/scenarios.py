@@ -13,10 +13,13 @@ class Scenario:
     """Large batches in a small disc that moves, so that blocks split, merge and migrate."""
     tight: bool = False
     """Readers hold more leases than the disks have room for. There is no room for forks."""
+    roomy: bool = False
+    """A minute of every commit fits many times over, so no lease may end for want of room."""
 
 
 SCENARIOS = {
     "small": Scenario((6, 96, 128)),
+    "leases": Scenario((4, 32, 48), room="4GB", roomy=True),
     "storm": Scenario((8, 192, 256), nodes=8, room="300MB", storm=True),
     # One and a half times the disk that docs/operations.md asks for, once two nodes are gone.
     "tight": Scenario((8, 192, 256), room="50MB", storm=True, tight=True),

@@ -17,9 +17,10 @@ from .doctorings import DOCTORINGS
 from .errands import Errands
 from .load import Load
 from .nodes import cluster
-from .promises import Promise, check
+from .promises import check
 from .record import Event
 from .scenarios import SCENARIOS
+from .verdict import Promise
 
 VECTORS = Path(__file__).parents[1] / "vectors"
 SMALL = SCENARIOS["small"]
@@ -48,7 +49,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
 
 def sound_record(folder: Path) -> list[Event]:
     """Every kind of request, with no faults."""
-    scenario = replace(SMALL, nodes=3)
+    scenario = replace(SMALL, nodes=3, roomy=True)
     with (
         runs.recording(folder) as recorder,
         cluster(runs.installed_program(), folder, scenario, recorder) as (nodes, _),
@@ -58,9 +59,12 @@ def sound_record(folder: Path) -> list[Event]:
         load, rng = Load(client, scenario, seed=2), random.Random(2)
         load.create()
         load.finish()
-        errands = Errands(replace(client, timeout_s=60), threading.Event())
+        hurry = threading.Event()
+        hurry.set()
+        errands = Errands(replace(client, timeout_s=60), hurry)
         errands.fork(rng, base=2, without=[], poison=True)
         errands.revoke(rng)
+        errands.lease(random.Random(1))
     return record.load(folder / runs.RECORD)
 
 

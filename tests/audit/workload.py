@@ -2,6 +2,7 @@
 
 import hashlib
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 import pyarrow as pa
@@ -9,6 +10,8 @@ import pyarrow as pa
 from .arithmetic import FIELDS, Columns
 
 RETENTION = 60
+# The simulations whose leases are watched: small, and soon past their retention.
+LEASED_SHAPE, LEASED_RETENTION = (4, 32, 48), 1
 STORM_ROWS = 4000
 # The bits of a content above these say where its storm is. Without them it is a small batch.
 DICE_BITS = 49
@@ -16,7 +19,8 @@ NAMES = ("z", "y", "x", "ez", "ey", "ex", "vr", "dbz")
 NOT_FINITE, OVERFLOWING = "nan", "3e38"
 
 
-def initial(shape: Sequence[int], seed: int) -> Columns:
+@lru_cache(4)
+def initial(shape: tuple[int, ...], seed: int) -> Columns:
     rng = np.random.default_rng([seed, 0])
     return {name: rng.normal(0, 10, shape).astype("f4") for name in FIELDS}
 

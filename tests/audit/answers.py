@@ -1,0 +1,76 @@
+"""Checks of the answers to orders about nodes, and of every error."""
+
+import json
+import math
+
+from . import workload
+from .record import NO_ANSWER, Event
+from .verdict import Judge, Promise
+
+# docs/guarantees.md says about 10 s. A new leader may have to count them again.
+MISSED_WITHIN_S = 30
+
+KINDS = {400: "invalid", 401: "unauthenticated", 404: "not_found", 409: "conflict"}
+KINDS |= {410: "expired", 422: "failed", 429: "busy", 503: "unavailable", 507: "no_room"}
+
+# Besides 429 and 503. Other checks say when each of these is earned.
+EARNED = {"observe": (409,), "use_token": (401,), "remove": (404, 409), "lease_hold": (410,)}
+EARNED |= dict.fromkeys(("read", "metadata"), (404, 409, 410)) | {"lease_read": (409, 410)}
+EARNED |= dict.fromkeys(("hold", "tag", "fork", "fork_ghost"), (404, 410))
+EARNED |= dict.fromkeys(("fork_delete", "lease_delete"), (404, 410))
+EARNED |= dict.fromkeys(("fork_observe", "fork_run"), (422,))
+EARNED |= dict.fromkeys(("revoke", "untag", "drain"), (404,))
+NEED_ROOM = ("fork", "fork_fork", "lease_create")
+ENDINGS = ("revoke", "untag", "drain", "remove", "fork_delete", "lease_delete")
+
+
+def check(judge: Judge) -> None:
+    errors_are_documented(judge)
+    only_a_second_try_finds_it_gone(judge)
+    nodes_leave_as_documented(judge)
+
+
+def errors_are_documented(judge: Judge) -> None:
+    for event in judge.events:
+        if event.status not in (None, NO_ANSWER, 200):
+            known = event.status in (429, 503, *EARNED.get(event.kind, ()))
+            known |= event.status == 400 and event.sent.get("spoiled") == workload.NOT_FINITE
+            known |= event.status == 507 and event.kind in NEED_ROOM
+            judge.require(Promise.ERRORS, known, event, "an error that the request did not earn")
+            fits = error_kind(event) == KINDS.get(event.status or 0)
+            judge.require(Promise.ERRORS, fits, event, "its body does not go with its status")
+
+
+def error_kind(event: Event) -> str:
+    try:
+        return json.loads(event.got["error"])["error"]["kind"]
+    except (KeyError, TypeError, ValueError):
+        return "malformed"
+
+
+def only_a_second_try_finds_it_gone(judge: Judge) -> None:
+    """A node that drains leaves by itself, so the order to drain counts as a try."""
+    tried = set()
+    for event in judge.of(*ENDINGS, "draining"):
+        what = json.dumps(event.sent, sort_keys=True), event.kind
+        if event.kind == "draining":
+            tried.add((what[0], "remove"))
+        elif event.status in (404, 410):
+            judge.require(Promise.ERRORS, what in tried, event, "gone before the first try")
+        elif event.status != 409:
+            tried.add(what)
+
+
+def nodes_leave_as_documented(judge: Judge) -> None:
+    for event in judge.of("drained"):
+        judge.require(Promise.DRAINED, event.sent["code"] == 0, event, "it did not drain")
+    for event in judge.of("removed"):
+        judge.require(Promise.REMOVED, event.sent["code"] in (0, 3), event, "it did not stop")
+    for event in judge.of("spared"):
+        judge.require(Promise.REMOVED, event.sent["refused"], event, "a live node was removed")
+    silenced = {event.sent["id"]: event.end_s for event in judge.of("silenced")}
+    for event in judge.of("remove"):
+        if event.status == 409:
+            silent_s = event.start_s - silenced.get(event.sent["id"], math.inf)
+            why = f"silent for {silent_s:.0f} s, and said to respond"
+            judge.require(Promise.REMOVED, silent_s < MISSED_WITHIN_S, event, why)

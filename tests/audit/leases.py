@@ -1,0 +1,97 @@
+"""Checks of the simulations that `Errands.lease` makes: their bits, and how long a lease lasts."""
+
+import math
+from collections import defaultdict
+
+from . import arithmetic, workload
+from .record import Event
+from .verdict import OPEN_AT_ONCE, Judge, Promise, shows
+
+LEASE_S = 60
+# For nodes to be heard again after a fault.
+BACK_S = 10
+# If a run has no other room, its leases end.
+NO_ROOM = ("fill_all_disks", "fail_all_disks")
+
+
+def check(judge: Judge) -> None:
+    simulations = defaultdict(list)
+    for event in judge.events:
+        if event.kind.startswith("lease_"):
+            simulations[event.sent["name"]].append(event)
+    faults, losses = judge.of("fault"), judge.of("lost")
+    for events in simulations.values():
+        bits_are_the_reference(judge, events)
+        if judge.setup["roomy"]:
+            leases_hold(judge, events, faults, losses)
+        leases_end(judge, events)
+        a_cancel_holds(judge, events)
+
+
+def only(events: list[Event], *kinds: str) -> list[Event]:
+    return [event for event in events if event.kind.removeprefix("lease_") in kinds]
+
+
+def bits_are_the_reference(judge: Judge, events: list[Event]) -> None:
+    if not (reads := [read for read in only(events, "read") if read.ok]):
+        return
+    initial = workload.initial(workload.LEASED_SHAPE, only(events, "load")[0].sent["seed"])
+    content = only(events, "observe")[0].sent["content"]
+    batch = arithmetic.Batch(1, workload.observations(workload.LEASED_SHAPE, content))
+    *_, state = arithmetic.states(initial, [batch], reads[0].sent["iteration"])
+    for read in reads:
+        judge.require(Promise.EXACT, shows(read, state), read, "other bits")
+
+
+def grants(events: list[Event]) -> list[Event]:
+    """The requests that take a lease, whatever their answers."""
+    return [event for event in only(events, "hold", "read") if not event.sent.get("if_stored")]
+
+
+def releases(events: list[Event], grant: Event) -> list[Event]:
+    return [e for e in only(events, "release") if grant.sent.get("reader") in e.sent["readers"]]
+
+
+def leases_hold(
+    judge: Judge, events: list[Event], faults: list[Event], losses: list[Event]
+) -> None:
+    """A lease that has ended shows as 410. A 409 is fair while a fault hides both copies."""
+    granted = [grant for grant in grants(events) if grant.ok]
+    for read in only(events, "read"):
+        held = any(
+            grant.end_s < read.start_s
+            and read.end_s < grant.start_s + LEASE_S
+            and all(read.end_s < release.start_s for release in releases(events, grant))
+            for grant in granted
+        )
+        if held and read.status in (200, 409, 410):
+            since = [f for f in faults if f.start_s < read.end_s and granted[0].start_s < f.end_s]
+            # Its two copies are not made again.
+            lost = sum(events[0].start_s < loss.end_s < read.end_s for loss in losses) >= 2
+            lost |= any(fault.sent["name"] in NO_ROOM for fault in since)
+            hidden = read.status == 409 and any(read.start_s < f.end_s + BACK_S for f in since)
+            judge.require(Promise.LEASED, read.ok or lost or hidden, read, "it was still leased")
+
+
+def leases_end(judge: Judge, events: list[Event]) -> None:
+    """A pin with no answer may arrive after the release, so then nothing is required."""
+    ended_s = max(
+        (
+            min((e.end_s for e in releases(events, grant) if e.ok and grant.ok), default=math.inf)
+            for grant in grants(events)
+        ),
+        default=math.inf,
+    )
+    for read in only(events, "read"):
+        if ended_s < read.start_s and read.status in (200, 409, 410):
+            judge.require(Promise.LEASED, not read.ok, read, "all its readers had let go")
+
+
+def a_cancel_holds(judge: Judge, events: list[Event]) -> None:
+    """Unless a run with no answer arrives after it."""
+    cancels = [cancel for cancel in only(events, "cancel") if cancel.ok]
+    if cancels and all(run.ok for run in only(events, "run")):
+        limit = cancels[0].got["committed"] + OPEN_AT_ONCE
+        for state in (state for state in only(events, "describe") if state.ok):
+            stopped = state.got["committed"] <= state.got["until"] <= limit
+            judge.require(Promise.BOUNDED, stopped, state, f"cancelled with at most {limit} open")

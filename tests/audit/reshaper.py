@@ -1,0 +1,141 @@
+"""Faults in which nodes leave, move and join."""
+
+import signal
+import time
+from functools import partial
+
+from .errands import PATIENCE_S, StuckError
+from .nodes import Node
+from .record import Event
+from .saboteur import Saboteur
+
+
+class Reshaper(Saboteur):
+    def drain(self) -> None:
+        """An orderly stop, which may be cut short."""
+        self.settle()
+        (node,) = self._victims(1)
+        node.stop(self.rng.choice([signal.SIGTERM, signal.SIGINT]), self.rng.uniform(0, 8))
+        node.start()
+
+    def drain_many(self) -> None:
+        """No disk is lost, so nothing at all may go, not even a leased commit."""
+        self.settle()
+        self._drain_and_discard(leavers := self._victims(min(3, len(self.nodes) - 3)))
+        self._start(leavers, leavers, "empty")
+
+    def shrink_and_grow(self) -> None:
+        """Drains up to three nodes and discards their disks. At once, one more disk is lost."""
+        self.settle()
+        *leavers, unlucky = self._victims(min(3, len(self.nodes) - 3) + 1)
+        self._drain_and_discard(leavers)
+        self._kill([unlucky])
+        unlucky.wipe()
+        if self.load.scenario.tight:
+            # The rest have less disk than the documents ask for, and may fill it and refuse work.
+            self._linger(10, 30)
+        else:
+            self.load.await_progress()
+        self._start([*leavers, unlucky], [*leavers, unlucky], "empty")
+        self.load.await_progress()
+
+    def move(self) -> None:
+        """The same disk at a new address."""
+        self.settle()
+        self._kill(victims := self._victims())
+        for node in victims:
+            node.move(self.network)
+        self._start(victims)
+
+    def replace_machine(self) -> None:
+        """A machine dies for good and is removed, and one joins at a new address."""
+        self.settle()
+        (node,) = self._victims(1)
+        id = self._id(node)
+        node.kill()
+        node.wipe()
+        self._remove(id)
+        self._replace(node)
+
+    def remove_the_living(self) -> None:
+        """A node that has answered all along must not be removed."""
+        self.settle()
+        self.load.await_progress()
+        (node,) = self._victims(1)
+        id = self._id(node)
+        answer = self._order("remove", f"DELETE /v1/nodes/{id}", id)
+        self.recorder.note("spared", node=node.url, refused=answer.status == 409)
+
+    def remove_while_draining(self) -> None:
+        """It falls silent in its drain, is removed, and wakes. Status 0 must still mean drained.
+
+        So after status 0 two more disks are destroyed at once. After any other, its disk is a loss.
+        """
+        self.settle()
+        node, *unlucky = self._victims(3)
+        id = self._id(node)
+        self._begin_drain(node)
+        time.sleep(self.rng.choice([0, 0.01, 0.1, 0.5]) * self.rng.random())
+        if node.proxied and self.rng.random() < 0.5:
+            self.network.cut(self._around([node]))
+        else:
+            node.send(signal.SIGSTOP)
+        self._remove(id)
+        node.send(signal.SIGCONT)
+        self._heal()
+        code = node.await_exit(PATIENCE_S)
+        self.recorder.note("removed", node=node.url, code=code)
+        if code == 0:
+            node.discard()
+        else:
+            node.wipe()
+        if code != 0 or len(self.nodes) < 6:
+            unlucky = []
+        self._kill(unlucky)
+        for each in unlucky:
+            each.wipe()
+        if not self.load.scenario.tight:
+            self.load.await_progress()
+        self._replace(node)
+        self._start(unlucky, unlucky, "empty")
+        self.load.await_progress()
+
+    def _drain_and_discard(self, leavers: list[Node]) -> None:
+        for node in leavers:
+            self._begin_drain(node)
+        for node in leavers:
+            code = node.await_exit(PATIENCE_S)
+            self.recorder.note("drained", node=node.url, code=code)
+            if code == 0:
+                node.discard()
+
+    def _begin_drain(self, node: Node) -> None:
+        id = self._id(node)
+        self.recorder.note("draining", id=id)
+        if self.rng.random() < 0.5:
+            node.send(signal.SIGTERM)
+        else:
+            self._order("drain", f"POST /v1/nodes/{id}/drain", id)
+
+    def _remove(self, id: int) -> None:
+        """Of a node that has just fallen silent. The checker bounds how long 409 is an answer."""
+        self.recorder.note("silenced", id=id)
+        deadline_s = time.monotonic() + PATIENCE_S
+        while self._order("remove", f"DELETE /v1/nodes/{id}", id).status == 409:
+            if time.monotonic() > deadline_s:
+                raise StuckError(f"node {id} is silent, and cannot be removed")
+            time.sleep(0.1)
+        self.load.insist(self.client.members, lambda event: id not in event.got["ids"])
+
+    def _replace(self, node: Node) -> None:
+        node.move(self.network)
+        node.machine = node.ip
+        node.start("empty")
+
+    def _id(self, node: Node) -> int:
+        return self.load.insist(lambda _: self.client.status(node.url)).got["id"]
+
+    def _order(self, kind: str, route: str, id: int) -> Event:
+        """A 404 says that an earlier try took effect."""
+        request = partial(self.client.call, kind, route=route, id=id)
+        return self.load.insist(request, done=(404, 409))

@@ -1,0 +1,91 @@
+"""The promises by name, and what every check of a record needs."""
+
+import bisect
+import itertools
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import Enum
+
+from . import arithmetic, workload
+from .record import Event, brief
+
+# docs/guarantees.md, promise 4, for fewer than 250 nodes.
+OPEN_AT_ONCE = 6
+# Kinds of request that concern another simulation than the main one begin with these.
+SIDES = ("fork", "lease")
+
+
+class Promise(Enum):
+    KEPT = "A commit is never lost or changed, and is readable for its retention"
+    EXACT = "Every read is one whole commit, with the reference's bits"
+    ONCE = "A batch counts once an iteration, whole or not at all"
+    DURABLE = "An acknowledged batch is kept, and is in the next iteration to start"
+    REFUSED = "A minority neither acknowledges nor names the newest commit"
+    UNWRITTEN = "No batch is acknowledged while no disk can be written"
+    RESUMES = "Work resumes by itself, and no node ends by itself"
+    CAUGHT_UP = "A node back with an old, empty, damaged or foreign disk answers nothing stale"
+    CURRENT = "An answer reflects all that was acknowledged before it was asked for"
+    BOUNDED = "No iteration beyond the highest `until` is opened, and none after a cancel"
+    FORKED = "A fork goes on from its commit with the other live batches"
+    FAILED = "A model's failure stops its own simulation, where the reference would"
+    GONE = "A revoked token and a deleted simulation are gone at once, at every node"
+    LEASED = "A lease keeps its commit until its last reader lets go, and no longer"
+    DRAINED = "A drain ends with status 0"
+    REMOVED = "A silent node can be removed, and one that responds cannot"
+    TILED = "Every plan's blocks cover each cell once"
+    ERRORS = "Errors are the documented ones"
+
+
+@dataclass
+class Verdict:
+    checked: Counter[Promise] = field(default_factory=Counter)
+    violations: dict[Promise, list[str]] = field(default_factory=dict)
+
+
+class Highest:
+    """The highest of some values up to any time."""
+
+    def __init__(self, timed: Iterable[tuple[float, int]]) -> None:
+        ordered = sorted(timed)
+        self._times_s = [time_s for time_s, _ in ordered]
+        self._values = list(itertools.accumulate((v for _, v in ordered), max, initial=-1))
+
+    def by(self, time_s: float) -> int:
+        return self._values[bisect.bisect_right(self._times_s, time_s)]
+
+
+def commit_seen(event: Event) -> int | None:
+    """The newest iteration that this answer shows to be committed."""
+    if not event.ok or event.kind.startswith(SIDES):
+        return None
+    if event.kind == "history":
+        return max((commit["iteration"] for commit in event.got["commits"]), default=None)
+    if event.kind in ("read", "metadata", "tag"):
+        return event.sent["iteration"]
+    return event.got.get("committed", event.got.get("iteration"))
+
+
+def shows(read: Event, state: arithmetic.Columns) -> bool:
+    cells = workload.packed(state, read.sent["low"], read.sent["high"], read.sent["field"])
+    return read.got["cells"] == workload.fingerprint(cells)
+
+
+class Judge:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = sorted(events, key=lambda event: event.end_s)
+        self.verdict = Verdict()
+        self.faulted: set[int] = set()
+        self.setup = next((event.sent for event in self.of("workload")), {})
+
+    def of(self, *kinds: str) -> list[Event]:
+        return [event for event in self.events if event.kind in kinds]
+
+    def answered(self, *kinds: str) -> list[Event]:
+        return [event for event in self.of(*kinds) if event.ok]
+
+    def require(self, promise: Promise, holds: object, event: Event, otherwise: str) -> None:
+        self.verdict.checked[promise] += 1
+        if not holds:
+            self.faulted.add(id(event))
+            self.verdict.violations.setdefault(promise, []).append(f"{otherwise}: {brief(event)}")
