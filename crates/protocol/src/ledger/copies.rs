@@ -66,7 +66,18 @@ impl Ledger {
                 && self.simulations.get(&id.sim).is_some_and(|it| it.committed.is_none())
         };
         let blocks = states.flat_map(|(state, wanted)| self.needs_of(state, wanted));
-        parcels.chain(blocks.filter(move |need| !is_arriving(need)))
+        parcels.chain(blocks.filter(move |need| !is_arriving(need))).chain(self.leaving_leases())
+    }
+
+    /// Leased commits are too many to repair, but a node that leaves on purpose hands over the
+    /// last copy of one.
+    fn leaving_leases(&self) -> impl Iterator<Item = Need> {
+        let is_any_leaving = self.members.iter().any(|it| it.draining && it.is_alive());
+        let leased = self.simulations.values().filter(move |_| is_any_leaving).flat_map(|sim| {
+            let passing = sim.pins.keys().filter(|&&k| sim.lasting().all(|other| other != k));
+            passing.map(|&iteration| sim.state(iteration))
+        });
+        leased.flat_map(|state| self.needs_of(state, 1)).filter(|need| !need.holders.is_empty())
     }
 
     /// How many copies are still to be made. At zero, the cluster can stand its next loss.

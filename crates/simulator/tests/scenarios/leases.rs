@@ -71,3 +71,22 @@ fn a_leased_commit_that_is_lost_is_recomputed_only_when_it_is_read() {
         scene.world.read(sim, 4).unwrap();
     });
 }
+
+#[test]
+fn a_drain_hands_over_the_last_copy_of_a_commit_that_only_a_lease_keeps() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 48).unwrap();
+        pin(&mut scene, Some(7));
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        let state = scene.simulation().state(48);
+        for node in scene.world.ledger().checkpoints[&state].holders(0) {
+            let host = scene.host_of(node);
+            scene.world.drain(host);
+            scene.world.until("it has left", |world| !world.hosts().contains(&host));
+        }
+        scene.world.read(sim, 48).unwrap();
+    });
+}
