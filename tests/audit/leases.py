@@ -19,11 +19,11 @@ def check(judge: Judge) -> None:
     for event in judge.events:
         if event.kind.startswith("lease_"):
             simulations[event.sent["name"]].append(event)
-    faults, losses = judge.of("fault"), judge.of("lost")
+    faults, harms = judge.of("fault"), judge.of("lost", "drained", "removed", "stopped")
     for events in simulations.values():
         bits_are_the_reference(judge, events)
         if judge.setup["roomy"]:
-            leases_hold(judge, events, faults, losses)
+            leases_hold(judge, events, faults, harms)
         leases_end(judge, events)
         a_cancel_holds(judge, events)
 
@@ -52,9 +52,7 @@ def releases(events: list[Event], grant: Event) -> list[Event]:
     return [e for e in only(events, "release") if grant.sent.get("reader") in e.sent["readers"]]
 
 
-def leases_hold(
-    judge: Judge, events: list[Event], faults: list[Event], losses: list[Event]
-) -> None:
+def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: list[Event]) -> None:
     """A lease that has ended shows as 410. A 409 is fair while a fault hides both copies."""
     granted = [grant for grant in grants(events) if grant.ok]
     for read in only(events, "read"):
@@ -66,8 +64,9 @@ def leases_hold(
         )
         if held and read.status in (200, 409, 410):
             since = [f for f in faults if f.start_s < read.end_s and granted[0].start_s < f.end_s]
-            # Its two copies are not made again.
-            lost = sum(events[0].start_s < loss.end_s < read.end_s for loss in losses) >= 2
+            # Its copies are not made again. A drain may leave one, and only a loss takes the last.
+            kinds = [harm.kind for harm in harms if events[0].start_s < harm.end_s < read.end_s]
+            lost = "lost" in kinds[1:]
             lost |= any(fault.sent["name"] in NO_ROOM for fault in since)
             hidden = read.status == 409 and any(read.start_s < f.end_s + BACK_S for f in since)
             judge.require(Promise.LEASED, read.ok or lost or hidden, read, "it was still leased")
