@@ -13,8 +13,9 @@ use crate::tls::Tls;
 /// node that was itself paused does not wake up to blame its peers.
 pub(crate) const SILENT_TICKS: u32 = 5;
 
-/// Long enough for connections to last from one cycle to the next.
-pub(crate) const IDLE_TICKS: u32 = 600;
+/// Long enough to last between cycles that follow each other closely. Each cycle also makes
+/// connections that it alone needs, to the holders of its batches, and those must not pile up.
+pub(crate) const IDLE_TICKS: u32 = 120;
 
 pub(crate) struct Endpoint {
     pub address: SocketAddr,
