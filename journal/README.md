@@ -62,6 +62,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [70](70-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
 - [47](47-first-separate-machines.md) What separate machines showed that one box had hidden
 - [75](75-full-size.md) The first cycle at full size ran every machine out of memory
+- [77](77-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
 
 ## Testing
 
