@@ -88,11 +88,15 @@ impl Ledger {
         let is_whole = |kept: &Checkpoint| {
             !sim.has_expired(iteration) || kept.all_holders().all(|holders| !holders.is_empty())
         };
-        let stored = iteration >= sim.base.iteration
-            && self.checkpoints.get(&sim.state(iteration)).is_some_and(is_whole)
-            && sim.history.contains_key(&iteration);
+        let is_known = iteration >= sim.base.iteration && sim.history.contains_key(&iteration);
+        let kept = self.checkpoints.get(&sim.state(iteration)).filter(|_| is_known);
+        let is_any_down = || self.members.iter().any(|member| member.presence == Presence::Down);
         match &sim.halt {
-            _ if stored => Ok(()),
+            _ if kept.is_some_and(is_whole) => Ok(()),
+            _ if kept.is_some() && is_any_down() => Err(Error::Unavailable(format!(
+                "iteration {iteration} of {name:?} is past its retention, and only a node that is \
+                 down may still have a part of it; try again"
+            ))),
             _ if iteration < sim.oldest() => Err(sim.expired(iteration)),
             Some(halt) if halt.iteration <= iteration => sim.check_running(),
             _ => Ok(()),

@@ -90,3 +90,26 @@ fn a_drain_hands_over_the_last_copy_of_a_commit_that_only_a_lease_keeps() {
         scene.world.read(sim, 48).unwrap();
     });
 }
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_has_not_expired_while_its_holders_may_come_back() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 48).unwrap();
+        pin(&mut scene, None);
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        let state = scene.simulation().state(48);
+        let holders = scene.world.ledger().checkpoints[&state].holders(0);
+        let hosts: Vec<_> = holders.iter().map(|&node| scene.host_of(node)).collect();
+        hosts.iter().for_each(|&host| scene.world.set_paused(host, true));
+        scene
+            .world
+            .until("both are down", |it| it.ledger().checkpoints[&state].holders(0).is_empty());
+        let ledger = scene.world.ledger();
+        assert!(matches!(ledger.check_kept(scene.simulation(), 48), Err(Error::Unavailable(_))));
+        hosts.iter().for_each(|&host| scene.world.set_paused(host, false));
+        scene.world.read(sim, 48).unwrap();
+    });
+}
