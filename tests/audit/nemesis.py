@@ -39,7 +39,7 @@ class Nemesis(Reshaper):
         faults += [self.lasting_failing_disk, self.fail_all_disks]
         if len(self.nodes) >= 5:
             faults += [self.wipe_two, self.wipe_machines, self.shrink_and_grow]
-            faults += [self.drain_many, self.remove_while_draining]
+            faults += [self.drain_many, self.remove_while_draining, self.long_absence]
         left_out = () if all(node.proxied for node in self.nodes) else WHOLE_CUTS
         return {fault.__name__: fault for fault in faults if fault.__name__ not in left_out}
 
@@ -172,6 +172,13 @@ class Nemesis(Reshaper):
         self.load.await_progress()
         self._linger(5, 14)
         self._start(victims, victims, "empty")
+
+    def long_absence(self) -> None:
+        """Two nodes are away until they count as down. What they alone hold is not lost."""
+        self.settle()
+        self._kill(victims := self._victims(2))
+        self._linger(14, 18)
+        self._start(victims)
 
     def lasting_pause(self) -> None:
         self.settle()
