@@ -4,10 +4,12 @@ Where the cluster should come through by itself, progress is demanded *while* th
 Sleeps here choose when a fault strikes or how long it lasts; no test waits by them.
 """
 
+import contextlib
 import itertools
+import math
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from random import Random
 
@@ -16,6 +18,7 @@ from stratus.local.node import LocalNode
 
 from .clients import PATIENCE_S
 from .rig import Rig
+from .workload import Columns, Workload
 
 Fault = Callable[[Rig, Random], None]
 
@@ -344,18 +347,47 @@ def crash_while_draining(rig: Rig, random: Random) -> None:
         node.start()
 
 
+@contextlib.contextmanager
+def _wanting_every_node(rig: Rig, nodes: int) -> Iterator[Callable[[], list[dict]]]:
+    """The blocks of a running simulation that is promised all of `nodes`: the clients', unless
+    docs/operations.md lets one so small keep to a few. Then a larger one runs beside it."""
+    if nodes <= 8 or math.prod(rig.clients.workload.shape) * 16 >= nodes * (256 << 10):
+        yield rig.clients.patient.blocks
+        return
+    large, storm = Workload(rig.clients.workload.seed, (24, 96, 128)), stratus.models.storm
+    sim = rig.cluster.simulation("large", storm, large.initial(), progress=False)
+    batches: list[tuple[int, Columns]] = []
+
+    def observe() -> int:
+        batch = large.batch(id := str(len(batches)))
+        batches.append((sim.observe(batch, id).first_iteration, batch))
+        return batches[-1][0]
+
+    first = observe()
+    sim.run(10**6, wait=False)
+    sim.wait(first, timeout_s=PATIENCE_S)
+    observe()
+    yield sim.blocks
+    state = sim.read(sim.wait(observe() + 2, timeout_s=PATIENCE_S)).load()
+    sim.delete()
+    expected = stratus.reference(storm, large.initial(), batches, until=state.stratus_iteration)
+    for name in state.data_vars:
+        assert state[name].values.tobytes() == expected[name].values.tobytes(), name
+
+
 @fault
 def replace_a_node(rig: Rig, random: Random) -> None:
     """A new machine joins while another crashes, and then an old one leaves for good."""
-    (crashed := _victim(rig, random)).kill()
-    rig.nodes.append(new := rig.cluster.add_node())
-    crashed.start()
-    rig.until(lambda: new.id not in {block["node"] for block in rig.clients.patient.blocks()})
-    rig.settle()
-    # Later nodes are told of the first few only, so one of those always stays.
-    old = random.choice(rig.nodes[1:-1])
-    old.end(signal.SIGTERM, PATIENCE_S)
-    assert old.returncode == 0, f"{old} did not drain; see {old.log}"
-    rig.nodes.remove(old)
-    rig.clients.urls[rig.clients.urls.index(old.url)] = new.url
-    old.wipe()
+    with _wanting_every_node(rig, len(rig.nodes) + 1) as blocks:
+        (crashed := _victim(rig, random)).kill()
+        rig.nodes.append(new := rig.cluster.add_node())
+        crashed.start()
+        rig.until(lambda: new.id not in {block["node"] for block in blocks()})
+        rig.settle()
+        # Later nodes are told of the first few only, so one of those always stays.
+        old = random.choice(rig.nodes[1:-1])
+        old.end(signal.SIGTERM, PATIENCE_S)
+        assert old.returncode == 0, f"{old} did not drain; see {old.log}"
+        rig.nodes.remove(old)
+        rig.clients.urls[rig.clients.urls.index(old.url)] = new.url
+        old.wipe()
