@@ -16,8 +16,8 @@ _BASELINE = "550ae3b"
 def main() -> None:
     runs = list(csv.DictReader((_FOLDER / "runs.csv").read_text().splitlines()))
     _cycles(runs).savefig(_FOLDER / "cycles.png", dpi=110)
-    longest = max(runs, key=lambda run: len(run["each_cycle_s"].split()))
-    _long_run(longest).savefig(_FOLDER / "long-run.png", dpi=110)
+    newest = {run["nodes"]: run for run in runs if len(run["each_cycle_s"].split()) >= 20}
+    _long_runs(list(newest.values())).savefig(_FOLDER / "long-run.png", dpi=110)
 
 
 def _cycles(runs: list[dict]) -> Figure:
@@ -64,7 +64,7 @@ def _series(axes: Axes, label: str, style: str, points: list[tuple[str, float]])
     axes.plot([], [], style, label=label)
 
 
-def _long_run(run: dict) -> Figure:
+def _long_runs(runs: list[dict]) -> Figure:
     figure = Figure((9, 2.8), layout="constrained")
     panels = (
         ("each_cycle_s", 1, "cycle, s"),
@@ -72,11 +72,12 @@ def _long_run(run: dict) -> Figure:
         ("each_disk_mb", 1000, "all nodes' disk, GB"),
     )
     for axes, (column, unit, title) in zip(figure.subplots(1, 3), panels, strict=True):
-        values = [float(value) / unit for value in run[column].split()]
-        axes.plot(range(1, len(values) + 1), values, ".-")
-        axes.set(title=title, xlabel="cycle", ylim=(0, 1.15 * max(values)))
-        axes.set_xticks([1, *range(5, len(values) + 1, 5)])
+        for run in runs:
+            values = [float(value) / unit for value in run[column].split()]
+            axes.plot(range(1, len(values) + 1), values, ".-", label=f"{int(run['nodes']):,} nodes")
+        axes.set(title=title, xlabel="cycle", ylim=0, xticks=[1, 5, 10, 15, 20])
         axes.grid(alpha=0.3)
+    axes.legend()
     return figure
 
 

@@ -53,3 +53,14 @@ stand-in's size on 16 nodes. It takes the longest wait for any of the next twelv
 32-core Xeon VM with a load average above 100, at commit 47f567c, the worst of 20 was **1.45 s**; the
 medians were 0.70 s for the leader and 0.81 s for the others. A killed process closes its
 connections, so this is the easy case: a machine that vanishes must first be timed out.
+
+## A thirteenth node that got no block
+
+`make soak` passed on f635bcc and failed on the next engine commit, 09bc1cd (seed 796523874): a new node had no block
+after two minutes. That sequence had drawn 12 nodes and the 1 MiB grid, and so small a simulation keeps to eight nodes
+by design. The newcomer got a block only if it happened to inherit the seat of the node that had just been killed.
+The test was wrong, and so was the operations guide, which said without exception that work moves to a new node.
+
+In such a cluster the fault now also runs a simulation that is large enough for every node, requires the newcomer to
+take blocks of that one within the same limit, and compares its bits with the reference. A first version ran it only
+in bursts and checked no bits; a second reader refused that.

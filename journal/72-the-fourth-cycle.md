@@ -62,6 +62,7 @@ checked:
 |---|---|---|---|---|
 | bfdff8a | 9.2, 11.5, 13.1 s | 5.0 to 5.8 s | 0.74 to 1.59 s | 20 GB and more |
 | a9bf066 | **5.7, 5.8, 6.6 s** | 4.7, 4.9, 6.2 s | **0.16 to 0.35 s** | 9.6 GB |
+| f635bcc, with all that follows | **5.4, 5.7, 5.7 s** | 4.7, 4.9, 5.2 s | 0.12 to 0.15 s | 8.8 GB |
 
 On a busy Xeon VM, a node's peak memory fell from 664 MB to 374 MB as well: decoded commits go with
 their leases. Readers who use plain Zarr, or who keep every Dataset, still cost what they did.
@@ -89,6 +90,20 @@ a node in place of two, in turn on the EPYC, in three runs of three cycles each 
 
 That is 4%, and the host took more time from the first row's runs, so it may be less. A local cluster now
 gives each node one and a half shares of the cores. A node with a machine to itself is unchanged.
+
+## What the audit made of leases
+
+An outside reader took "two copies, for 60 s" at its word, and found three ways in which a commit past its retention
+answered 410 under a live lease ([60](60-audit.md)). A drain now hands over the last copy, and holders that are only
+down give 503. Copies lost with a disk are still not made again: under busy readers that would be a whole share for
+each of up to 256 commits. There the document was changed, and not the engine.
+
+## Memory on 1,000 nodes was connections
+
+All nodes' memory grew from 40 to 54 GB over 20 cycles, on the Xeon. We had blamed the leases for that too. But the
+machine's sockets grew by 50,000 a cycle: every node connects to the holders of that cycle's batches, and an idle
+connection lasted ten minutes. It now lasts two. On the EPYC, memory then stayed at 48 to 49 GB from the fourth cycle
+to the twentieth. The price is new handshakes for a cycle that follows a longer rest.
 
 ## Reads on 1,000 nodes are still slow
 
