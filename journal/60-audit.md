@@ -149,6 +149,11 @@ It missed the livelock that 746a5f1 fixes, which `make test` found.
   while: eight such nodes made 84 commits of a 6 MB state in 6 s. Failing writes were added.
 - Its first check of leases allowed no 409 from `if_stored`. But a commit whose holders are out of
   reach may be recomputed instead of waited for, so 409 is allowed during a fault and for 10 s more.
+- A review found that allowance too wide, and the one for lost disks too: a drain excused a 409, and
+  one disk could count as two. Both were narrowed, with doctored records that must fail. `leases` then
+  ran again on 09bc1cd, for 270 s (seed 94223) and for 100 s of drains and removals alone (763514):
+  50 faults, 54,303 requests, 278 checks of leases and no violation. A fault of one node still
+  excuses a 409, though it takes two to hide a block.
 
 ## Not checked
 

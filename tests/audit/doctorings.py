@@ -258,6 +258,19 @@ def recompute_a_leased_commit(events: Events) -> None:
     last(events, "lease_read").status = 409
 
 
+@breaks(Promise.LEASED, "still leased")
+def drop_a_leased_commit_in_a_drain(events: Events) -> None:
+    (read := last(events, "lease_read")).status = 409
+    events.append(Event("fault", read.start_s - 1, read.end_s, {"name": "drain_many"}))
+
+
+@breaks(Promise.LEASED, "still leased")
+def lose_a_leased_commit_with_one_disk(events: Events) -> None:
+    (read := last(events, "lease_read")).status = 410
+    for kind in ("removed", "lost"):
+        events.append(Event(kind, read.start_s, read.start_s, {"node": "a", "code": 3}))
+
+
 @breaks(Promise.LEASED, "had let go")
 def ignore_a_release(events: Events) -> None:
     again(events, last(events, "lease_read"))

@@ -1,5 +1,6 @@
 """Checks of the simulations that `Errands.lease` makes: their bits, and how long a lease lasts."""
 
+import itertools
 import math
 from collections import defaultdict
 
@@ -12,6 +13,8 @@ LEASE_S = 60
 BACK_S = 10
 # If a run has no other room, its leases end.
 NO_ROOM = ("fill_all_disks", "fail_all_disks")
+# These put no copy out of reach.
+ORDERLY = ("drain", "drain_many", "remove_the_living")
 
 
 def check(judge: Judge) -> None:
@@ -19,7 +22,7 @@ def check(judge: Judge) -> None:
     for event in judge.events:
         if event.kind.startswith("lease_"):
             simulations[event.sent["name"]].append(event)
-    faults, harms = judge.of("fault"), judge.of("lost", "drained", "removed", "stopped")
+    faults, harms = judge.of("fault"), judge.of("lost", "drained", "removed")
     for events in simulations.values():
         bits_are_the_reference(judge, events)
         if judge.setup["roomy"]:
@@ -64,12 +67,21 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
         )
         if held and read.status in (200, 409, 410):
             since = [f for f in faults if f.start_s < read.end_s and granted[0].start_s < f.end_s]
-            # Its copies are not made again. A drain may leave one, and only a loss takes the last.
-            kinds = [harm.kind for harm in harms if events[0].start_s < harm.end_s < read.end_s]
-            lost = "lost" in kinds[1:]
+            made_s = only(events, "run")[0].start_s
+            lost = may_take_both([harm for harm in harms if made_s < harm.end_s < read.end_s])
             lost |= any(fault.sent["name"] in NO_ROOM for fault in since)
-            hidden = read.status == 409 and any(read.start_s < f.end_s + BACK_S for f in since)
+            hiding = [fault for fault in since if fault.sent["name"] not in ORDERLY]
+            hidden = read.status == 409 and bool(read.sent.get("if_stored"))
+            hidden &= any(read.start_s < fault.end_s + BACK_S for fault in hiding)
             judge.require(Promise.LEASED, read.ok or lost or hidden, read, "it was still leased")
+
+
+def may_take_both(harms: list[Event]) -> bool:
+    """Copies are not made again. A drain may leave one, and only another node's loss takes that."""
+    return any(
+        later.kind == "lost" and later.sent["node"] != earlier.sent["node"]
+        for earlier, later in itertools.combinations(harms, 2)
+    )
 
 
 def leases_end(judge: Judge, events: list[Event]) -> None:
