@@ -63,4 +63,6 @@ The test was wrong, and so was the operations guide, which said without exceptio
 
 In such a cluster the fault now also runs a simulation that is large enough for every node, requires the newcomer to
 take blocks of that one within the same limit, and compares its bits with the reference. A first version ran it only
-in bursts and checked no bits; a second reader refused that.
+in bursts and checked no bits; a second reader refused that. The next never let it rest, and failed on the same
+seed, waiting for every node to count no lacking copy. Its anchors were getting their copies and expiring on time
+(6,721 committed, 6,600 the oldest), but there was a new one every second. It now rests for that one wait.

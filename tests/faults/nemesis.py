@@ -348,11 +348,14 @@ def crash_while_draining(rig: Rig, random: Random) -> None:
 
 
 @contextlib.contextmanager
-def _wanting_every_node(rig: Rig, nodes: int) -> Iterator[Callable[[], list[dict]]]:
-    """The blocks of a running simulation that is promised all of `nodes`: the clients', unless
-    docs/operations.md lets one so small keep to a few. Then a larger one runs beside it."""
+def _wanting_every_node(rig: Rig, nodes: int) -> Iterator[tuple[Callable, Callable]]:
+    """The blocks of a running simulation that is promised all of `nodes`, and a way to settle.
+
+    It is the clients', unless docs/operations.md lets one so small keep to a few. Then a larger
+    one runs beside it.
+    """
     if nodes <= 8 or math.prod(rig.clients.workload.shape) * 16 >= nodes * (256 << 10):
-        yield rig.clients.patient.blocks
+        yield rig.clients.patient.blocks, rig.settle
         return
     large, storm = Workload(rig.clients.workload.seed, (24, 96, 128)), stratus.models.storm
     sim = rig.cluster.simulation("large", storm, large.initial(), progress=False)
@@ -363,11 +366,17 @@ def _wanting_every_node(rig: Rig, nodes: int) -> Iterator[Callable[[], list[dict
         batches.append((sim.observe(batch, id).first_iteration, batch))
         return batches[-1][0]
 
+    def settle() -> None:
+        # A run that never rests is seldom without a new anchor that awaits its third copy.
+        sim.cancel()
+        rig.settle()
+        sim.run(10**6, wait=False)
+
     first = observe()
     sim.run(10**6, wait=False)
     sim.wait(first, timeout_s=PATIENCE_S)
     observe()
-    yield sim.blocks
+    yield sim.blocks, settle
     state = sim.read(sim.wait(observe() + 2, timeout_s=PATIENCE_S)).load()
     sim.delete()
     expected = stratus.reference(storm, large.initial(), batches, until=state.stratus_iteration)
@@ -378,12 +387,12 @@ def _wanting_every_node(rig: Rig, nodes: int) -> Iterator[Callable[[], list[dict
 @fault
 def replace_a_node(rig: Rig, random: Random) -> None:
     """A new machine joins while another crashes, and then an old one leaves for good."""
-    with _wanting_every_node(rig, len(rig.nodes) + 1) as blocks:
+    with _wanting_every_node(rig, len(rig.nodes) + 1) as (blocks, settle):
         (crashed := _victim(rig, random)).kill()
         rig.nodes.append(new := rig.cluster.add_node())
         crashed.start()
         rig.until(lambda: new.id not in {block["node"] for block in blocks()})
-        rig.settle()
+        settle()
         # Later nodes are told of the first few only, so one of those always stays.
         old = random.choice(rig.nodes[1:-1])
         old.end(signal.SIGTERM, PATIENCE_S)
