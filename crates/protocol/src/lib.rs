@@ -27,9 +27,7 @@ mod context;
 mod coordinator;
 mod event;
 mod fetch;
-mod ids;
 pub mod inspect;
-pub mod ledger;
 mod member;
 mod message;
 mod meter;
@@ -45,12 +43,12 @@ pub use event::{
     Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output, Priority,
     Quit, Record, Ticket, Time,
 };
-pub use ids::{
-    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId, StateId,
-    Term,
-};
-pub use ledger::{Ledger, Log};
 pub use node::Node;
-pub use request::{Error, Request, Response};
+pub use request::{Request, Response};
 pub use status::{Activity, BlockStatus, Counters, Holdup, NodeStatus, Progress, Status};
+pub use stratus_ledger as ledger;
+pub use stratus_ledger::{
+    BlockId, DiskId, Error, Incarnation, Index, Iteration, Ledger, Log, Name, ParcelId, Reader,
+    RunId, SimId, StateId, Term,
+};
 pub use stratus_planner::NodeId;

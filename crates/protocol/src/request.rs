@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::ledger::{Ack, Definition, Fork, Token};
-use crate::{Iteration, Reader, SimId, Status};
+use crate::ledger::{Ack, Applied, Definition, Fork, Token};
+use crate::{Error, Iteration, Reader, SimId, Status};
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
 #[derive(Clone, Debug)]
@@ -73,31 +73,16 @@ pub enum Response {
     Status(Box<Status>),
 }
 
-/// Why a request failed. Each message says what was wrong and what to do.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum Error {
-    /// The request makes no sense.
-    #[error("{0}")]
-    Invalid(String),
-    /// There is no such simulation, commit or node.
-    #[error("{0}")]
-    NotFound(String),
-    /// It contradicts what was done before.
-    #[error("{0}")]
-    Conflict(String),
-    /// The commit is past its retention.
-    #[error("{0}")]
-    Expired(String),
-    /// The simulation's model failed.
-    #[error("{0}")]
-    Failed(String),
-    /// The simulation would not fit in the cluster.
-    #[error("{0}")]
-    TooLarge(String),
-    /// This node has too much to do. Nothing was done; try again.
-    #[error("{0}")]
-    Busy(String),
-    /// The cluster cannot do it now. It may yet take effect; try again, here or at another node.
-    #[error("{0}")]
-    Unavailable(String),
+impl From<Applied> for Response {
+    fn from(applied: Applied) -> Response {
+        match applied {
+            Applied::Done => Response::Done,
+            Applied::Simulation(sim) => Response::Simulation(sim),
+            Applied::Iteration(iteration) => Response::Iteration(iteration),
+            Applied::Ack(ack) => Response::Ack(ack),
+        }
+    }
 }
+
+/// What a request gave, or why it failed.
+pub(crate) type Outcome = Result<Response, Error>;

@@ -7,7 +7,8 @@ use stratus_planner::{Capacity, Plan};
 use super::upload::upload;
 use super::{check_name, checked, log, look};
 use crate::context::Cx;
-use crate::ledger::{Command, Definition, Outcome, Summary};
+use crate::ledger::{Command, Definition, Summary};
+use crate::request::Outcome;
 use crate::shelf::History;
 use crate::{Error, Ledger, Name, Response, SimId};
 
@@ -18,7 +19,7 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
     let nodes = {
         let ledger = cx.ledger();
         if let Some(existing) = ledger.named(&name) {
-            return existing.resume(&definition);
+            return existing.resume(&definition).map(Response::from);
         }
         // Planning for a grid that is far too large could itself take all the memory.
         ledger.check_durability().and(ledger.check_room(&definition))?;
@@ -33,7 +34,7 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
     let plan = plan.expect("with no plan before, there is none to keep");
     // Many loaders create it at once, and every node would be sent each one's plan.
     if let Some(existing) = cx.ledger().named(&name) {
-        return existing.resume(&definition);
+        return existing.resume(&definition).map(Response::from);
     }
     log(cx, Command::Create { name, definition, plan }).await
 }

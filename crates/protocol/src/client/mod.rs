@@ -11,9 +11,10 @@ pub(crate) use ingest::{Intake, close_uploads};
 pub(crate) use read::Leases;
 
 use crate::context::Cx;
-use crate::ledger::{Command, Definition, Fork, Outcome};
+use crate::ledger::{Command, Definition, Fork};
 use crate::member::{petition, propose};
 use crate::message::{Answer, Petition};
+use crate::request::Outcome;
 use crate::{Error, Iteration, Ledger, Request, Response, SimId};
 
 /// How long a request waits for a leader, before the client had better try another node.

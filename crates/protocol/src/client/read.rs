@@ -11,7 +11,8 @@ use stratus_planner::Plan;
 use super::{log, look};
 use crate::context::Cx;
 use crate::fetch::{Gather, Purpose};
-use crate::ledger::{Command, Outcome};
+use crate::ledger::Command;
+use crate::request::Outcome;
 use crate::runtime::{beside, unless};
 use crate::{Error, Iteration, Ledger, Response, SimId, StateId, Time};
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::context::Cx;
-use crate::ledger::{Command, Outcome};
+use crate::ledger::Command;
 use crate::message::{Answer, Petition, Question};
 use crate::questions;
+use crate::request::Outcome;
 use crate::runtime::{Signal, unless};
-use crate::{Config, Effect, Ledger, LinkError, Term};
+use crate::{Config, Effect, Ledger, LinkError, Response, Term};
 
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
@@ -122,7 +123,7 @@ pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
         let proposal = || Petition::Propose(cx.ledger().index, command.clone());
         if let Answer::Logged(outcome, feed) = petition(cx, proposal).await {
             cx.absorb(feed);
-            return outcome;
+            return outcome.map(Response::from);
         }
         cx.rt.sleep(FIRST_RETRY).await;
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Holders, Ledger, Outcome, Simulation, Witness};
-use crate::{Error, Iteration, ParcelId, Response, SimId};
+use crate::{Applied, Error, Iteration, ParcelId, SimId};
 
 /// A batch's acknowledgment, which never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +31,8 @@ pub struct Parcel {
 
 /// The batches of a parcel that one simulation takes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Portion {
+pub struct Portion {
+    /// The parcel.
     pub parcel: ParcelId,
     /// For each batch in the parcel, its sequence; `None` if it was resent or is left out.
     pub sequences: Vec<Option<u64>>,
@@ -41,17 +42,20 @@ pub(crate) struct Portion {
 
 /// A parcel that has been stored, to be recorded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub struct Manifest {
+    /// The simulation that takes its batches.
     pub sim: SimId,
+    /// The parcel.
     pub parcel: ParcelId,
     /// Each batch's id, number of rows and fingerprint.
     pub batches: Vec<(String, u32, u64)>,
+    /// The nodes that have flushed it.
     pub witnesses: Vec<Witness>,
 }
 
 impl Ledger {
     /// Whether `parcel` might yet be recorded. Until it cannot, its holders must keep it.
-    pub(crate) fn is_uploading(&self, parcel: ParcelId) -> bool {
+    pub fn is_uploading(&self, parcel: ParcelId) -> bool {
         let origin = self.members.iter().find(|member| member.incarnation == parcel.origin);
         parcel.origin > self.last_incarnation
             || origin
@@ -70,7 +74,7 @@ impl Ledger {
         let Manifest { sim, parcel, batches, witnesses } = manifest;
         let simulation = self.simulation(sim)?;
         if batches.iter().all(|(id, ..)| simulation.batches.contains_key(id)) {
-            return Ok(Response::Done);
+            return Ok(Applied::Done);
         }
         simulation.check_running()?;
         let holders =
@@ -82,7 +86,7 @@ impl Ledger {
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
         let cohort = simulation.cohorts.entry(simulation.opened + 1).or_default();
         cohort.push(Portion { parcel, sequences, rows });
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 }
 

@@ -36,19 +36,19 @@ pub struct Member {
     /// Whether it is handing over its work in order to leave.
     pub draining: bool,
     /// Whether it is gone because it had handed everything over, and not by another's word.
-    pub(crate) has_left: bool,
+    pub has_left: bool,
     /// How often it has been found late.
     pub times_late: u32,
     /// How often it has been given up for dead.
     pub times_down: u32,
     /// The last entry at which its disk was known to be full or failing.
-    pub(crate) full_at: Option<Index>,
+    pub full_at: Option<Index>,
     /// The process that joined, and which of its attempts this was.
-    pub(crate) attempt: (u64, u64),
+    pub attempt: (u64, u64),
     /// The entry that began this incarnation.
-    pub(crate) since: Index,
+    pub since: Index,
     /// Parcels of this incarnation with lower serial numbers can no longer be recorded.
-    pub(crate) uploads_from: u64,
+    pub uploads_from: u64,
 }
 
 /// Whether a node is given work. The better source of data sorts first.
@@ -78,20 +78,23 @@ pub enum Cause {
 }
 
 /// A node in one incarnation.
-pub(crate) type Witness = (NodeId, Incarnation);
+pub type Witness = (NodeId, Incarnation);
 
 /// What a node has verified to be on its disk.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Holdings {
+pub struct Holdings {
     /// The node's ledger at the time. It may have released what was dropped since.
     pub as_of: Index,
+    /// The blocks of each state.
     pub blocks: Vec<(StateId, Vec<Block>)>,
+    /// The parcels.
     pub parcels: Vec<ParcelId>,
 }
 
 /// Begins an incarnation: voids all that the disk promised before, and says what it holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Join {
+#[allow(missing_docs, reason = "those without a comment are named for what they are")]
+pub struct Join {
     pub disk: DiskId,
     /// The incarnation to end. A join that was delayed therefore cannot undo a later one.
     pub replaces: Option<Incarnation>,
@@ -146,7 +149,7 @@ impl Ledger {
 
     /// Whether there are so many nodes, with so little of a state on each, that their messages and
     /// flushes cost more than the bytes in them.
-    pub(crate) fn is_spread_thin(&self) -> bool {
+    pub fn is_spread_thin(&self) -> bool {
         const LEAST_MEMBERS: usize = 100;
         const MOST_SHARE_BYTES: u64 = 4 << 20;
         let most_bytes = MOST_SHARE_BYTES * self.members.len() as u64;
@@ -183,13 +186,13 @@ impl Ledger {
     }
 
     /// Whether this incarnation's promises stand.
-    pub(crate) fn stands(&self, (node, incarnation): Witness) -> bool {
+    pub fn stands(&self, (node, incarnation): Witness) -> bool {
         let member = self.members.get(node.0 as usize);
         member.is_some_and(|member| member.incarnation == incarnation && member.is_alive())
     }
 
     /// Those of `witnesses` whose promises stand, one from each machine.
-    pub(crate) fn vouch(&self, witnesses: &[Witness]) -> Holders {
+    pub fn vouch(&self, witnesses: &[Witness]) -> Holders {
         let mut holders = Holders::new();
         for &(node, _) in witnesses.iter().filter(|&&witness| self.stands(witness)) {
             if !self.shares_machine(node, &holders) {
@@ -200,12 +203,12 @@ impl Ledger {
     }
 
     /// Whether `node` is on the same machine as any of `others`.
-    pub(crate) fn shares_machine(&self, node: NodeId, others: &[NodeId]) -> bool {
+    pub fn shares_machine(&self, node: NodeId, others: &[NodeId]) -> bool {
         others.iter().any(|&other| self.member(other).machine_id == self.member(node).machine_id)
     }
 
     /// Those of `holders` that are staying, one from each machine.
-    pub(crate) fn lasting(&self, holders: &[NodeId]) -> Holders {
+    pub fn lasting(&self, holders: &[NodeId]) -> Holders {
         let mut lasting = Holders::new();
         for &node in holders.iter().filter(|&&node| !self.member(node).draining) {
             if !self.shares_machine(node, &lasting) {

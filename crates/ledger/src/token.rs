@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Ledger, Outcome};
-use crate::{Error, Response};
+use crate::{Applied, Error};
 
 /// What a token allows. Each role includes those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,12 +38,12 @@ impl Ledger {
             }
             _ => drop(self.tokens.insert(name, token)),
         }
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 
     pub(super) fn revoke(&mut self, name: &str) -> Outcome {
         let unknown = || Error::NotFound(format!("there is no token named {name:?}"));
         self.tokens.get_mut(name).ok_or_else(unknown)?.revoked = true;
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 }

@@ -7,8 +7,10 @@
 use super::{ANCHOR_INTERVAL, Command, Decision, Entry, Ledger};
 use crate::RunId;
 
+/// How much some entries changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum News {
+pub enum News {
+    /// There were no new entries.
     Nothing,
     /// Runs have gone on as they were placed.
     Routine,

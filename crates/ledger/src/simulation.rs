@@ -9,7 +9,7 @@ use stratus_kernel::Model;
 use stratus_planner::{Capacity, Plan, Problem};
 
 use super::{Ack, Checkpoint, Lease, Ledger, Outcome, Portion, Witness};
-use crate::{Error, Iteration, Response, SimId, StateId};
+use crate::{Applied, Error, Iteration, SimId, StateId};
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,13 +91,14 @@ pub struct Simulation {
     /// Commits that readers have leased.
     pub pins: BTreeMap<Iteration, Lease>,
     /// Those of the leased commits that somebody wants to fork.
-    pub(crate) forking: BTreeSet<Iteration>,
+    pub forking: BTreeSet<Iteration>,
     /// The kept batches, by their first iteration.
-    pub(crate) cohorts: BTreeMap<Iteration, Vec<Portion>>,
-    pub(crate) next_sequence: u64,
+    pub cohorts: BTreeMap<Iteration, Vec<Portion>>,
+    /// The sequence that the next batch gets.
+    pub next_sequence: u64,
     /// While loading: what each piece must hash to. It is logged before the piece is stored, so
     /// that two clients cannot store different cells under one name.
-    pub(crate) declared: BTreeMap<usize, Digest>,
+    pub declared: BTreeMap<usize, Digest>,
 }
 
 impl Definition {
@@ -107,7 +108,7 @@ impl Definition {
     }
 
     /// The planner's problem for the simulation `name`, with no observations and no plan before.
-    pub(crate) fn problem<'a>(&self, name: &str, nodes: &'a [Capacity]) -> Problem<'a> {
+    pub fn problem<'a>(&self, name: &str, nodes: &'a [Capacity]) -> Problem<'a> {
         let fold = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Problem {
             grid: self.grid,
@@ -136,7 +137,7 @@ impl Definition {
 
 impl Summary {
     /// Adds the summary of other cells of the same iteration.
-    pub(crate) fn add(&mut self, other: &Summary) {
+    pub fn add(&mut self, other: &Summary) {
         self.digest = self.digest + other.digest;
         self.statistics.resize(other.statistics.len(), 0);
         for (total, part) in self.statistics.iter_mut().zip(&other.statistics) {
@@ -183,10 +184,7 @@ impl Simulation {
     }
 
     /// The first iterations of the batches that take part in `iteration`, with those batches.
-    pub(crate) fn live(
-        &self,
-        iteration: Iteration,
-    ) -> impl Iterator<Item = (Iteration, &[Portion])> {
+    pub fn live(&self, iteration: Iteration) -> impl Iterator<Item = (Iteration, &[Portion])> {
         let expired =
             self.definition.model.lifetime.map_or(0, |life| iteration.saturating_sub(life));
         let cohorts = self.cohorts.range(expired..=iteration).filter(move |c| *c.0 > expired);
@@ -194,14 +192,14 @@ impl Simulation {
     }
 
     /// This simulation, if `definition` is its own.
-    pub(crate) fn resume(&self, definition: &Definition) -> Outcome {
+    pub fn resume(&self, definition: &Definition) -> Outcome {
         let (old, name) = (&*self.definition, &self.name);
         match () {
             () if old.owner != definition.owner => Err(taken(name, "owner")),
             () if old.grid != definition.grid => Err(taken(name, "grid")),
             () if old.model != definition.model => Err(taken(name, "model")),
             () if old != definition => Err(taken(name, "retention, priority or description")),
-            () => Ok(Response::Simulation(self.id)),
+            () => Ok(Applied::Simulation(self.id)),
         }
     }
 
@@ -258,7 +256,7 @@ impl Ledger {
         let initial = Checkpoint::empty(self.place(Arc::new(plan), 0), self.index);
         self.checkpoints.insert(base, initial);
         self.simulations.insert(id, Simulation::new(id, name, definition, base));
-        Ok(Response::Simulation(id))
+        Ok(Applied::Simulation(id))
     }
 
     pub(super) fn declare(&mut self, sim: SimId, piece: usize, digest: Digest) -> Outcome {
@@ -270,7 +268,7 @@ impl Ledger {
                 sim.name
             )));
         }
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 
     pub(super) fn load(&mut self, sim: SimId, piece: usize, witnesses: &[Witness]) -> Outcome {
@@ -280,7 +278,7 @@ impl Ledger {
             let block = initial.plan().assignments[piece].block;
             holders.into_iter().for_each(|node| initial.add(block, node));
         }
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 
     /// Commits iteration 0 once every piece has all its copies, for it could not be recomputed.
@@ -324,7 +322,7 @@ impl Ledger {
         self.last_sim = id;
         self.simulations.insert(id, child);
         self.start_run(id, from, None);
-        Ok(Response::Simulation(id))
+        Ok(Applied::Simulation(id))
     }
 
     fn check_fork(&self, parent: &Simulation, fork: &Fork) -> Result<(), Error> {

@@ -100,17 +100,17 @@ impl Ledger {
     }
 
     /// Whether some run has `iteration` of `sim` open.
-    pub(crate) fn is_open(&self, sim: SimId, iteration: Iteration) -> bool {
+    pub fn is_open(&self, sim: SimId, iteration: Iteration) -> bool {
         self.runs_of(sim).any(|(_, run)| run.placement(iteration).is_some())
     }
 
     /// Whether this value may yet be computed.
-    pub(crate) fn is_coming(&self, name: Name) -> bool {
+    pub fn is_coming(&self, name: Name) -> bool {
         matches!(name, Name::Block(id) if self.is_open(id.sim, id.iteration))
     }
 
     /// The placement that an iteration would get if it were opened now under `plan`.
-    pub(crate) fn place(&self, plan: Arc<Plan>, chain_blocks: u8) -> Placement {
+    pub fn place(&self, plan: Arc<Plan>, chain_blocks: u8) -> Placement {
         let absent = self.members.iter().filter(|member| !member.works());
         Placement { plan, absent: absent.map(|member| member.id).collect(), chain_blocks }
     }

@@ -17,7 +17,7 @@ const MOST_READERS: usize = 256;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lease {
     /// The entry that last renewed it.
-    pub(crate) renewed: Index,
+    pub renewed: Index,
     readers: BTreeSet<Reader>,
     /// Whether it has a reader that will never say that it is done.
     has_stranger: bool,

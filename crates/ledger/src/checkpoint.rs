@@ -24,7 +24,7 @@ pub struct Checkpoint {
     /// All the holders of some blocks, by position in the plan.
     exceptions: BTreeMap<usize, Holders>,
     /// The entry that made it. A commit that is dropped and recomputed is a new checkpoint.
-    pub(crate) since: Index,
+    pub since: Index,
 }
 
 impl Checkpoint {

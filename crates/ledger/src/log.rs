@@ -6,7 +6,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Command, Decision, Ledger, News, Outcome};
-use crate::message::encode;
 use crate::{Index, Term};
 
 /// A replica that is further behind than this gets the whole ledger instead.
@@ -15,16 +14,19 @@ const TAIL_BYTES: usize = 4 << 20;
 
 /// One entry of the log: all that the leader had to say at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Entry {
+pub struct Entry {
     /// The term and the serial number by which the leader knows it again.
     pub mark: (Term, u64),
     /// The ledger on which the decisions were made.
     pub basis: Index,
+    /// Applied first, and only to the ledger of `basis`.
     pub decisions: Vec<Decision>,
+    /// Applied next, in order.
     pub commands: Vec<Command>,
 }
 
 impl Entry {
+    /// `None` if the bytes are not an entry.
     pub fn decode(bytes: &[u8]) -> Option<Entry> {
         postcard::from_bytes(bytes).ok()
     }
@@ -51,7 +53,8 @@ impl Entry {
 
 /// What a replica lacks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Feed {
+#[allow(missing_docs, reason = "those without a comment are named for what they are")]
+pub enum Feed {
     Entries { after: Index, entries: Vec<Bytes> },
     Whole(Bytes),
 }
@@ -66,7 +69,7 @@ pub struct Log {
 }
 
 impl Log {
-    /// Applies an entry that was proposed by [`Effect::Propose`](crate::Effect::Propose).
+    /// Applies an entry that a leader proposed.
     pub fn apply(&mut self, entry: Bytes) {
         self.append(entry);
     }
@@ -78,7 +81,7 @@ impl Log {
 
     /// The whole of it, as bytes.
     pub fn snapshot(&self) -> Bytes {
-        encode(self)
+        postcard::to_stdvec(self).expect("a ledger can be encoded").into()
     }
 
     /// The inverse of [`Log::snapshot`].
@@ -87,7 +90,7 @@ impl Log {
     }
 
     /// Applies an entry, and returns its mark and its commands' outcomes.
-    pub(crate) fn append(&mut self, bytes: Bytes) -> ((Term, u64), Vec<Outcome>) {
+    pub fn append(&mut self, bytes: Bytes) -> ((Term, u64), Vec<Outcome>) {
         let entry = Entry::decode(&bytes).expect("a leader wrote it, and it was checksummed");
         self.tail_bytes += bytes.len();
         self.tail.push_back(bytes);
@@ -99,7 +102,7 @@ impl Log {
     }
 
     /// The entries that follow `after`, if they are all still here.
-    pub(crate) fn since(&self, after: Index) -> Option<Feed> {
+    pub fn since(&self, after: Index) -> Option<Feed> {
         let lacking = self.ledger.index.0.saturating_sub(after.0) as usize;
         let first = self.tail.len().checked_sub(lacking)?;
         Some(Feed::Entries { after, entries: self.tail.range(first..).cloned().collect() })
@@ -108,7 +111,7 @@ impl Log {
 
 impl Ledger {
     /// Catches up by a feed from any leader, past or present.
-    pub(crate) fn absorb(&mut self, feed: Feed) -> News {
+    pub fn absorb(&mut self, feed: Feed) -> News {
         let (before, mut news) = (self.index, News::Nothing);
         match feed {
             Feed::Entries { after, entries } => {

@@ -9,8 +9,10 @@ use stratus_planner::{NodeId, Plan};
 use super::{ANCHOR_INTERVAL, Checkpoint, Halt, Holders, Ledger, Presence, Run, Summary};
 use crate::{Iteration, RunId, SimId};
 
+/// A change that the leader makes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Decision {
+#[allow(missing_docs, reason = "those without a comment are named for what they are")]
+pub enum Decision {
     /// Commits a run's oldest open iteration.
     Commit(RunId, Commit),
     /// A run's oldest open iteration cannot be computed.
@@ -37,7 +39,8 @@ pub(crate) enum Decision {
 
 /// Says that every block has matching receipts from two machines.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Commit {
+pub struct Commit {
+    /// Its digest and statistics.
     pub summary: Summary,
     /// The holders of the blocks that are not where they were placed.
     pub exceptions: Vec<(usize, Holders)>,

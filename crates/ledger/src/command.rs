@@ -10,10 +10,12 @@ use stratus_planner::{NodeId, Plan};
 use super::{
     Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
 };
-use crate::{Error, Iteration, Reader, Response, SimId};
+use crate::{Applied, Error, Iteration, Reader, SimId};
 
+/// A change that a node proposes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Command {
+#[allow(missing_docs, reason = "those without a comment are named for what they are")]
+pub enum Command {
     /// Nothing. That it was logged proves that the leader still led.
     Sync,
     Join(Box<Join>),
@@ -108,7 +110,7 @@ impl Ledger {
             Command::Grant { name, token } => return self.grant(name, token),
             Command::Revoke(name) => return self.revoke(&name),
         }
-        Ok(Response::Done)
+        Ok(Applied::Done)
     }
 
     fn member_mut(&mut self, node: NodeId) -> Result<&mut Member, Error> {

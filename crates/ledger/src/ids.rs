@@ -112,7 +112,7 @@ pub enum Name {
 impl Name {
     /// A number from 0 to 1. Those of neighbouring blocks, or of one node's parcels, are spread
     /// evenly.
-    pub(crate) fn scatter(self) -> f64 {
+    pub fn scatter(self) -> f64 {
         let (family, member) = match self {
             Name::Block(id) => (id.sim.0 + u64::from(id.block.depth()), id.block.index()),
             Name::Parcel(id) => (id.origin.0, id.serial),

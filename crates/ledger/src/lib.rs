@@ -8,10 +8,12 @@ mod checkpoint;
 mod command;
 mod copies;
 mod decision;
+mod ids;
 mod lease;
 mod log;
 mod member;
 mod news;
+mod outcome;
 mod parcel;
 mod retention;
 mod run;
@@ -24,26 +26,23 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 
 pub use checkpoint::{Checkpoint, Holders};
-pub(crate) use command::Command;
-pub(crate) use copies::Need;
-pub(crate) use decision::{Commit, Decision};
+pub use command::Command;
+pub use copies::Need;
+pub use decision::{Commit, Decision};
+pub use ids::{
+    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId, StateId,
+    Term,
+};
 pub use lease::Lease;
-pub use log::Log;
-pub(crate) use log::{Entry, Feed};
-pub use member::{Cause, Member, Presence};
-pub(crate) use member::{Holdings, Join, Witness};
-pub(crate) use news::News;
-pub use parcel::{Ack, Parcel};
-pub(crate) use parcel::{Manifest, Portion};
+pub use log::{Entry, Feed, Log};
+pub use member::{Cause, Holdings, Join, Member, Presence, Witness};
+pub use news::News;
+pub use outcome::{Applied, Error, Outcome};
+pub use parcel::{Ack, Manifest, Parcel, Portion};
 pub use retention::ANCHOR_INTERVAL;
 pub use run::{Placement, Run};
 pub use simulation::{Definition, Fork, Halt, Simulation, Summary};
 pub use token::{Role, Token};
-
-use crate::{Error, Incarnation, Index, ParcelId, Response, RunId, SimId, StateId};
-
-/// What applying a command gave.
-pub(crate) type Outcome = Result<Response, Error>;
 
 /// The cluster's metadata. Only entries of the log change it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -71,7 +70,7 @@ pub struct Ledger {
 
 impl Ledger {
     /// Applies the next entry, and returns the outcome of each of its commands.
-    pub(crate) fn apply(&mut self, entry: Entry) -> Vec<Outcome> {
+    pub fn apply(&mut self, entry: Entry) -> Vec<Outcome> {
         // A leader decides by looking at one ledger. If another entry got in first, the
         // decisions are dropped and made again, so none of them needs a guard of its own.
         let current = entry.basis == self.index;

@@ -6,15 +6,18 @@ use super::{Definition, Holders, Ledger, Member};
 use crate::{Name, StateId};
 
 /// A value that has too few copies.
-pub(crate) struct Need {
+pub struct Need {
+    /// The value.
     pub name: Name,
+    /// Who has it.
     pub holders: Holders,
+    /// How many more copies it needs.
     pub lacking: usize,
 }
 
 impl Ledger {
     /// Whether whoever has this value must not release it.
-    pub(crate) fn keeps(&self, name: Name) -> bool {
+    pub fn keeps(&self, name: Name) -> bool {
         match name {
             Name::Block(id) => self
                 .checkpoints
@@ -37,14 +40,14 @@ impl Ledger {
     }
 
     /// The grid and fields of a state, whose own simulation may survive only in its forks.
-    pub(crate) fn definition_of(&self, state: StateId) -> Option<Arc<Definition>> {
+    pub fn definition_of(&self, state: StateId) -> Option<Arc<Definition>> {
         let heir = || self.simulations.values().find(|sim| sim.base == state);
         self.simulations.get(&state.sim).or_else(heir).map(|sim| sim.definition.clone())
     }
 
     /// The values that have to last and have too few copies, batches first. A commit that the
     /// next is about to supersede is not worth repairing.
-    pub(crate) fn needs(&self) -> impl Iterator<Item = Need> {
+    pub fn needs(&self) -> impl Iterator<Item = Need> {
         let wanted = self.copies_wanted();
         let parcels = self.parcels.iter().filter_map(move |(&id, parcel)| {
             self.need(Name::Parcel(id), parcel.holders.clone(), wanted)
@@ -87,7 +90,7 @@ impl Ledger {
 
     /// The nodes that should make the lacking copies. They are scattered over the whole cluster, so
     /// that rebuilding a disk does not fall on the few partners who have just taken over its work.
-    pub(crate) fn repairers(&self, need: &Need) -> Holders {
+    pub fn repairers(&self, need: &Need) -> Holders {
         let mut all = self.lasting(&need.holders);
         let have = all.len();
         for member in self.ring(need.name.scatter()).filter(|member| member.works()) {
@@ -100,7 +103,7 @@ impl Ledger {
     }
 
     /// Every member, starting from `place`, which is from 0 to 1.
-    pub(crate) fn ring(&self, place: f64) -> impl Iterator<Item = &Member> {
+    pub fn ring(&self, place: f64) -> impl Iterator<Item = &Member> {
         // Counting only those that work keeps the node after a gap from getting the gap's share.
         let working = || self.members.iter().filter(|member| member.works());
         let first = working().nth((place * working().count() as f64) as usize);

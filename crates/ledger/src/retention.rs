@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
-use crate::{Error, Iteration, ParcelId, Reader, Response, SimId, StateId};
+use crate::{Applied, Error, Iteration, ParcelId, Reader, SimId, StateId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
 pub const ANCHOR_INTERVAL: Iteration = 50;
@@ -26,7 +26,7 @@ const FULL_FOR_ENTRIES: u64 = 128;
 
 impl Simulation {
     /// The anchor that will be the oldest, once nothing depends on those before it.
-    pub(crate) fn oldest_due(&self) -> Iteration {
+    pub fn oldest_due(&self) -> Iteration {
         let past = self.committed.unwrap_or(0).saturating_sub(self.definition.retention);
         self.anchors.range(..=past).last().copied().unwrap_or(self.oldest())
     }
@@ -52,7 +52,7 @@ impl Simulation {
 
 impl Ledger {
     /// How many members' disks are full or failing, or lately were.
-    pub(crate) fn full_disks(&self) -> usize {
+    pub fn full_disks(&self) -> usize {
         let is_full = |member: &&Member| {
             member.presence == Presence::Late(Cause::Disk)
                 || member.full_at.is_some_and(|at| self.index.0 < at.0 + FULL_FOR_ENTRIES)
@@ -61,12 +61,12 @@ impl Ledger {
     }
 
     /// Whether so many are that nothing should be kept which need not be.
-    pub(crate) fn is_cramped(&self) -> bool {
+    pub fn is_cramped(&self) -> bool {
         self.full_disks() > 1 + self.members.len() / 16
     }
 
     /// Whether the cluster is short of room as a whole, so that a full disk is nobody's fault.
-    pub(crate) fn are_most_disks_full(&self) -> bool {
+    pub fn are_most_disks_full(&self) -> bool {
         let alive = self.members.iter().filter(|member| member.is_alive());
         self.full_disks() * 2 > alive.count()
     }
@@ -115,7 +115,7 @@ impl Ledger {
     }
 
     /// Refuses a simulation that cannot fit beside the others.
-    pub(crate) fn check_room(&self, definition: &Definition) -> Result<(), Error> {
+    pub fn check_room(&self, definition: &Definition) -> Result<(), Error> {
         let total = |of: fn(&Member) -> u64| -> u64 {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))
@@ -157,7 +157,7 @@ impl Ledger {
             return Err(sim.expired(iteration));
         }
         self.simulation_mut(id)?.pins.entry(iteration).or_default().renew(reader, index);
-        Ok(Response::Iteration(iteration))
+        Ok(Applied::Iteration(iteration))
     }
 
     pub(super) fn tag(
