@@ -39,9 +39,8 @@ impl Checkpoint {
 
     /// One that nobody holds yet.
     pub(super) fn empty(placement: Placement, since: Index) -> Self {
-        let ranked = placement.plan.assignments.iter().flat_map(|assignment| &assignment.nodes);
         Checkpoint {
-            voided: ranked.copied().collect(),
+            voided: placement.plan.nodes().collect(),
             ..Checkpoint::new(placement.clone(), Vec::new(), since)
         }
     }
@@ -79,7 +78,10 @@ impl Checkpoint {
     }
 
     pub(super) fn void(&mut self, node: NodeId) {
-        self.voided.insert(node);
+        // A checkpoint can outlive any number of nodes that never held a part of it.
+        if !self.voided.contains(&node) && self.plan().nodes().any(|named| named == node) {
+            self.voided.insert(node);
+        }
         self.exceptions.values_mut().for_each(|holders| holders.retain(|&mut n| n != node));
     }
 }

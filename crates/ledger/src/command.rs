@@ -114,12 +114,14 @@ impl Ledger {
     }
 
     fn member_mut(&mut self, node: NodeId) -> Result<&mut Member, Error> {
-        let unknown = || Error::NotFound(format!("there is no {node}"));
-        self.members.get_mut(node.0 as usize).ok_or_else(unknown)
+        self.members.remembered_mut(node).ok_or_else(|| no_such(node))
     }
 
     fn remove(&mut self, node: NodeId) -> Result<(), Error> {
-        if self.member_mut(node)?.responds() {
+        if !self.members.has_issued(node) {
+            return Err(no_such(node));
+        }
+        if self.member(node).responds() {
             return Err(Error::Conflict(format!("{node} is running; drain it instead")));
         }
         self.set_presence(node, Presence::Gone);
@@ -138,4 +140,8 @@ impl Ledger {
         }
         Ok(())
     }
+}
+
+fn no_such(node: NodeId) -> Error {
+    Error::NotFound(format!("there is no {node}"))
 }

@@ -107,7 +107,9 @@ impl Ledger {
         // Counting only those that work keeps the node after a gap from getting the gap's share.
         let working = || self.members.iter().filter(|member| member.works());
         let first = working().nth((place * working().count() as f64) as usize);
-        let (before, after) = self.members.split_at(first.map_or(0, |member| member.id.0 as usize));
+        let all = self.members.as_slice();
+        let (before, after) =
+            all.split_at(all.partition_point(|m| Some(m.id) < first.map(|f| f.id)));
         after.iter().chain(before)
     }
 

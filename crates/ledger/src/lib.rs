@@ -12,6 +12,7 @@ mod ids;
 mod lease;
 mod log;
 mod member;
+mod members;
 mod news;
 mod outcome;
 mod parcel;
@@ -36,6 +37,7 @@ pub use ids::{
 pub use lease::Lease;
 pub use log::{Entry, Feed, Log};
 pub use member::{Cause, Holdings, Join, Member, Presence, Witness};
+pub use members::{MAX_DEPARTED, Members};
 pub use news::News;
 pub use outcome::{Applied, Error, Outcome};
 pub use parcel::{Ack, Manifest, Parcel, Portion};
@@ -49,8 +51,12 @@ pub use token::{Role, Token};
 pub struct Ledger {
     /// How many entries have been applied.
     pub index: Index,
-    /// Every node that ever joined, at the position of its id.
-    pub members: Vec<Member>,
+    /// The nodes.
+    pub members: Members,
+    /// How often any node has been found late.
+    pub times_late: u64,
+    /// How often any node has been given up for dead.
+    pub times_down: u64,
     /// The voters, as the leader last reported them.
     pub voters: Vec<SocketAddr>,
     /// The simulations.

@@ -60,7 +60,7 @@ pub enum Presence {
     Late(Cause),
     /// What it held is being copied again. To come back it must join as a new incarnation.
     Down,
-    /// Down, and not expected back: it has left, or another disk has taken its address.
+    /// Down, and not expected back: it has left, or has been removed or replaced.
     Gone,
 }
 
@@ -131,14 +131,15 @@ impl Member {
 }
 
 impl Ledger {
-    /// The member with an id that this ledger gave out.
+    /// The member with an id that this ledger gave out. Plans and reports can name a node that
+    /// has been forgotten; of that one it is known only that it is [`Presence::Gone`].
     pub fn member(&self, node: NodeId) -> &Member {
-        &self.members[node.0 as usize]
+        self.members.get_or_forgotten(node)
     }
 
-    /// The member that has this disk.
+    /// The member that has this disk, even if it has lately departed.
     pub fn member_with(&self, disk: DiskId) -> Option<&Member> {
-        self.members.iter().rev().find(|member| member.disk == disk)
+        self.members.with_disk(disk)
     }
 
     /// Whether at least `count` machines have a member that satisfies `wanted`.
@@ -152,8 +153,8 @@ impl Ledger {
     pub fn is_spread_thin(&self) -> bool {
         const LEAST_MEMBERS: usize = 100;
         const MOST_SHARE_BYTES: u64 = 4 << 20;
-        let most_bytes = MOST_SHARE_BYTES * self.members.len() as u64;
-        self.members.len() >= LEAST_MEMBERS
+        let most_bytes = MOST_SHARE_BYTES * self.members.alive() as u64;
+        self.members.alive() >= LEAST_MEMBERS
             && self.simulations.values().all(|sim| sim.definition.state_bytes() <= most_bytes)
     }
 
@@ -185,9 +186,14 @@ impl Ledger {
         }))
     }
 
+    /// Whether this ledger has the entry that began an incarnation.
+    pub fn has_begun(&self, incarnation: Incarnation) -> bool {
+        incarnation <= self.last_incarnation
+    }
+
     /// Whether this incarnation's promises stand.
     pub fn stands(&self, (node, incarnation): Witness) -> bool {
-        let member = self.members.get(node.0 as usize);
+        let member = self.members.get(node);
         member.is_some_and(|member| member.incarnation == incarnation && member.is_alive())
     }
 
@@ -220,13 +226,19 @@ impl Ledger {
 
     pub(super) fn join(&mut self, join: Join) {
         let old = self.member_with(join.disk).cloned();
-        if old.as_ref().map(|member| member.incarnation) != join.replaces {
+        if old.as_ref().map(|member| member.incarnation) != join.replaces
+            || old.is_none() && !self.members.remembers_since(join.holdings.as_of)
+        {
             return;
         }
         // Plans keep copies apart by their nodes' machines, so a disk that moved is a new node.
         let same = old.filter(|member| member.machine == join.machine);
-        let id = same.as_ref().map_or(NodeId(self.members.len() as u32), |member| member.id);
-        let ousted = |m: &&Member| m.id != id && (m.address == join.address || m.disk == join.disk);
+        let id = same.as_ref().map_or_else(|| self.members.issue_id(), |member| member.id);
+        // A new node also replaces those that are down on its machine, whatever their addresses.
+        let is_replaced = |m: &Member| same.is_none() && m.machine == join.machine && !m.is_alive();
+        let ousted = |m: &&Member| {
+            m.id != id && (m.address == join.address || m.disk == join.disk || is_replaced(m))
+        };
         for other in self.members.iter().filter(ousted).map(|m| m.id).collect::<Vec<_>>() {
             self.set_presence(other, Presence::Gone);
         }
@@ -252,10 +264,7 @@ impl Ledger {
             since: self.index,
             uploads_from: 0,
         };
-        match self.members.get_mut(id.0 as usize) {
-            Some(place) => *place = member,
-            None => self.members.push(member),
-        }
+        self.members.insert(member);
         self.void(id);
         self.claim(id, join.holdings);
         if !join.disk_works {
@@ -264,11 +273,15 @@ impl Ledger {
     }
 
     pub(super) fn set_presence(&mut self, node: NodeId, presence: Presence) {
-        let member = &mut self.members[node.0 as usize];
+        let Some(member) = self.members.remembered_mut(node) else { return };
         let was = std::mem::replace(&mut member.presence, presence);
-        member.times_late +=
-            u32::from(was == Presence::Up && matches!(presence, Presence::Late(_)));
-        member.times_down += u32::from(was < Presence::Down && presence == Presence::Down);
+        if was == Presence::Up && matches!(presence, Presence::Late(_)) {
+            member.times_late += 1;
+            self.times_late += 1;
+        } else if was < Presence::Down && presence == Presence::Down {
+            member.times_down += 1;
+            self.times_down += 1;
+        }
         if [was, presence].contains(&Presence::Late(Cause::Disk)) {
             member.full_at = Some(self.index);
         }
@@ -280,6 +293,7 @@ impl Ledger {
         if was < Presence::Down && presence >= Presence::Down {
             self.void(node);
         }
+        self.members.reindex(node);
     }
 
     /// Lists `node` as a holder of whatever it holds that is still kept.

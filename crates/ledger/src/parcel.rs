@@ -57,7 +57,7 @@ impl Ledger {
     /// Whether `parcel` might yet be recorded. Until it cannot, its holders must keep it.
     pub fn is_uploading(&self, parcel: ParcelId) -> bool {
         let origin = self.members.iter().find(|member| member.incarnation == parcel.origin);
-        parcel.origin > self.last_incarnation
+        !self.has_begun(parcel.origin)
             || origin
                 .is_some_and(|member| member.is_alive() && parcel.serial >= member.uploads_from)
     }

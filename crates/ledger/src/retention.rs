@@ -62,7 +62,7 @@ impl Ledger {
 
     /// Whether so many are that nothing should be kept which need not be.
     pub fn is_cramped(&self) -> bool {
-        self.full_disks() > 1 + self.members.len() / 16
+        self.full_disks() > 1 + self.members.alive() / 16
     }
 
     /// Whether the cluster is short of room as a whole, so that a full disk is nobody's fault.

@@ -111,8 +111,12 @@ impl Ledger {
 
     /// The placement that an iteration would get if it were opened now under `plan`.
     pub fn place(&self, plan: Arc<Plan>, chain_blocks: u8) -> Placement {
-        let absent = self.members.iter().filter(|member| !member.works());
-        Placement { plan, absent: absent.map(|member| member.id).collect(), chain_blocks }
+        let idle = self.members.iter().filter(|member| !member.works());
+        let mut absent: BTreeSet<NodeId> = idle.map(|member| member.id).collect();
+        if self.members.has_gaps() {
+            absent.extend(plan.nodes().filter(|&node| self.members.get(node).is_none()));
+        }
+        Placement { plan, absent, chain_blocks }
     }
 
     pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {

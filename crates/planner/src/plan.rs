@@ -37,6 +37,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Every node that it names, with repeats.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.assignments.iter().flat_map(|it| it.nodes.iter().chain(&it.shards)).copied()
+    }
+
     /// The assignment that covers the first cell of `block`.
     pub(crate) fn at(&self, block: Block) -> Option<&Assignment> {
         let before = |assignment: &Assignment| *assignment.block.keys().end() < block.first_key();

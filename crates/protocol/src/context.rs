@@ -29,6 +29,8 @@ pub(crate) struct Context {
     pub shaken: Signal,
     /// Who this node last joined as. Until it has, its ledger may be older than its disk.
     pub me: Cell<Option<Witness>>,
+    /// The incarnation in which it last asked to leave.
+    pub asked_to_leave: Cell<Option<Witness>>,
     pub leadership: Leadership,
     pub coordinator: RefCell<Option<Rc<Coordinator>>>,
     pub outbox: Outbox,
@@ -51,6 +53,7 @@ impl Context {
             changed: Signal::default(),
             shaken: Signal::default(),
             me: Cell::default(),
+            asked_to_leave: Cell::default(),
             coordinator: RefCell::default(),
             outbox: Outbox::default(),
             intake: Intake::default(),

@@ -14,6 +14,8 @@ use crate::{Activity, Counters, Time};
 const TELLING_BYTES: usize = 32 << 10;
 /// What is left of the weight of a peer's earlier answers at each new one.
 const FADING: f32 = 0.75;
+/// Transfers from a peer are forgotten after this long without another, since it may have left.
+const TRANSFERS_KEPT: Duration = Duration::from_secs(3600);
 const SUSPICIOUS_LAG_S: f32 = 0.01;
 /// A long pause is not a stutter, so a late timer counts for only so much; more if it is one of
 /// several in a row.
@@ -116,6 +118,9 @@ impl Meter {
     pub fn transferred(&self, from: NodeId, bytes: usize, took: Duration, now: Time) {
         if bytes >= TELLING_BYTES {
             let mut transfers = self.transfers.borrow_mut();
+            if !transfers.contains_key(&from) {
+                transfers.retain(|_, peer| now < peer.last_end + TRANSFERS_KEPT);
+            }
             let old = transfers.entry(from).or_default();
             // Time spent behind earlier answers would make a link that is just full look broken.
             let took_s = took.min(now - old.last_end).as_secs_f32();

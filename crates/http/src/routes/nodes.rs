@@ -28,10 +28,8 @@ pub(super) struct Listing {
     times_down: u32,
 }
 
-/// Every member but those that have gone for good.
 pub(super) fn listings(ledger: &Ledger) -> Vec<Listing> {
-    let expected = ledger.members.iter().filter(|member| member.presence != Presence::Gone);
-    let listings = expected.map(|member| {
+    let listings = ledger.members.iter().map(|member| {
         let (status, cause) = match member.presence {
             Presence::Up if member.draining => ("draining", None),
             Presence::Up => ("up", None),

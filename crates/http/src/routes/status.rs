@@ -6,7 +6,6 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use serde_json::{Value, json};
-use stratus_protocol::ledger::Member;
 use stratus_protocol::{Activity, NodeStatus, Progress, Request, Response, Status};
 use tokio::time::timeout;
 
@@ -28,12 +27,11 @@ pub(super) async fn cluster(
 ) -> Answer {
     let view = coordinators_view(&server).await.ok();
     let own = server.cluster.node.inspect(|own| {
-        let total = |of: fn(&Member) -> u32| own.ledger.members.iter().map(of).sum::<u32>();
         let status = json!({
             "node": own.id,
             "lacking_copies": own.ledger.lacking_copies(),
-            "declared_late": total(|member| member.times_late),
-            "declared_dead": total(|member| member.times_down),
+            "declared_late": own.ledger.times_late,
+            "declared_dead": own.ledger.times_down,
         });
         (status, listings(own.ledger))
     });

@@ -118,10 +118,7 @@ async fn keep(cx: &Cx, node: NodeId, want: Want, payload: Bytes) -> (NodeId, Out
             return Some(Outcome::Unwritten);
         };
         // It may have joined again so lately that this node's ledger does not show it.
-        let is_known = |ledger: &Ledger| {
-            ledger.members.get(witness.0.0 as usize).is_some_and(|m| m.incarnation >= witness.1)
-        };
-        cx.when(is_known).await;
+        cx.when(|ledger| ledger.has_begun(witness.1)).await;
         Some(Outcome::Kept(witness))
     };
     (node, unless(silent, keeping).await.flatten().unwrap_or(Outcome::Unanswered))

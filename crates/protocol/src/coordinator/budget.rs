@@ -57,7 +57,7 @@ impl Budget {
         // A replay needs as much as the head does.
         let runs = ledger.runs_of(sim.id).count().max(1) as u64;
         let spare_pairs = disk.saturating_sub(3 * anchors) / 2 / runs;
-        let widest = USUAL_WINDOW + ledger.members.len() as u64 / MEMBERS_PER_ITERATION;
+        let widest = USUAL_WINDOW + ledger.members.alive() as u64 / MEMBERS_PER_ITERATION;
         let widest = widest.min(WIDEST_WINDOW);
         let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, widest);
         let window = (memory / 3).min(spare_pairs / 2).clamp(1, useful);
@@ -65,7 +65,7 @@ impl Budget {
         let chain = (spare_pairs.saturating_sub(window + 2) / 2).min(LONGEST_CHAIN);
         let chain = if memory >= 6 { chain } else { 0 };
         // When disks are full after all, leases give way; when many are, so does everything else.
-        let (full, members) = (ledger.full_disks(), ledger.members.len());
+        let (full, members) = (ledger.full_disks(), ledger.members.alive());
         let left =
             if full > members / 64 { 0 } else { spare_pairs.saturating_sub(window + 2 + chain) };
         let (window, chain) = if ledger.is_cramped() { (1, 0) } else { (window, chain) };

@@ -41,6 +41,10 @@ impl Flushes {
         }
     }
 
+    pub fn forget_dead(&mut self, ledger: &Ledger) {
+        self.0.retain(|&node, _| ledger.member(node).is_alive());
+    }
+
     pub fn is_writing(&self, node: NodeId) -> bool {
         self.0.get(&node).is_some_and(|disk| disk.is_writing)
     }

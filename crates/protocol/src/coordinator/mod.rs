@@ -163,7 +163,7 @@ impl Coordinator {
     async fn await_news(&self, cx: &Cx, after: Index) {
         let any = || (self.log.borrow().ledger().index > after).then_some(());
         if cx.rt.within(FOLLOW_PATIENCE, self.grown.until(any)).await.is_some() {
-            let members = self.log.borrow().ledger().members.len() as u32;
+            let members = self.log.borrow().ledger().members.alive() as u32;
             let lull = (LULL_PER_MEMBER * members).min(LONGEST_LULL);
             let (index, changed) = &self.pressing;
             cx.rt.within(lull, changed.until(|| (index.get() > after).then_some(()))).await;
@@ -176,7 +176,7 @@ impl Coordinator {
     }
 
     fn can_spare(&self, node: NodeId) -> bool {
-        let address = self.log.borrow().ledger().members.get(node.0 as usize).map(|m| m.address);
+        let address = self.log.borrow().ledger().members.get(node).map(|m| m.address);
         address.is_some_and(|address| self.voters.borrow().can_spare(address))
     }
 

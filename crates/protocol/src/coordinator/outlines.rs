@@ -59,7 +59,8 @@ impl Outlines {
         }
         known.retain(|parcel, _| ledger.parcels.contains_key(parcel));
         for sim in ledger.simulations.values() {
-            let cells_per_node = sim.definition.grid.whole().volume() / ledger.members.len();
+            let cells_per_node =
+                sim.definition.grid.whole().volume() / ledger.members.alive().max(1);
             let stride = (cells_per_node / KEYS_PER_NODE).max(16);
             for portion in sim.cohorts.values().flatten() {
                 let count = (portion.rows as usize / stride).clamp(LEAST_KEYS, MOST_KEYS);

@@ -143,6 +143,7 @@ impl Pace {
         if is_due {
             let window = (iteration * 3).clamp(WINDOW[0], WINDOW[1]).max(iteration);
             self.next_review = now + window;
+            self.nodes.retain(|&node, _| ledger.member(node).is_alive());
             self.forgive(ledger, window);
         }
         // The steps of different models cannot be compared.

@@ -13,7 +13,7 @@ use bytes::Bytes;
 
 use super::Coordinator;
 use crate::context::Cx;
-use crate::ledger::{Presence, Witness};
+use crate::ledger::Witness;
 use crate::message::Question;
 use crate::questions;
 use crate::runtime::{Task, unless};
@@ -34,8 +34,8 @@ impl Vigils {
         if self.seen.replace(ledger.index) == Some(ledger.index) {
             return;
         }
-        self.lines.retain(|&node, _| ledger.member(node).presence != Presence::Gone);
-        for member in ledger.members.iter().filter(|member| member.presence != Presence::Gone) {
+        self.lines.retain(|&node, _| ledger.members.get(node).is_some());
+        for member in &ledger.members {
             let (state, address) = ((member.incarnation, member.is_alive()), member.address);
             if self.lines.get(&member.id).is_some_and(|(known, _)| *known == state) {
                 continue;

@@ -109,7 +109,7 @@ impl Voters {
 fn is_merely_busy(leader: &Member, ledger: &Ledger, watch: &Watch, now: Time) -> bool {
     leader.presence == Presence::Late(Cause::Slow)
         && !leader.draining
-        && watch.unchanged_for(leader, now) < SLOW_TENURE_PER_MEMBER * ledger.members.len() as u32
+        && watch.unchanged_for(leader, now) < SLOW_TENURE_PER_MEMBER * ledger.members.alive() as u32
 }
 
 /// A voter that still keeps the log has no better heir while most disks are as full as its own.

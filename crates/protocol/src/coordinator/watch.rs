@@ -180,7 +180,7 @@ impl Watch {
         let blind = (now - self.last_look).saturating_sub(super::TICK * 2);
         self.last_look = now;
         let probation = (self.grace() * GRACES_OF_PROBATION).min(LONGEST_PROBATION);
-        let first_due = (self.since + FIRST_GRACE_PER_MEMBER * ledger.members.len() as u32)
+        let first_due = (self.since + FIRST_GRACE_PER_MEMBER * ledger.members.alive() as u32)
             .max(now)
             + FIRST_GRACE;
         let is_room_scarce = ledger.are_most_disks_full();
@@ -205,6 +205,7 @@ impl Watch {
                 .take_if(|(cause, _)| *cause == Cause::Slow && self.pace.stutters(member.id));
         }
         self.nodes.retain(|&node, _| ledger.member(node).is_alive());
+        self.flushes.forget_dead(ledger);
         self.patience.review(now);
     }
 
@@ -221,7 +222,7 @@ impl Watch {
     fn verdict(&self, ledger: &Ledger, member: &Member, backlog: Duration, now: Time) -> Presence {
         let watched = &self.nodes[&member.id];
         let overdue = now.saturating_sub(watched.due);
-        if overdue > DOWN_AFTER + DOWN_AFTER_PER_MEMBER * ledger.members.len() as u32 {
+        if overdue > DOWN_AFTER + DOWN_AFTER_PER_MEMBER * ledger.members.alive() as u32 {
             return Presence::Down;
         }
         let excuse = if member.presence == Presence::Up { backlog } else { Duration::ZERO };

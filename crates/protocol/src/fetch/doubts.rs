@@ -38,7 +38,8 @@ impl Doubts {
 
     /// The nodes to complain of, and for how long each has been failing.
     pub fn complaints(&self, now: Time) -> Vec<(NodeId, Duration)> {
-        let doubts = self.0.borrow();
+        let mut doubts = self.0.borrow_mut();
+        doubts.retain(|_, &mut (_, last)| now < last + MEMORY);
         let serious =
             |&(first, last): &(Time, Time)| last >= first + PERSISTENT && now < last + FRESH;
         let complaints = doubts.iter().filter(|(_, times)| serious(times));

@@ -108,7 +108,8 @@ pub(crate) async fn call(
     let _waiting = cx.meter.await_answer(node);
     loop {
         // This node's ledger may be behind the coordinator's own, for which it also asks.
-        let address = cx.until(|ledger| Some(ledger.members.get(node.0 as usize)?.address)).await;
+        cx.when(|ledger| ledger.members.has_issued(node)).await;
+        let address = cx.ledger().members.get(node)?.address;
         let (question, asked_at) = (Question::For(cx.ledger().index, want.clone()), cx.rt.now());
         let result = questions::ask(cx, address, question, body.clone()).await;
         cx.doubts.note(node, result.as_ref().err().copied(), cx.rt.now());

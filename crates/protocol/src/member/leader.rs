@@ -71,8 +71,8 @@ impl Leadership {
         let mut candidates = [&ledger.voters[..], &cx.config.seeds, &[cx.config.address]].concat();
         let turn = self.turn.replace(self.turn.get() + 1) as usize;
         // Every voter that this node knows may have been replaced while it was away.
-        candidates
-            .extend(ledger.members.get(turn / 8 % ledger.members.len().max(1)).map(|m| m.address));
+        let other = ledger.members.iter().nth(turn / 8 % ledger.members.len().max(1));
+        candidates.extend(other.map(|member| member.address));
         candidates.sort_unstable();
         candidates.dedup();
         // Two nodes can each point at the other, so hints are not followed for ever.
@@ -130,7 +130,7 @@ pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
 }
 
 pub(crate) fn feed_gap(ledger: &Ledger) -> Duration {
-    FEED_GAP * (ledger.members.len() as u32).max(10)
+    FEED_GAP * (ledger.members.alive() as u32).max(10)
 }
 
 /// Keeps this node's ledger up to date.

@@ -12,8 +12,12 @@ use crate::{Effect, Ledger, Quit};
 const CHECK_PERIOD: Duration = Duration::from_millis(100);
 
 pub(crate) async fn start_draining(cx: Cx) {
-    let (me, _) = cx.joined().await;
-    propose(&cx, Command::Drain(me)).await.ok();
+    loop {
+        let (me, _) = cx.joined().await;
+        propose(&cx, Command::Drain(me)).await.ok();
+        // If it is removed and forgotten meanwhile, it joins as a new node, which drains too.
+        cx.when(|_| cx.me.get().is_some_and(|(now, _)| now != me)).await;
+    }
 }
 
 /// Ends the node's stay, and with it the process, once it is draining and nothing depends on it.
@@ -27,6 +31,7 @@ pub(super) async fn leave(cx: &Cx) {
             return cx.rt.emit(Effect::Stop(Err(Quit::Stranded)));
         }
         if is_dispensable(&cx.ledger(), me) {
+            cx.asked_to_leave.set(Some(me));
             // The leader may refuse for a while, and by then this node may be needed again.
             petition(cx, || Petition::Propose(cx.ledger().index, Command::Leave(me))).await;
         }
@@ -34,8 +39,10 @@ pub(super) async fn leave(cx: &Cx) {
     }
 }
 
-pub(super) fn has_left(cx: &Cx, (me, _): Witness) -> bool {
-    cx.ledger().member(me).has_left
+/// When many leave together, a node can be forgotten before it sees its own departure.
+pub(super) fn has_left(cx: &Cx, me: Witness) -> bool {
+    let has_left = cx.ledger().members.remembered(me.0).map(|member| member.has_left);
+    has_left.unwrap_or(cx.asked_to_leave.get() == Some(me))
 }
 
 fn is_dispensable(ledger: &Ledger, (me, _): Witness) -> bool {

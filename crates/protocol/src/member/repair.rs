@@ -52,7 +52,7 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
             }
         }
         let (members, parcels) =
-            (cx.ledger().members.len() as u32, cx.ledger().parcels.len() as u32);
+            (cx.ledger().members.alive() as u32, cx.ledger().parcels.len() as u32);
         cx.rt.sleep(PAUSE + PAUSE_PER_MEMBER * members + PAUSE_PER_PARCEL * parcels).await;
     }
 }

@@ -105,7 +105,7 @@ fn compose(cx: &Cx, me: Witness) -> Report {
     let each = if ledger.is_spread_thin() { THIN_PERIOD_PER_MEMBER } else { PERIOD_PER_MEMBER };
     Report {
         from: me,
-        next_in: period + each * ledger.members.len() as u32,
+        next_in: period + each * ledger.members.alive() as u32,
         results: cx.outbox.unsent(&ledger),
         times_late: ledger.member(me.0).times_late,
         disk_works: cx.shelf.failed_write.get().is_none(),

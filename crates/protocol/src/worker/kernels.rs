@@ -46,7 +46,7 @@ impl Kernels {
         self.slots.borrow_mut().retain(|sim, _| ledger.simulations.contains_key(sim));
         for sim in ledger.simulations.values().filter(|sim| sim.halt.is_none()) {
             let is_large =
-                sim.definition.grid.whole().volume() >= CELLS_PER_NODE * ledger.members.len();
+                sim.definition.grid.whole().volume() >= CELLS_PER_NODE * ledger.members.alive();
             if is_large && ledger.member(me).works() {
                 self.prepare(cx, sim.id, &sim.definition);
             }

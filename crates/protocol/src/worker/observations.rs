@@ -78,7 +78,7 @@ impl Observations {
                 continue;
             }
             let format = stage.definition.row_format();
-            let members = ledger.members.len();
+            let members = ledger.members.alive();
             let collection = Collection {
                 cx: stage.cx.clone(),
                 sim: sim.id,

@@ -24,7 +24,8 @@ impl World {
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
         let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));
         self.oracle.joined = joined.cloned().collect();
-        let owed = machines_owed(&self.oracle.members).min(machines_owed(&ledger.members));
+        let owed =
+            machines_owed(&self.oracle.members).min(machines_owed(ledger.members.as_slice()));
         // Forks come first, while their parents are still known as they were before the entry.
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();
@@ -42,7 +43,7 @@ impl World {
             let was_asked = self.oracle.doomed.contains(&id);
             Promise::Durable.require(was_asked, format_args!("simulation {id} has vanished"));
         }
-        self.oracle.members.clone_from(&ledger.members);
+        self.oracle.members = ledger.members.as_slice().to_vec();
         self.oracle.disks.least_wanted = self.oracle.disks.least_wanted.min(ledger.copies_wanted());
         self.consensus.log = log;
         self.mark_ledger();

@@ -3,6 +3,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod age;
 mod faults;
 mod large;
 mod leases;

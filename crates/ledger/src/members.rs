@@ -1,0 +1,176 @@
+//! The table of members. Its size depends on the nodes that are in the cluster now.
+//!
+//! A member departs when it has drained, has been removed or has been replaced. The last few
+//! departures are remembered, so that a node which was removed by mistake gets its id back. Older
+//! ones are forgotten: such a node joins as a new one, and says again what its disk holds. An id
+//! is never given out twice, so a plan that names a forgotten node names no other.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use stratus_planner::{MachineId, NodeId};
+
+use super::{Member, Presence};
+use crate::{DiskId, Incarnation, Index};
+
+/// How many departed members are remembered.
+pub const MAX_DEPARTED: usize = 64;
+
+/// Stands for any member that has been forgotten.
+static FORGOTTEN: Member = Member {
+    id: NodeId(u32::MAX),
+    disk: DiskId(0),
+    address: SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0),
+    url: String::new(),
+    machine: String::new(),
+    machine_id: MachineId(u32::MAX),
+    memory_bytes: 0,
+    disk_bytes: 0,
+    incarnation: Incarnation(0),
+    presence: Presence::Gone,
+    draining: false,
+    has_left: false,
+    times_late: 0,
+    times_down: 0,
+    full_at: None,
+    attempt: (0, 0),
+    since: Index(0),
+    uploads_from: 0,
+};
+
+/// The nodes that have joined and have not departed. Those that are down are among them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    /// In the order of their ids. None is [`Presence::Gone`].
+    current: Vec<Member>,
+    /// The latest departures, oldest first.
+    departed: VecDeque<Member>,
+    alive: usize,
+    next_id: u32,
+    /// The newest entry by which a member that is now forgotten had joined.
+    forgotten_join: Index,
+}
+
+impl Members {
+    /// The members, in the order of their ids.
+    pub fn iter(&self) -> std::slice::Iter<'_, Member> {
+        self.current.iter()
+    }
+
+    /// The members, in the order of their ids.
+    pub fn as_slice(&self) -> &[Member] {
+        &self.current
+    }
+
+    /// How many members there are.
+    pub fn len(&self) -> usize {
+        self.current.len()
+    }
+
+    /// How many are not down. Timers that allow for a cluster's size go by this.
+    pub fn alive(&self) -> usize {
+        self.alive
+    }
+
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.current.is_empty()
+    }
+
+    /// The member with this id, unless it has departed.
+    pub fn get(&self, node: NodeId) -> Option<&Member> {
+        self.position(node).ok().map(|position| &self.current[position])
+    }
+
+    /// The member with this id, even if it has lately departed.
+    pub fn remembered(&self, node: NodeId) -> Option<&Member> {
+        self.get(node).or_else(|| self.departed.iter().find(|member| member.id == node))
+    }
+
+    /// Whether this id has been given out. If not, this ledger is behind whoever used the id.
+    pub fn has_issued(&self, node: NodeId) -> bool {
+        node.0 < self.next_id
+    }
+
+    /// Whether any member has ever departed.
+    pub(super) fn has_gaps(&self) -> bool {
+        self.current.len() < self.next_id as usize
+    }
+
+    pub(super) fn get_or_forgotten(&self, node: NodeId) -> &Member {
+        self.remembered(node).unwrap_or(&FORGOTTEN)
+    }
+
+    pub(super) fn with_disk(&self, disk: DiskId) -> Option<&Member> {
+        self.iter().chain(self.departed.iter().rev()).find(|member| member.disk == disk)
+    }
+
+    /// Whether the ledger at `index` had every stay that has since been forgotten. A join that was
+    /// made from an older one may be a delayed copy of the join that began such a stay.
+    pub(super) fn remembers_since(&self, index: Index) -> bool {
+        index >= self.forgotten_join
+    }
+
+    pub(super) fn remembered_mut(&mut self, node: NodeId) -> Option<&mut Member> {
+        match self.position(node) {
+            Ok(position) => Some(&mut self.current[position]),
+            Err(_) => self.departed.iter_mut().find(|member| member.id == node),
+        }
+    }
+
+    pub(super) fn issue_id(&mut self) -> NodeId {
+        self.next_id += 1;
+        NodeId(self.next_id - 1)
+    }
+
+    /// Adds a member, or replaces the one with its id.
+    pub(super) fn insert(&mut self, member: Member) {
+        self.departed.retain(|departed| departed.id != member.id);
+        match self.position(member.id) {
+            Ok(position) => self.current[position] = member,
+            Err(position) => self.current.insert(position, member),
+        }
+        self.count_alive();
+    }
+
+    /// Call this after changing a member's presence.
+    pub(super) fn reindex(&mut self, node: NodeId) {
+        if let Ok(position) = self.position(node)
+            && self.current[position].presence == Presence::Gone
+        {
+            self.depart(position);
+        }
+        self.count_alive();
+    }
+
+    fn count_alive(&mut self) {
+        self.alive = self.iter().filter(|member| member.is_alive()).count();
+    }
+
+    fn depart(&mut self, position: usize) {
+        self.departed.push_back(self.current.remove(position));
+        if self.departed.len() > MAX_DEPARTED
+            && let Some(oldest) = self.departed.pop_front()
+        {
+            self.forgotten_join = self.forgotten_join.max(oldest.since);
+        }
+    }
+
+    fn position(&self, node: NodeId) -> Result<usize, usize> {
+        // Until a member departs, each is at the position of its id.
+        match self.current.get(node.0 as usize) {
+            Some(member) if member.id == node => Ok(node.0 as usize),
+            _ => self.current.binary_search_by_key(&node, |member| member.id),
+        }
+    }
+}
+
+impl<'a> IntoIterator for &'a Members {
+    type Item = &'a Member;
+    type IntoIter = std::slice::Iter<'a, Member>;
+
+    fn into_iter(self) -> Self::IntoIter {
+        self.iter()
+    }
+}

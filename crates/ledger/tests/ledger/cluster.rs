@@ -1,0 +1,75 @@
+//! A log with a few members in it.
+
+use std::net::SocketAddr;
+
+use bytes::Bytes;
+use stratus_ledger::{
+    Command, Decision, DiskId, Entry, Holdings, Join, Ledger, Log, Outcome, Term,
+};
+use stratus_planner::NodeId;
+
+#[derive(Default)]
+pub struct Cluster {
+    pub log: Log,
+}
+
+impl Cluster {
+    /// Node `n` has disk `n`, port `n` and machine `n`.
+    pub fn of(nodes: u16) -> Cluster {
+        let mut cluster = Cluster::default();
+        for n in 0..nodes {
+            cluster.join(n.into(), n, n);
+        }
+        cluster.decide(Decision::Voters((0..nodes.min(5)).map(address).collect()));
+        cluster
+    }
+
+    pub fn ledger(&self) -> &Ledger {
+        self.log.ledger()
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        postcard::to_stdvec(self.ledger()).unwrap().len()
+    }
+
+    pub fn entry(&self, decisions: Vec<Decision>, commands: Vec<Command>) -> Entry {
+        Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }
+    }
+
+    pub fn append(&mut self, entry: &Entry) -> Vec<Outcome> {
+        self.log.append(Bytes::from(postcard::to_stdvec(entry).unwrap())).1
+    }
+
+    pub fn command(&mut self, command: Command) -> Outcome {
+        self.append(&self.entry(Vec::new(), vec![command])).remove(0)
+    }
+
+    pub fn decide(&mut self, decision: Decision) {
+        self.append(&self.entry(vec![decision], Vec::new()));
+    }
+
+    /// What a node that has caught up would propose.
+    pub fn join_command(&self, disk: u64, port: u16, machine: u16) -> Command {
+        Command::Join(Box::new(Join {
+            disk: DiskId(disk),
+            replaces: self.ledger().member_with(DiskId(disk)).map(|member| member.incarnation),
+            attempt: (disk, self.ledger().index.0),
+            address: address(port),
+            url: format!("http://{}", address(port)),
+            machine: format!("machine-{machine}"),
+            memory_bytes: 1 << 40,
+            disk_bytes: 1 << 40,
+            disk_works: true,
+            holdings: Holdings { as_of: self.ledger().index, ..Holdings::default() },
+        }))
+    }
+
+    pub fn join(&mut self, disk: u64, port: u16, machine: u16) -> NodeId {
+        self.command(self.join_command(disk, port, machine)).unwrap();
+        self.ledger().member_with(DiskId(disk)).unwrap().id
+    }
+}
+
+fn address(port: u16) -> SocketAddr {
+    SocketAddr::from(([127, 0, 0, 1], port))
+}

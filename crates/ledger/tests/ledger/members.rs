@@ -1,0 +1,78 @@
+use stratus_ledger::{Command, Decision, DiskId, MAX_DEPARTED, Presence};
+use stratus_planner::NodeId;
+
+use crate::cluster::Cluster;
+
+/// Replaces the disk at port 100 until every earlier departure is forgotten.
+fn forget_departures(cluster: &mut Cluster) {
+    for disk in 0..MAX_DEPARTED as u64 + 2 {
+        cluster.join(1_000_000 + disk, 100, 100);
+    }
+}
+
+fn remove(cluster: &mut Cluster, node: NodeId) {
+    cluster.decide(Decision::Presence(node, Presence::Down));
+    cluster.command(Command::Remove(node)).unwrap();
+}
+
+#[test]
+fn members_that_are_replaced_drained_or_removed_do_not_accumulate() {
+    let mut cluster = Cluster::of(5);
+    let mut size_after = |rounds: std::ops::Range<u16>| {
+        for n in rounds {
+            let disk = u64::from(n) * 4;
+            cluster.join(disk, 100, 100);
+            let on_one_machine = cluster.join(disk + 1, n, 101);
+            cluster.decide(Decision::Presence(on_one_machine, Presence::Down));
+            let removed = cluster.join(disk + 2, 102, n);
+            remove(&mut cluster, removed);
+            let drained = cluster.join(disk + 3, 103, n);
+            let incarnation = cluster.ledger().member(drained).incarnation;
+            cluster.command(Command::Leave((drained, incarnation))).unwrap();
+        }
+        assert_eq!((cluster.ledger().members.len(), cluster.ledger().members.alive()), (7, 6));
+        cluster.encoded_bytes()
+    };
+    let (early, late) = (size_after(1000..1100), size_after(1100..2500));
+    assert!(late < early * 11 / 10, "{early} B grew to {late} B");
+}
+
+#[test]
+fn a_machine_that_is_off_stays_a_member() {
+    let mut cluster = Cluster::of(5);
+    cluster.decide(Decision::Presence(NodeId(4), Presence::Down));
+    forget_departures(&mut cluster);
+    assert_eq!(cluster.ledger().members.get(NodeId(4)).unwrap().presence, Presence::Down);
+}
+
+#[test]
+fn a_node_that_restarts_does_not_replace_its_neighbour() {
+    let mut cluster = Cluster::of(3);
+    let neighbour = cluster.join(10, 10, 0);
+    cluster.decide(Decision::Presence(neighbour, Presence::Down));
+    cluster.join(0, 0, 0);
+    assert!(cluster.ledger().members.get(neighbour).is_some());
+}
+
+#[test]
+fn a_removed_node_gets_its_id_back_until_it_is_forgotten_and_no_other_node_ever_does() {
+    let mut cluster = Cluster::of(5);
+    remove(&mut cluster, NodeId(2));
+    assert_eq!(cluster.join(2, 2, 2), NodeId(2));
+    remove(&mut cluster, NodeId(2));
+    forget_departures(&mut cluster);
+    let newest = cluster.ledger().members.iter().map(|member| member.id).max().unwrap();
+    assert!(cluster.join(2, 2, 2) > newest);
+    assert_eq!(cluster.ledger().member(NodeId(2)).presence, Presence::Gone);
+    assert!(cluster.command(Command::Remove(NodeId(2))).is_ok(), "removing it again is no error");
+}
+
+#[test]
+fn a_delayed_join_cannot_bring_back_a_forgotten_node() {
+    let mut cluster = Cluster::of(3);
+    let delayed = cluster.join_command(50, 100, 100);
+    cluster.command(delayed.clone()).unwrap();
+    forget_departures(&mut cluster);
+    cluster.command(delayed).unwrap();
+    assert!(cluster.ledger().member_with(DiskId(50)).is_none());
+}
