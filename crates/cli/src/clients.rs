@@ -63,7 +63,7 @@ impl Options {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let host = if host.contains(':') { format!("[{host}]") } else { host };
         let url = format!("{scheme}://{host}:{}", listener.local_addr()?.port());
-        let decoder = Decoder::this_program(DECODE)?;
+        let decoder = Decoder::this_program(DECODE);
         Ok(Door { listener, url, config: stratus_http::Config { admin_token, tls, decoder } })
     }
 

@@ -23,6 +23,9 @@ enum Command {
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
+    /// Compile a model for the node that started this process.
+    #[command(name = stratus_node::COMPILE_SUBCOMMAND, hide = true)]
+    Compile,
     /// Decode batches for the node that started this process.
     #[command(name = clients::DECODE, hide = true)]
     Decode,
@@ -34,6 +37,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
+        Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
     };

@@ -21,7 +21,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let names = ["z", "y", "x", "ez", "ey", "ex", "vr", "dbz"];
     let schema = Schema(names.map(|name| Field { name: name.into(), dtype: Dtype::F4 }).into());
     let target = Target { grid: Grid::new([100, 360, 560], [false; 3])?, dimensions: 3, schema };
-    let decoder = Decoder::this_program("--child")?;
+    let decoder = Decoder::this_program("--child");
     for path in paths {
         let table = [Bytes::from(std::fs::read(&path)?)];
         let (mut here, mut apart) = (Vec::new(), Vec::new());

@@ -13,6 +13,8 @@ use crate::error::{Error, Kind, Result};
 const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
 /// Just under the five minutes after which common clients give up without a reason.
 const DATA_PATIENCE: Duration = Duration::from_secs(280);
+/// Long enough for a compiler to reach its limit of processor time on a busy machine.
+const COMPILE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(crate) struct Cluster {
     pub node: Handle,
@@ -44,6 +46,7 @@ impl Cluster {
     pub async fn ask(&self, request: Request) -> Result<Response> {
         let patience = match request {
             Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_PATIENCE,
+            Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_PATIENCE,
         };
         Ok(timeout(patience, self.node.request(request)).await.map_err(|_| no_answer())??)

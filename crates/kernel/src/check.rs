@@ -14,10 +14,19 @@ const MOST_SOURCE_BYTES: usize = 1 << 20;
 
 /// Validates an untrusted model, without compiling it.
 pub fn check(model: &Model) -> Result<(), Failure> {
-    let checked = check_fields(model).and_then(|()| check_limits(model));
+    check_declaration(model)?;
     #[cfg(feature = "wasm")]
-    let checked = checked.and_then(|()| crate::wasm::check_module(&model.module));
-    checked.map_err(|reason| Failure::certain(format!("the model is not valid: {reason}")))
+    crate::wasm::check_module(&model.module).map_err(invalid)?;
+    Ok(())
+}
+
+/// Validates all of a model but the contents of its module, which can take long.
+pub fn check_declaration(model: &Model) -> Result<(), Failure> {
+    check_fields(model).and_then(|()| check_limits(model)).map_err(invalid)
+}
+
+pub(crate) fn invalid(reason: String) -> Failure {
+    Failure::certain(format!("the model is not valid: {reason}"))
 }
 
 fn check_fields(model: &Model) -> Result<(), String> {

@@ -14,15 +14,20 @@ mod stopwatch;
 #[cfg(feature = "wasm")]
 mod wasm;
 
-pub use check::check;
+pub use check::{check, check_declaration};
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
 pub use observations::Observations;
 pub use step::{Failure, Input, Kernel, Made, Outcome, Totals};
 pub use stopwatch::Spent;
+#[cfg(feature = "wasm")]
+pub use wasm::{Compiled, Safepoint, compile, interrupt};
 
-/// Checks a model and compiles it for this processor, which takes some tens of milliseconds.
+/// Checks a model and compiles it in this process, with no limit on time or memory. Its steps
+/// cannot be paused or cancelled.
 #[cfg(feature = "wasm")]
 pub fn load(model: &Model) -> Result<std::sync::Arc<dyn Kernel>, Failure> {
-    check(model)?;
-    Ok(std::sync::Arc::new(wasm::WasmKernel::new(model)?))
+    check_declaration(model)?;
+    let code = compile(&model.module)?;
+    // SAFETY: `compile` has just returned it.
+    unsafe { Compiled::from_native(&code) }?.kernel(model, |_| Ok(()))
 }

@@ -8,17 +8,20 @@ use stratus_protocol::{Event, Job, Op, Priority};
 
 use crate::inbox::Inbox;
 use crate::pool::{Pool, task};
+use crate::scheduler::{self, Scheduler};
 
-/// A step gets about a tenth of a core that an I/O thread wants too. So a busy node still answers
-/// at once, and is not starved by other programs on its machine.
-const STEP_NICENESS: i32 = 10;
+/// Users' jobs get about a tenth of a core that an I/O thread wants too. So a busy node still
+/// answers at once, and is not starved by other programs on its machine.
+const USER_NICENESS: i32 = 10;
 
+/// Each kind of job has threads of its own, so that none waits for a job of another kind.
 pub(crate) struct Compute {
-    /// Threads of their own, so that an urgent job never waits for a step to end.
     urgent: Pool<(Priority, Op)>,
-    steps: Pool<(Priority, Op)>,
+    compiles: Scheduler,
+    steps: Scheduler,
     open: HashMap<Op, Priority>,
     held: Vec<(Priority, Op, Job)>,
+    has_cancelled: bool,
     inbox: Inbox,
 }
 
@@ -27,9 +30,11 @@ impl Compute {
         Self {
             // With a second thread, a read need not wait for a batch to be sorted.
             urgent: Pool::new("urgent", threads.max(2), 0),
-            steps: Pool::new("step", threads, STEP_NICENESS),
+            compiles: Scheduler::new("compile", 1, USER_NICENESS),
+            steps: Scheduler::new("step", threads, USER_NICENESS),
             open: HashMap::new(),
             held: Vec::new(),
+            has_cancelled: false,
             inbox,
         }
     }
@@ -47,21 +52,30 @@ impl Compute {
             task((priority, op), move || {
                 let (cpu, wall) = (ThreadTime::now(), Instant::now());
                 let output = job.run();
-                let (cpu, wall) = (cpu.elapsed(), wall.elapsed());
+                let (cpu, wall) = (cpu.elapsed(), wall.elapsed() - scheduler::time_paused());
                 inbox.report(Event::Computed { op, output, cpu, wall });
             })
         };
         let urgent = self.held.extract_if(.., |(priority, ..)| *priority == Priority::Urgent);
         self.urgent.run(urgent.map(timed));
+        let compiles = self.held.extract_if(.., |job| matches!(job.0, Priority::Compile { .. }));
+        self.compiles.run(compiles.map(timed));
         self.steps.run(self.held.drain(..).map(timed));
+        if std::mem::take(&mut self.has_cancelled) {
+            self.compiles.fill_cores();
+            self.steps.fill_cores();
+        }
     }
 
-    /// Drops the job, if this is one and it has not started.
+    /// Drops or stops the job, if this is one. An urgent job that has started runs to its end.
     pub fn cancel(&mut self, op: Op) {
         let Some(priority) = self.open.remove(&op) else { return };
-        let pool = if priority == Priority::Urgent { &self.urgent } else { &self.steps };
-        if !pool.cancel(&(priority, op)) {
-            self.held.retain(|(_, held, _)| *held != op);
+        self.held.retain(|(_, held, _)| *held != op);
+        self.has_cancelled = true;
+        match priority {
+            Priority::Urgent => self.urgent.cancel(&(priority, op)),
+            Priority::Compile { .. } => self.compiles.cancel(priority, op),
+            Priority::Step { .. } => self.steps.cancel(priority, op),
         }
     }
 

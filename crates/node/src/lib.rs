@@ -10,24 +10,29 @@
 //! | `write` | every record that is queued, with one flush | normal |
 //! | `read` | reads and scrubbing | normal |
 //! | `urgent` | short jobs that someone waits for | normal |
+//! | `compile` | waits for the child process that compiles a model | low |
 //! | `step` | the models' arithmetic | low |
 //!
-//! The last three kinds start on demand and end when idle, so a thousand nodes fit on one machine.
+//! The last four kinds start on demand and end when idle, so a thousand nodes fit on one machine.
 //! Clients reach the node through a [`Handle`].
 
+mod compiler;
 mod compute;
 mod disk;
 mod driver;
 mod handle;
 mod inbox;
+pub mod isolation;
 mod machine;
 mod occupancy;
 mod peers;
 mod pool;
+mod scheduler;
 mod seeds;
 mod start;
 mod voting;
 
+pub use compiler::{COMPILE_SUBCOMMAND, run_compiler};
 pub use driver::Driver;
 pub use handle::Handle;
 pub use inbox::View;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::process::{getpriority_process, setpriority_process};
 
 /// A thread that ends gives back its stack, its kernels' memory and its allocator's cache.
 const IDLE: Duration = Duration::from_secs(20);
@@ -12,14 +13,14 @@ const IDLE: Duration = Duration::from_secs(20);
 /// Compiled models run on this stack too. Only the part that is used takes memory.
 const STACK_BYTES: usize = 8 << 20;
 
-type Task = Box<dyn FnOnce() + Send>;
+pub(crate) type Task = Box<dyn FnOnce() + Send>;
 
 pub(crate) struct Pool<K>(Arc<Shared<K>>);
 
 struct Shared<K> {
     name: &'static str,
-    threads_max: usize,
-    niceness: i32,
+    /// Absolute, since a pool's thread may start another, which inherits its niceness.
+    niceness: Option<i32>,
     queue: Mutex<Queue<K>>,
     wake: Condvar,
 }
@@ -27,14 +28,19 @@ struct Shared<K> {
 struct Queue<K> {
     tasks: BTreeMap<K, Task>,
     threads: usize,
+    threads_max: usize,
     closed: bool,
 }
 
 impl<K: Ord + Send + 'static> Pool<K> {
-    /// A pool whose threads are nicer, by `niceness`, than the thread that gives it tasks.
+    /// A pool whose threads are nicer, by `niceness`, than the calling thread.
     pub fn new(name: &'static str, threads_max: usize, niceness: i32) -> Self {
-        let queue = Mutex::new(Queue { tasks: BTreeMap::new(), threads: 0, closed: false });
-        Self(Arc::new(Shared { name, threads_max, niceness, queue, wake: Condvar::new() }))
+        let queue =
+            Mutex::new(Queue { tasks: BTreeMap::new(), threads: 0, threads_max, closed: false });
+        // Linux keeps a niceness for each thread. Elsewhere this would slow the whole process.
+        let own = getpriority_process(None).ok().filter(|_| cfg!(target_os = "linux"));
+        let niceness = own.map(|own| own + niceness);
+        Self(Arc::new(Shared { name, niceness, queue, wake: Condvar::new() }))
     }
 
     /// Queues tasks together, so that the lowest of them is the first to start. A task replaces a
@@ -45,7 +51,7 @@ impl<K: Ord + Send + 'static> Pool<K> {
         queue.tasks.extend(tasks);
         let mut starts = 0;
         for _ in before..queue.tasks.len() {
-            if !self.0.wake.notify_one() && queue.threads < self.0.threads_max {
+            if !self.0.wake.notify_one() && queue.threads < queue.threads_max {
                 queue.threads += 1;
                 starts += 1;
             }
@@ -54,10 +60,14 @@ impl<K: Ord + Send + 'static> Pool<K> {
         (0..starts).for_each(|_| self.start_thread());
     }
 
-    /// Drops a task that has not started, and tells whether there was one.
-    pub fn cancel(&self, key: &K) -> bool {
-        let task = self.0.queue.lock().tasks.remove(key);
-        task.is_some()
+    /// Drops a task that has not started.
+    pub fn cancel(&self, key: &K) {
+        let _task = self.0.queue.lock().tasks.remove(key);
+    }
+
+    /// Sets how many threads later tasks may bring the pool to.
+    pub fn set_max_threads(&self, threads: usize) {
+        self.0.queue.lock().threads_max = threads;
     }
 
     fn start_thread(&self) {
@@ -80,9 +90,8 @@ impl<K> Drop for Pool<K> {
 
 impl<K: Ord> Shared<K> {
     fn work(&self) {
-        // Linux keeps a niceness for each thread. Elsewhere this would slow the whole process.
-        if cfg!(target_os = "linux") && self.niceness > 0 {
-            let _ = rustix::process::nice(self.niceness);
+        if let Some(niceness) = self.niceness {
+            let _ = setpriority_process(None, niceness);
         }
         let mut queue = self.queue.lock();
         while !queue.closed {
@@ -118,7 +127,7 @@ mod tests {
             task(key, move || done.send(key).unwrap())
         }));
         drop(done);
-        assert!(pool.cancel(&2));
+        pool.cancel(&2);
         open.send(()).unwrap();
         assert_eq!(Vec::from_iter(order), [1, 3, 4]);
     }
@@ -139,7 +148,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     #[test]
     fn only_the_pools_own_threads_become_nicer() {
-        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        let niceness = || getpriority_process(None).unwrap();
         let before = niceness();
         let (done, seen) = mpsc::channel();
         let pool = Pool::new("test", 1, 3);

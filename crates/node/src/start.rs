@@ -19,7 +19,7 @@ use crate::inbox::Inbox;
 use crate::peers::Peers;
 use crate::seeds::Seeds;
 use crate::voting::Chamber;
-use crate::{Driver, Handle, machine};
+use crate::{Driver, Handle, compiler, machine};
 
 /// The version of the messages between nodes. Raise it with any change to their format.
 const WIRE_VERSION: u32 = 5;
@@ -122,8 +122,8 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
         threads: threads_or_cores(config.threads),
         memory_bytes: config.memory_bytes.unwrap_or_else(machine::memory_bytes),
         disk_bytes,
-        loader: Arc::new(stratus_kernel::load),
-        checker: stratus_kernel::check,
+        loader: Arc::new(compiler::load),
+        checker: compiler::check,
     };
     let stratus_protocol::Config { threads, memory_bytes, machine, url, .. } = &protocol;
     let records = found.len();

@@ -97,7 +97,16 @@ impl Context {
 
     /// Runs a short job that somebody waits for.
     pub async fn urgently<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
-        let timed = self.rt.compute(Priority::Urgent, job).await;
+        self.compute(Priority::Urgent, job).await
+    }
+
+    /// Runs a job that is not a step.
+    pub async fn compute<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        let timed = self.rt.compute(priority, job).await;
         self.meter.count(|counters| counters.other_s += timed.cpu.as_secs_f64());
         timed.value
     }

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::fmt;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratus_kernel::{Failure, Kernel, Model};
 
-use crate::{DiskId, Error, Request, Response, Term};
+use crate::ledger::Definition;
+use crate::{DiskId, Error, Request, Response, SimId, Term};
 
 /// Time since the node started, by a clock that never goes back. Only speed depends on it.
 pub type Time = Duration;
@@ -101,9 +103,10 @@ pub enum Effect {
     Answer { ticket: Ticket, parts: Vec<Bytes> },
     /// Answer a client.
     Respond { ticket: Ticket, result: Result<Response, Error> },
-    /// Run a job on another thread: the lowest priority first, and the oldest among equals.
+    /// Run a job on another thread, in the order that [`Priority`] describes.
     Compute { op: Op, priority: Priority, job: Job },
-    /// The result of this question or job is no longer wanted. It may still be delivered.
+    /// The result of this question or job is no longer wanted, and a step or a compile should stop
+    /// at once. The result may still be delivered.
     Cancel(Op),
     /// Write and flush a record. A write and a release of one name take effect in order.
     Write { op: Op, record: Record },
@@ -195,8 +198,36 @@ pub struct Found {
 pub enum Priority {
     /// A short job that a client or another node waits for. It should not wait for a step to end.
     Urgent,
-    /// A model's arithmetic: by simulation, then by iteration, and borders before the interior.
-    Step { rank: i64, iteration: u64, interior: bool },
+    /// Checking or compiling a model. It can take seconds, and should wait for no step either.
+    Compile { rank: i64, account: Account },
+    /// A model's arithmetic. A lower rank preempts a higher one, and accounts of one rank share the
+    /// threads. Within an account: the head first, by iteration, and borders before the interior.
+    Step { rank: i64, replay: bool, iteration: u64, interior: bool, account: Account },
+}
+
+/// Whom a job's processor time is charged to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Account {
+    /// A hash of the user's name.
+    pub user: u64,
+    /// The user's simulation, for a step.
+    pub sim: Option<SimId>,
+}
+
+impl Account {
+    pub(crate) fn of(definition: &Definition, sim: Option<SimId>) -> Account {
+        let user = BuildHasherDefault::<DefaultHasher>::new().hash_one(&definition.owner);
+        Account { user, sim }
+    }
+}
+
+impl Priority {
+    /// A user's compiles share one queue, whatever low priorities they name, so that a node holds
+    /// the memory of at most one for each user.
+    pub(crate) fn of_compile(definition: &Definition) -> Priority {
+        let rank = -i64::from(definition.priority.max(0));
+        Priority::Compile { rank, account: Account::of(definition, None) }
+    }
 }
 
 /// A pure function that is too slow for the node's own thread.

@@ -40,8 +40,8 @@ mod status;
 mod worker;
 
 pub use event::{
-    Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output, Priority,
-    Quit, Record, Ticket, Time,
+    Account, Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output,
+    Priority, Quit, Record, Ticket, Time,
 };
 pub use node::Node;
 pub use request::{Request, Response};

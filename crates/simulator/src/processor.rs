@@ -20,23 +20,39 @@ pub(crate) struct Processor {
     pub threads: usize,
     pub gauge: Arc<Gauge>,
     pub queue: BTreeMap<(Priority, Op), Job>,
-    running: usize,
+    /// The jobs that have a thread.
+    running: BTreeMap<Op, Priority>,
 }
 
 impl Processor {
     pub fn new(threads: usize) -> Processor {
-        Processor { threads, gauge: Arc::default(), queue: BTreeMap::new(), running: 0 }
+        Processor {
+            threads,
+            gauge: Arc::default(),
+            queue: BTreeMap::new(),
+            running: BTreeMap::new(),
+        }
     }
 
-    /// Urgent jobs have a thread of their own, so that they need not wait for a step to end.
+    /// How many steps have a thread or wait for one.
+    pub fn steps(&self) -> usize {
+        let all = self.running.values().chain(self.queue.keys().map(|(priority, _)| priority));
+        all.filter(|priority| is_step(priority)).count()
+    }
+
+    /// Other jobs have a thread of their own, so that they need not wait for a step to end.
     fn take_next(&mut self) -> Option<(Op, Job)> {
         let next = self.queue.first_entry()?;
-        let threads = self.threads + usize::from(next.key().0 == Priority::Urgent);
-        (self.running < threads).then(|| {
-            self.running += 1;
+        let threads = self.threads + usize::from(!is_step(&next.key().0));
+        (self.running.len() < threads).then(|| {
+            self.running.insert(next.key().1, next.key().0);
             (next.key().1, next.remove())
         })
     }
+}
+
+fn is_step(priority: &Priority) -> bool {
+    matches!(priority, Priority::Step { .. })
 }
 
 impl World {
@@ -44,9 +60,11 @@ impl World {
         self.process(id).and_then(|process| process.processor.queue.insert((priority, op), job));
     }
 
+    /// A step or a compile stops at once. An urgent job that has started runs to its end.
     pub(crate) fn cancel_job(&mut self, id: ProcessId, op: Op) {
         if let Some(process) = self.process(id) {
             process.processor.queue.retain(|&(_, queued), _| queued != op);
+            process.processor.running.retain(|&it, kind| it != op || *kind == Priority::Urgent);
         }
     }
 
@@ -58,21 +76,24 @@ impl World {
             let cpu = Duration::from_micros(30) + self.pace.cell * cells;
             let left = cpu + self.about(cpu / 8);
             let done = move |wall| Event::Computed { op, output, cpu, wall };
-            self.work(id, left, Duration::ZERO, Box::new(done));
+            self.work(id, op, left, Duration::ZERO, Box::new(done));
         }
     }
 
     /// Spends a job's time at the processor's present speed. A long job is looked at again, so that
     /// one which began on a slow processor does not stay slow for minutes after it has healed.
-    fn work(&mut self, id: ProcessId, left: Duration, spent: Duration, done: Finish) {
+    fn work(&mut self, id: ProcessId, op: Op, left: Duration, spent: Duration, done: Finish) {
         let slowness = self[id.host].slowness.processor;
         let wall = (left * slowness).min(LONGEST_STRETCH);
         self.after(wall, move |world| {
             let Some(process) = world.process(id) else { return };
-            if wall < left * slowness {
-                return world.work(id, left - wall / slowness, spent + wall, done);
+            if !process.processor.running.contains_key(&op) {
+                return;
             }
-            process.processor.running -= 1;
+            if wall < left * slowness {
+                return world.work(id, op, left - wall / slowness, spent + wall, done);
+            }
+            process.processor.running.remove(&op);
             world.tell(id, done(spent + wall));
             world.run_jobs(id);
         });

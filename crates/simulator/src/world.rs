@@ -99,6 +99,11 @@ impl World {
         self[host].process.as_ref().map_or(0, |process| process.store.usage().used_bytes)
     }
 
+    /// How many steps are running or waiting for a thread, on all hosts.
+    pub fn steps(&self) -> usize {
+        self.hosts.iter().flat_map(|host| &host.process).map(|it| it.processor.steps()).sum()
+    }
+
     /// Starts one node on each of `machines`, which may repeat. The first founds the cluster.
     pub fn found(&mut self, machines: impl IntoIterator<Item = usize>) {
         machines.into_iter().for_each(|machine| _ = self.install(machine));

@@ -8,21 +8,15 @@
 //! in a process that then sees a stranger's.
 //!
 //! The node writes a frame with the [`Target`] and a frame with the table. The decoder answers
-//! with a frame that holds an optional [`Refusal`], and a frame of rows. A frame is a 32-bit
-//! length and then that many bytes.
+//! with a frame that holds an optional [`Refusal`], and a frame of rows.
 
-use std::ffi::OsString;
-use std::fs::File;
-use std::io::{self, BufRead, BufWriter, Read, Write};
+use std::io::{self, BufRead, Write};
 use std::os::fd::AsFd;
-use std::os::unix::process::ExitStatusExt;
-use std::path::PathBuf;
-use std::process::Stdio;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+use stratus_node::isolation::{self, Limits, read_frame, write_frame};
 use stratus_protocol::SimId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
@@ -32,8 +26,7 @@ use tokio::time::Instant;
 use super::{MOST_BATCH_BYTES, Refusal, Target, decode};
 
 /// Room for the largest table as sent, as columns and as rows that grew by doubling.
-const MOST_MEMORY_BYTES: u64 = 5 * MOST_BATCH_BYTES as u64;
-const MOST_CPU_S: u64 = 30;
+const LIMITS: Limits = Limits { memory_bytes: 5 * MOST_BATCH_BYTES as u64, cpu_s: 30 };
 const MOST_AT_ONCE: usize = 4;
 /// A process takes no more tables once it is this old, which leaves its last most of its limit.
 const LIFE: Duration = Duration::from_secs(2);
@@ -43,8 +36,7 @@ const SMALL_BYTES: usize = 1 << 20;
 /// Starts decoding processes, a few at a time.
 #[derive(Debug)]
 pub struct Decoder {
-    program: PathBuf,
-    argument: OsString,
+    subcommand: &'static str,
     turns: Semaphore,
     idle: Arc<Idle>,
 }
@@ -83,15 +75,9 @@ impl Idle {
 }
 
 impl Decoder {
-    /// Runs this program again with `argument`, on which it must call [`run_decoder`].
-    pub fn this_program(argument: impl Into<OsString>) -> io::Result<Decoder> {
-        // The link names the running binary even after an upgrade has replaced its file.
-        let program = match cfg!(target_os = "linux") {
-            true => "/proc/self/exe".into(),
-            false => std::env::current_exe()?,
-        };
-        let (turns, idle) = (Semaphore::new(MOST_AT_ONCE), Arc::default());
-        Ok(Decoder { program, argument: argument.into(), turns, idle })
+    /// Runs this program again with `subcommand`, on which it must call [`run_decoder`].
+    pub fn this_program(subcommand: &'static str) -> Decoder {
+        Decoder { subcommand, turns: Semaphore::new(MOST_AT_ONCE), idle: Arc::default() }
     }
 
     /// The packed rows of `table`. The outer error is this machine's fault, not the table's.
@@ -119,11 +105,8 @@ impl Decoder {
     }
 
     async fn start(&self, sim: SimId) -> io::Result<Process> {
-        let mut command = Command::new(&self.program);
-        command.arg(&self.argument).env_clear().kill_on_drop(true);
-        // Clusters with environment modules may need it to find the C library.
-        command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
-        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+        let mut command = Command::from(isolation::command(self.subcommand)?);
+        command.kill_on_drop(true);
         let child = tokio::task::spawn_blocking(move || command.spawn()).await??;
         child.stdin.iter().for_each(widen);
         child.stdout.iter().for_each(widen);
@@ -176,23 +159,17 @@ async fn receive_frame(output: &mut (impl AsyncRead + Unpin)) -> io::Result<Byte
 /// Decides whether a decoder that gave no answer died of its table, or was stopped from outside.
 async fn blame(mut child: Child, error: io::Error) -> io::Result<Refusal> {
     let status = child.wait().await?;
-    let from_outside = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
-    if status.signal().is_some_and(|signal| from_outside.contains(&signal)) {
+    if isolation::was_killed(status) {
         return Err(error);
     }
     tracing::warn!(%status, "a table stopped its decoder");
-    Ok(Refusal::Malformed(format!(
-        "the table is damaged, or needs more than {} MiB or {MOST_CPU_S} s to decode",
-        MOST_MEMORY_BYTES >> 20
-    )))
+    Ok(Refusal::Malformed(format!("the table is damaged, or needs more than {LIMITS} to decode")))
 }
 
 /// The whole life of a decoding process: tables from standard input to standard output.
 pub fn run_decoder() -> io::Result<()> {
-    confine();
-    let mut input = io::stdin().lock();
-    // Standard output is buffered by lines, which would search the rows for newlines.
-    let mut output = BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?));
+    LIMITS.apply();
+    let (mut input, mut output) = (io::stdin().lock(), isolation::output()?);
     while !input.fill_buf()?.is_empty() {
         let target = postcard::from_bytes(&read_frame(&mut input)?).map_err(io::Error::other)?;
         let (refusal, rows) = match decode(&target, read_frame(&mut input)?.into()) {
@@ -204,28 +181,4 @@ pub fn run_decoder() -> io::Result<()> {
         output.flush()?;
     }
     Ok(())
-}
-
-/// Each of these fails only where the limit in force is lower already, or does not exist.
-fn confine() {
-    let limit = |resource, current, maximum| {
-        let _ = setrlimit(resource, Rlimit { current: Some(current), maximum: Some(maximum) });
-    };
-    limit(Resource::Data, MOST_MEMORY_BYTES, MOST_MEMORY_BYTES);
-    // With the two apart, the first signal is SIGXCPU, which `blame` can tell from a kill.
-    limit(Resource::Cpu, MOST_CPU_S, MOST_CPU_S + 5);
-    limit(Resource::Core, 0, 0);
-    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-}
-
-fn read_frame(input: &mut impl Read) -> io::Result<Vec<u8>> {
-    let mut length = [0; 4];
-    input.read_exact(&mut length)?;
-    let mut frame = vec![0; u32::from_le_bytes(length) as usize];
-    input.read_exact(&mut frame).map(|()| frame)
-}
-
-fn write_frame(output: &mut impl Write, frame: &[u8]) -> io::Result<()> {
-    output.write_all(&(frame.len() as u32).to_le_bytes())?;
-    output.write_all(frame)
 }

@@ -17,27 +17,29 @@ mod window;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+pub use engine::{Compiled, compile};
 pub(crate) use vetting::check_module;
+pub use watchdog::{Safepoint, interrupt};
 
 use crate::{Failure, Input, Kernel, Made, Model, Outcome, Totals};
+use engine::Program;
 use sweep::Workspace;
 
 /// A workspace that an unusual step made larger than this is not kept.
 const MOST_IDLE_BYTES: usize = 256 << 20;
 
-pub(crate) struct WasmKernel {
+struct WasmKernel {
     model: Arc<Model>,
-    module: wasmtime::Module,
+    program: Program,
     /// At most one for each thread that has been in a step at the same time.
     idle: Mutex<Vec<Workspace>>,
 }
 
 impl WasmKernel {
-    /// Compiles a model that has been checked.
-    pub fn new(model: &Model) -> Result<WasmKernel, Failure> {
-        let (model, module) = (Arc::new(model.clone()), engine::compile(&model.module)?);
-        let first = Workspace::new(&model, &module)?;
-        Ok(WasmKernel { model, module, idle: Mutex::new(vec![first]) })
+    fn new(model: &Model, program: Program) -> Result<WasmKernel, Failure> {
+        let model = Arc::new(model.clone());
+        let first = Workspace::new(&model, &program)?;
+        Ok(WasmKernel { model, program, idle: Mutex::new(vec![first]) })
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Workspace>> {
@@ -51,7 +53,7 @@ impl WasmKernel {
         work: impl FnOnce(&mut Workspace) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         let idle = self.idle().pop();
-        let mut workspace = idle.map_or_else(|| Workspace::new(&self.model, &self.module), Ok)?;
+        let mut workspace = idle.map_or_else(|| Workspace::new(&self.model, &self.program), Ok)?;
         let _watched = watchdog::watch();
         let result = work(&mut workspace).map_err(|Failure { message, certain }| Failure {
             message: format!("in iteration {iteration}, {message}"),

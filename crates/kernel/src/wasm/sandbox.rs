@@ -8,11 +8,11 @@ use wasmtime::{
 };
 
 use super::abi::{PAGE_BYTES, fault, record, slot};
-use super::engine::engine;
+use super::engine::{Program, engine};
 use super::fold::Collector;
 use super::math;
 use super::vetting::MOST_TABLE_ENTRIES;
-use super::watchdog::{MOST_ITEM_TIME, Stopwatch};
+use super::watchdog::{MOST_ITEM_TIME, Safepoint, Stopwatch};
 use crate::{Failure, Model, Reach};
 
 const STACK_BYTES: usize = 256 << 10;
@@ -23,7 +23,7 @@ const MOST_MEMORY_BYTES: usize = 2 << 30;
 
 /// Why a call did not return.
 pub(super) enum Stop {
-    /// What the module emitted was refused. The failure names the observation.
+    /// The host stopped it: the step was cancelled, or what the module emitted was refused.
     Refused(Failure),
     /// The module stopped while at this item of the call. The message continues a sentence that
     /// starts with the function's name.
@@ -49,6 +49,7 @@ struct Host {
 pub(super) struct Sandbox {
     model: Arc<Model>,
     store: Store<Host>,
+    safepoint: Safepoint,
     memory: Memory,
     trigger: TypedFunc<u32, u32>,
     aggregate: TypedFunc<u32, ()>,
@@ -58,7 +59,8 @@ pub(super) struct Sandbox {
 }
 
 impl Sandbox {
-    pub fn new(model: &Arc<Model>, module: &Module) -> Result<Sandbox, Failure> {
+    pub fn new(model: &Arc<Model>, program: &Program) -> Result<Sandbox, Failure> {
+        let (module, safepoint) = (&program.module, program.safepoint);
         let data_pages = module.imports().find_map(|i| i.ty().memory().map(MemoryType::minimum));
         let arena = data_pages.unwrap_or(0) as usize * PAGE_BYTES + STACK_BYTES;
         let frame = arena + ARENA_BYTES;
@@ -73,6 +75,7 @@ impl Sandbox {
         let pages = MemoryType::new((allowed_bytes / PAGE_BYTES) as u32, None);
         let memory = Memory::new(&mut store, pages).map_err(no_memory)?;
         store.epoch_deadline_callback(move |mut store| {
+            safepoint(true)?;
             let item = memory.data(&store)[frame + 8 * slot::PROGRESS];
             match store.data_mut().stopwatch.is_overdue(item) {
                 true => Err(Interruption::Overdue.into()),
@@ -82,7 +85,8 @@ impl Sandbox {
         let (trigger, aggregate) = instantiate(&mut store, module, memory, arena, log)
             .map_err(|error| Failure::certain(format!("the model is not valid: {error:#}")))?;
         let model = model.clone();
-        let mut sandbox = Sandbox { model, store, memory, trigger, aggregate, frame, log, free };
+        let mut sandbox =
+            Sandbox { model, store, safepoint, memory, trigger, aggregate, frame, log, free };
         sandbox.set(slot::ARENA, [arena as i64, frame as i64]);
         sandbox.set(slot::LOG_LIMIT, [(log + LOG_BYTES) as i64]);
         Ok(sandbox)
@@ -123,7 +127,7 @@ impl Sandbox {
     /// Triggers the frame's items, and folds what they emit.
     pub fn trigger(&mut self) -> Result<(), Stop> {
         self.set(slot::OUTPUT, [self.log as i64]);
-        self.start_call();
+        self.start_call()?;
         let end = self.trigger.call(&mut self.store, self.frame as u32);
         let (log, end) = (self.log, end.map_err(|error| self.explain(error))?);
         let (memory, collector) = self.parts();
@@ -132,13 +136,15 @@ impl Sandbox {
 
     /// Aggregates the frame's cells.
     pub fn aggregate(&mut self) -> Result<(), Stop> {
-        self.start_call();
+        self.start_call()?;
         self.aggregate.call(&mut self.store, self.frame as u32).map_err(|error| self.explain(error))
     }
 
-    fn start_call(&mut self) {
+    fn start_call(&mut self) -> Result<(), Stop> {
         self.store.data_mut().stopwatch = Stopwatch::default();
         self.store.set_epoch_deadline(1);
+        // The new deadline hides any interruption that came while the host was running.
+        (self.safepoint)(false).map_err(Stop::Refused)
     }
 
     fn explain(&self, error: wasmtime::Error) -> Stop {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use stratus_grid::{Cells, Dtype, Origin, Region};
 
 use super::abi::slot;
+use super::engine::Program;
 use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_observation};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
@@ -26,7 +27,7 @@ pub(super) struct Workspace {
 }
 
 impl Workspace {
-    pub fn new(model: &Arc<Model>, module: &wasmtime::Module) -> Result<Workspace, Failure> {
+    pub fn new(model: &Arc<Model>, program: &Program) -> Result<Workspace, Failure> {
         let cell = model.state.0.iter().flat_map(|field| match field.dtype {
             Dtype::F4 => &[0x7f80_0000][..],
             Dtype::F8 => &[0, 0x7ff0_0000],
@@ -34,7 +35,7 @@ impl Workspace {
             Dtype::I8 => &[0, 0],
         });
         let exponents = Vec::from_iter(cell.copied()).repeat(MOST_PATCH_CELLS);
-        let sandbox = Sandbox::new(model, module)?;
+        let sandbox = Sandbox::new(model, program)?;
         Ok(Workspace { model: model.clone(), sandbox, exponents })
     }
 

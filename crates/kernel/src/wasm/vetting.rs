@@ -8,7 +8,6 @@ use super::math;
 
 const MOST_DATA_PAGES: u64 = 256;
 pub(super) const MOST_TABLE_ENTRIES: u64 = 1024;
-/// Bounds the time that compiling takes.
 const MOST_CODE_BYTES: u32 = 1 << 20;
 
 /// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.

@@ -1,5 +1,7 @@
-//! Stops a module that never returns, by the processor time that it has used: by the wall clock,
-//! a paused process would look like a loop.
+//! Interrupts running modules, so that their steps can be paused, cancelled or timed out.
+//!
+//! A module that never returns is stopped by the processor time that it has used: by the wall
+//! clock, a paused step would look like a loop.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -9,6 +11,14 @@ use std::time::Duration;
 use rustix::time::{ClockId, clock_gettime};
 
 use super::engine::engine;
+use crate::Failure;
+
+/// Called on a step's thread wherever the step can stop. It blocks to pause the step, and returns
+/// an error to end it.
+///
+/// The argument is false before each call of the module, where this must be quick. It is true
+/// within the module: about four times a second, and after each [`interrupt`].
+pub type Safepoint = fn(was_interrupted: bool) -> Result<(), Failure>;
 
 /// For one observation or cell, so that the limit does not depend on the layout.
 pub(super) const MOST_ITEM_TIME: Duration = Duration::from_secs(5);
@@ -26,8 +36,13 @@ fn tick_while_needed() {
             thread::park();
         }
         thread::sleep(TICK);
-        engine().increment_epoch();
+        interrupt();
     }
+}
+
+/// Brings every running module to a [`Safepoint`] at its next loop or function call.
+pub fn interrupt() {
+    engine().increment_epoch();
 }
 
 /// Running modules are interrupted now and then for as long as one of these exists.

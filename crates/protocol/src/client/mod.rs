@@ -15,7 +15,7 @@ use crate::ledger::{Command, Definition, Fork};
 use crate::member::{petition, propose};
 use crate::message::{Answer, Petition};
 use crate::request::Outcome;
-use crate::{Error, Iteration, Ledger, Request, Response, SimId};
+use crate::{Error, Iteration, Ledger, Priority, Request, Response, SimId};
 
 /// How long a request waits for a leader, before the client had better try another node.
 const LEADER_PATIENCE: Duration = Duration::from_secs(10);
@@ -93,9 +93,12 @@ async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
 
 /// Refuses a model that no node could run, before it is in the log.
 async fn checked(cx: &Cx, definition: Definition) -> Result<Definition, Error> {
-    let checker = cx.config.checker;
+    let (checker, priority) = (cx.config.checker, Priority::of_compile(&definition));
     let check = move || checker(&definition.model).map(|()| definition);
-    cx.urgently(check).await.map_err(|failure| Error::Invalid(failure.to_string()))
+    cx.compute(priority, check).await.map_err(|failure| match failure.certain {
+        true => Error::Invalid(failure.message),
+        false => Error::Busy(failure.message),
+    })
 }
 
 fn check_name(what: &str, name: &str) -> Result<(), Error> {

@@ -9,8 +9,8 @@ use stratus_planner::NodeId;
 
 use crate::context::Cx;
 use crate::ledger::Definition;
-use crate::runtime::Signal;
-use crate::{Ledger, SimId};
+use crate::runtime::{Signal, Task};
+use crate::{Ledger, Priority, SimId};
 
 /// A simulation with at least this many cells for each node is likely to use them all.
 const CELLS_PER_NODE: usize = 4096;
@@ -19,9 +19,14 @@ type Loaded = Result<Arc<dyn Kernel>, Failure>;
 
 #[derive(Default)]
 pub(crate) struct Kernels {
-    /// `None` while it is being compiled.
-    slots: RefCell<BTreeMap<SimId, Option<Loaded>>>,
+    slots: RefCell<BTreeMap<SimId, Slot>>,
     loaded: Signal,
+}
+
+struct Slot {
+    /// `None` while it is being compiled.
+    kernel: Option<Loaded>,
+    _compiling: Task,
 }
 
 impl Kernels {
@@ -32,7 +37,7 @@ impl Kernels {
     pub(super) async fn get(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) -> Loaded {
         let ready = || {
             self.prepare(cx, sim, definition);
-            self.slots.borrow()[&sim].clone()
+            self.slots.borrow()[&sim].kernel.clone()
         };
         let loaded = self.loaded.until(ready).await;
         if loaded.as_ref().is_err_and(|failure| !failure.certain) {
@@ -57,13 +62,16 @@ impl Kernels {
         if self.slots.borrow().contains_key(&sim) {
             return;
         }
-        self.slots.borrow_mut().insert(sim, None);
         let (task_cx, loader, definition) =
             (cx.clone(), cx.config.loader.clone(), definition.clone());
-        cx.rt.detach(async move {
-            let loaded = task_cx.urgently(move || loader(&definition.model)).await;
-            task_cx.kernels.slots.borrow_mut().insert(sim, Some(loaded));
+        let task = cx.rt.spawn(async move {
+            let priority = Priority::of_compile(&definition);
+            let loaded = task_cx.compute(priority, move || loader(&definition.model)).await;
+            if let Some(slot) = task_cx.kernels.slots.borrow_mut().get_mut(&sim) {
+                slot.kernel = Some(loaded);
+            }
             task_cx.kernels.loaded.notify();
         });
+        self.slots.borrow_mut().insert(sim, Slot { kernel: None, _compiling: task });
     }
 }

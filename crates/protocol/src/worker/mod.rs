@@ -39,8 +39,7 @@ struct Stage {
     /// The positions in the plan that name this node, in any rank.
     seats: Rc<[usize]>,
     chain_blocks: u8,
-    /// Among steps, the lower rank runs first.
-    rank: i64,
+    is_replay: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,8 +102,7 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
                         before: (sim.state(iteration - 1), plan_before.clone()),
                         definition: sim.definition.clone(),
                         chain_blocks: placement.chain_blocks,
-                        rank: -2 * i64::from(sim.definition.priority)
-                            + i64::from(run.replay_to.is_some()),
+                        is_replay: run.replay_to.is_some(),
                     };
                     Shift {
                         stage: stage.into(),

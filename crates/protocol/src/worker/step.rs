@@ -13,7 +13,7 @@ use crate::ledger::{Definition, Summary};
 use crate::message::{Answer, Area, BlockResult, Share, Want};
 use crate::runtime::beside;
 use crate::shelf::{self, History};
-use crate::{Ledger, Name, Priority};
+use crate::{Account, Ledger, Name, Priority};
 
 /// A step is taken again after this long if its write failed, or if its own failure may have been
 /// this machine's fault.
@@ -198,12 +198,20 @@ impl Stage {
             let input = Input { grid, region: grid.region(block), iteration, state, observations };
             (work(&*kernel, &input, &definition), Spent::take())
         };
-        let timed =
-            cx.rt.compute(Priority::Step { rank: self.rank, iteration, interior }, job).await;
+        let priority = Priority::Step {
+            rank: -i64::from(self.definition.priority),
+            replay: self.is_replay,
+            iteration,
+            interior,
+            account: Account::of(&self.definition, Some(self.state.sim)),
+        };
+        let timed = cx.rt.compute(priority, job).await;
         cx.meter.usage.borrow_mut().stepping_s +=
             timed.wall.as_secs_f64() / cx.config.threads as f64;
         let (value, spent) = timed.value;
-        let running = timed.cpu.div_duration_f64(timed.wall).min(1.0);
+        // The kernel's clock also runs while the step is paused.
+        let elapsed = timed.wall.max(spent.trigger + spent.aggregate);
+        let running = timed.cpu.div_duration_f64(elapsed).min(1.0);
         cx.meter.count(|counters| {
             counters.trigger_s += spent.trigger.as_secs_f64() * running;
             counters.aggregate_s += spent.aggregate.as_secs_f64() * running;

@@ -1,0 +1,162 @@
+//! Compiles models in child processes, and keeps the most recently used.
+//!
+//! A valid module of a few kilobytes can cost the compiler minutes or gigabytes, and no limit on
+//! its size or shape has been found that bounds both. So the limits are put on the process.
+//!
+//! The node writes a frame with the limits and a frame with the module. The child answers with
+//! one frame, which holds native code or a failure.
+
+use std::collections::VecDeque;
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::process::Child;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::process::{Pid, Signal, kill_process};
+use stratus_kernel::{Compiled, Failure, Kernel, Model};
+
+use crate::isolation::{self, Limits, read_frame, write_frame};
+use crate::scheduler;
+
+/// The hidden subcommand on which this program must call [`run_compiler`].
+pub const COMPILE_SUBCOMMAND: &str = "compile-model";
+
+/// A model that exceeds these is refused before it is logged.
+const ADMISSION_LIMITS: Limits = Limits { memory_bytes: 256 << 20, cpu_s: 8 };
+/// Wider, so that a model that one node admitted also compiles on a slower node.
+const LOAD_LIMITS: Limits = Limits { memory_bytes: 512 << 20, cpu_s: 60 };
+/// Native code, with the module's tables. Every node that runs the model holds it in memory.
+const MAX_NATIVE_BYTES: usize = 24 << 20;
+const MAX_CACHE_BYTES: usize = 8 << 20;
+/// How soon a child is paused or killed once its job is.
+const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+
+/// Recently compiled modules, the newest first. Forks and parameter sweeps share a module.
+static CACHE: Mutex<VecDeque<Cached>> = Mutex::new(VecDeque::new());
+
+struct Cached {
+    module: Bytes,
+    compiled: Compiled,
+    bytes: usize,
+}
+
+/// A child that is killed when it is dropped.
+struct Compiler(Child);
+
+/// Refuses a model that is not valid, or that costs too much to compile.
+pub(crate) fn check(model: &Model) -> Result<(), Failure> {
+    kernel(model, ADMISSION_LIMITS, Failure::certain).map(drop)
+}
+
+/// Makes a model that was admitted ready to run.
+pub(crate) fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
+    kernel(model, LOAD_LIMITS, Failure::uncertain)
+}
+
+fn kernel(
+    model: &Model,
+    limits: Limits,
+    over_limit: fn(String) -> Failure,
+) -> Result<Arc<dyn Kernel>, Failure> {
+    stratus_kernel::check_declaration(model)?;
+    let cached = {
+        let mut cache = CACHE.lock();
+        cache.iter().position(|it| it.module == model.module).and_then(|at| cache.remove(at))
+    };
+    let entry = cached.map_or_else(|| compile(&model.module, limits, over_limit), Ok)?;
+    let compiled = entry.compiled.clone();
+    remember(entry);
+    compiled.kernel(model, scheduler::safepoint)
+}
+
+fn remember(entry: Cached) {
+    let (mut cache, mut total) = (CACHE.lock(), 0);
+    cache.push_front(entry);
+    cache.retain(|entry| {
+        total += entry.bytes;
+        total <= MAX_CACHE_BYTES
+    });
+}
+
+fn compile(
+    module: &Bytes,
+    limits: Limits,
+    over_limit: fn(String) -> Failure,
+) -> Result<Cached, Failure> {
+    let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
+    // A stopped member can bring SIGHUP on its whole process group, so the child has its own.
+    let child =
+        isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
+    let mut compiler = Compiler(child.map_err(failed)?);
+    compiler.send(limits, module).map_err(failed)?;
+    compiler.await_answer()?;
+    let code = match compiler.receive() {
+        Ok(answer) => answer?,
+        Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
+        Err(_) => Err(over_limit(format!(
+            "the model needs more than {limits} to compile. \
+             Make its functions shorter, for example by turning repeated code into a loop"
+        )))?,
+    };
+    // SAFETY: the child is this same program, and its answer is what `compile` returned.
+    let compiled = unsafe { Compiled::from_native(&code) }?;
+    // The module may be a slice of a far larger buffer, which the cache must not keep alive.
+    Ok(Cached { module: module.to_vec().into(), compiled, bytes: module.len() + code.len() })
+}
+
+impl Compiler {
+    fn send(&mut self, limits: Limits, module: &[u8]) -> io::Result<()> {
+        let mut input = self.0.stdin.take().expect("it was piped");
+        write_frame(&mut input, &postcard::to_stdvec(&limits).map_err(io::Error::other)?)?;
+        write_frame(&mut input, module)
+    }
+
+    /// Waits until the child answers or ends, and stops it for as long as this job is paused.
+    fn await_answer(&self) -> Result<(), Failure> {
+        let output = self.0.stdout.as_ref().expect("it was piped");
+        let signal = |signal| _ = kill_process(Pid::from_child(&self.0), signal);
+        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&POLL_PERIOD)), Ok(1))
+        {
+            if scheduler::must_yield() {
+                signal(Signal::STOP);
+                scheduler::safepoint(false)?;
+                signal(Signal::CONT);
+            }
+        }
+        Ok(())
+    }
+
+    fn receive(&mut self) -> io::Result<Result<Vec<u8>, Failure>> {
+        let frame = read_frame(self.0.stdout.as_mut().expect("it was piped"))?;
+        postcard::from_bytes(&frame).map_err(io::Error::other)
+    }
+}
+
+impl Drop for Compiler {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// The whole life of a compiling process: one module from standard input to standard output.
+pub fn run_compiler() -> io::Result<()> {
+    // A child that was stopped would otherwise outlive a node that is killed.
+    #[cfg(target_os = "linux")]
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    let mut input = io::stdin().lock();
+    let limits: Limits =
+        postcard::from_bytes(&read_frame(&mut input)?).map_err(io::Error::other)?;
+    limits.apply();
+    let answer = stratus_kernel::compile(&read_frame(&mut input)?).and_then(|code| {
+        let limit = MAX_NATIVE_BYTES >> 20;
+        let too_large = || Failure::certain(format!("the model compiles to over {limit} MiB"));
+        (code.len() <= MAX_NATIVE_BYTES).then_some(code).ok_or_else(too_large)
+    });
+    let mut output = isolation::output()?;
+    write_frame(&mut output, &postcard::to_stdvec(&answer).map_err(io::Error::other)?)?;
+    output.flush()
+}

@@ -1,0 +1,82 @@
+//! Runs a library on untrusted input in a child process, with limits on memory and time.
+//!
+//! The child is this same program, started with a hidden subcommand. It talks to the node through
+//! its standard input and output, in frames: a 32-bit length and then that many bytes. This limits
+//! resources. It is not a sandbox, since the child has the node's user id.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::process::ExitStatusExt;
+use std::process::{Command, ExitStatus, Stdio};
+
+use rustix::process::{Resource, Rlimit, Signal, setrlimit};
+
+/// What a child may use.
+#[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Limits {
+    /// Its heap.
+    pub memory_bytes: u64,
+    /// Processor time, so that a busy machine does not make it fail.
+    pub cpu_s: u64,
+}
+
+impl Limits {
+    /// Applies the limits to the calling process, and offers it to the out-of-memory killer first.
+    pub fn apply(self) {
+        // Each of these fails only where the limit in force is lower already, or does not exist.
+        let limit = |resource, current, maximum| {
+            let _ = setrlimit(resource, Rlimit { current: Some(current), maximum: Some(maximum) });
+        };
+        limit(Resource::Data, self.memory_bytes, self.memory_bytes);
+        // With the two apart, the first signal is SIGXCPU, which can be told from a kill.
+        limit(Resource::Cpu, self.cpu_s, self.cpu_s + 5);
+        limit(Resource::Core, 0, 0);
+        let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
+    }
+}
+
+impl std::fmt::Display for Limits {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} MiB or {} s", self.memory_bytes >> 20, self.cpu_s)
+    }
+}
+
+/// The command that runs this program again with `subcommand`, and none of its environment.
+pub fn command(subcommand: &str) -> io::Result<Command> {
+    // The link names the running binary even after an upgrade has replaced its file.
+    let mut command = Command::new(match cfg!(target_os = "linux") {
+        true => "/proc/self/exe".into(),
+        false => std::env::current_exe()?,
+    });
+    command.arg(subcommand).env_clear();
+    // Clusters with environment modules may need it to find the C library.
+    command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
+    command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
+    Ok(command)
+}
+
+/// Whether a child that gave no answer was stopped from outside, and not by its input.
+pub fn was_killed(status: ExitStatus) -> bool {
+    let from_outside = [Signal::KILL, Signal::TERM, Signal::INT, Signal::HUP].map(Signal::as_raw);
+    status.signal().is_some_and(|signal| from_outside.contains(&signal))
+}
+
+/// A child's standard output, without the line buffering that would search it for newlines.
+pub fn output() -> io::Result<impl Write> {
+    Ok(BufWriter::new(File::from(io::stdout().as_fd().try_clone_to_owned()?)))
+}
+
+/// Reads one frame.
+pub fn read_frame(input: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut length = [0; 4];
+    input.read_exact(&mut length)?;
+    let mut frame = vec![0; u32::from_le_bytes(length) as usize];
+    input.read_exact(&mut frame).map(|()| frame)
+}
+
+/// Writes one frame.
+pub fn write_frame(output: &mut impl Write, frame: &[u8]) -> io::Result<()> {
+    output.write_all(&(frame.len() as u32).to_le_bytes())?;
+    output.write_all(frame)
+}
