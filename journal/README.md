@@ -86,5 +86,6 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [43](43-what-the-launchers-found.md) Real Slurm and real Ray found two ways to stall the coordinator
 - [61](61-a-first-attempt.md) A first attempt, from the documents alone
 - [90](90-walking-the-house.md) A walk through the whole tree
+- [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
 - [91](91-the-first-five-minutes.md) The first five minutes
 - [92](92-a-second-walk.md) A second walk: reading the newest code for bugs

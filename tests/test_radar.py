@@ -58,6 +58,19 @@ def test_odim_and_both_cfradials_give_the_same_observations(tmp_path):
         assert np.sort(found["x"]) == pytest.approx(np.sort(expected["x"]), abs=0.01)
 
 
+def test_ranges_and_velocities_are_read_in_the_units_that_the_file_gives():
+    volume = xradar.io.open_cfradial1_datatree(pyart.testing.CFRADIAL_PPI_FILE)
+    sweep = volume["sweep_0"].to_dataset().rename(reflectivity_horizontal="DBZH")
+    volume["sweep_0"] = sweep.assign(VEL=sweep.DBZH.assign_attrs(units="meters_per_second"))
+    expected = columns(radar.read(volume, OKLAHOMA))
+    inward = {"units": "km/h", "standard_name": "radial_velocity_of_scatterers_toward_instrument"}
+    volume["sweep_0"] = sweep.assign(VEL=(sweep.DBZH * -3.6).assign_attrs(inward)).assign_coords(
+        range=("range", sweep.range.data / 1000, {"units": "km"})
+    )
+    found = columns(radar.read(volume, OKLAHOMA))
+    assert found == {name: pytest.approx(values, abs=1e-3) for name, values in expected.items()}
+
+
 def test_nexrad_codes_for_no_echo_are_dropped_and_every_gate_is_counted():
     path = pyart.testing.NEXRAD_ARCHIVE_MSG31_COMPRESSED_FILE
     theirs = pyart.io.read(path).fields["reflectivity"]["data"]

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from stratus.errors import InvalidError
+from stratus.units import in_units
 
 if TYPE_CHECKING:
     import pyproj
@@ -24,6 +25,13 @@ _GEOGRAPHIC = _PROJECTED | {
     "x": {"standard_name": "longitude", "units": "degrees_east"},
 }
 
+_ROTATED = _PROJECTED | {
+    "y": {"standard_name": "grid_latitude", "units": "degrees"},
+    "x": {"standard_name": "grid_longitude", "units": "degrees"},
+}
+#: A longitude beyond this is a code for a missing value, such as -999.
+_MAX_LONGITUDE = 720
+
 
 class Grid:
     """A regular grid of 1 to 3 dimensions: (x), (y, x) or (z, y, x).
@@ -35,6 +43,8 @@ class Grid:
         projection: Anything that `pyproj.CRS` takes. Then y and x are in its units, z is in
             metres above sea level, and observations may come by latitude, longitude and height.
         periodic: Which axes wrap round.
+        vertical: With a projection, the CF attributes of a z that is not a height, such as
+            `{"units": "hPa"}`. Observations then give `z` in cells.
 
     `origin`, `spacing` and `periodic` take one value for each axis, or one for all.
     """
@@ -47,6 +57,7 @@ class Grid:
         spacing: float | Sequence[float] = 1.0,
         projection: Any = None,
         periodic: bool | Sequence[bool] = False,
+        vertical: Mapping[str, str] | None = None,
     ) -> None:
         if np.ndim(shape) != 1 or not 1 <= len(shape) <= 3 or min(shape) < 1:
             raise InvalidError(f"A grid has 1 to 3 axes of at least one cell, not {shape}.")
@@ -56,12 +67,17 @@ class Grid:
         self.axes = AXES[-len(shape) :]
         self.origin = tuple(map(float, self._each("origin", origin)))
         self.spacing = tuple(map(float, self._each("spacing", spacing)))
+        if not all(wraps in (False, True) for wraps in self._each("periodic", periodic)):
+            raise InvalidError(f"`periodic` is True or False for each axis, not {periodic!r}.")
         self.periodic = tuple(map(bool, self._each("periodic", periodic)))
         if not all(self.spacing) or not np.isfinite([*self.origin, *self.spacing]).all():
             raise InvalidError("A grid's origin and spacing must be finite, and spacing not 0.")
         if projection is not None and len(shape) == 1:
             raise InvalidError("A projection needs a grid with both y and x.")
         self.crs: pyproj.CRS | None = None if projection is None else _crs(projection)
+        self.vertical = dict(vertical) if vertical and self.crs and len(shape) == 3 else None
+        #: Each axis's units, if they are known.
+        self.units = {axis: self._meaning(axis).get("units") for axis in self.axes}
 
     @classmethod
     def around(
@@ -74,6 +90,8 @@ class Grid:
         bottom: float = 0.0,
     ) -> Self:
         """An azimuthal equidistant grid centred on a place, with its lowest level at `bottom`."""
+        latitude = float(in_units("latitude", latitude, "degrees"))
+        longitude = float(in_units("longitude", longitude, "degrees"))
         if not abs(latitude) <= 90:
             raise InvalidError(f"{latitude} is no latitude. The latitude comes first.")
         plain = cls(shape, spacing=spacing)
@@ -81,8 +99,14 @@ class Grid:
             bottom if axis == "z" else -(cells - 1) * step / 2
             for axis, cells, step in zip(plain.axes, plain.shape, plain.spacing, strict=True)
         ]
-        projection = f"+proj=aeqd +lat_0={float(latitude)} +lon_0={float(longitude)} +datum=WGS84"
+        projection = f"+proj=aeqd +lat_0={latitude} +lon_0={longitude} +datum=WGS84"
         return cls(shape, origin=origin, spacing=spacing, projection=projection)
+
+    def replace(self, **changes: Any) -> Self:
+        """A grid like this one, but for the given arguments."""
+        kept = {key: getattr(self, key) for key in ("origin", "spacing", "periodic", "vertical")}
+        kept |= {"shape": self.shape, "projection": self.crs}
+        return type(self)(**kept | changes)
 
     def coordinates(self) -> dict[str, NDArray[np.float64]]:
         """The cells' centres along each axis."""
@@ -94,19 +118,36 @@ class Grid:
     def cells(
         self, latitude: ArrayLike, longitude: ArrayLike, height: ArrayLike | None = None
     ) -> dict[str, NDArray[np.float64]]:
-        """Places as the columns z, y and x, in cells. They may lie off the grid."""
-        if height is None and "z" in self.axes:
+        """Places as the columns z, y and x, in cells. They may lie off the grid.
+
+        Plain numbers are degrees, and metres above sea level. A masked value gives NaN.
+        """
+        if "z" not in self.axes:
+            return self.horizontal_cells(latitude, longitude)
+        if self.vertical:
+            raise InvalidError("This grid's levels are not heights. Give `z`, in cells.")
+        if height is None:
             raise InvalidError("A grid of three dimensions needs each observation's height.")
-        x, y = self._projector.transform(np.asarray(longitude, "f8"), np.asarray(latitude, "f8"))
+        z = (in_units("height", height, "m") - self.origin[0]) / self.spacing[0]
+        return {"z": z} | self.horizontal_cells(latitude, longitude)
+
+    def horizontal_cells(
+        self, latitude: ArrayLike, longitude: ArrayLike
+    ) -> dict[str, NDArray[np.float64]]:
+        """Like `cells`, for y and x alone."""
+        north = in_units("latitude", latitude, "degrees")
+        east = in_units("longitude", longitude, "degrees")
+        if north.shape != east.shape:
+            raise InvalidError(f"There are {north.size} latitudes, but {east.size} longitudes.")
+        x, y = self._projector.transform(np.where(abs(east) <= _MAX_LONGITUDE, east, np.nan), north)
         if self.crs is not None and self.crs.is_geographic:
             # Longitudes from -180 and from 0 name the same places.
             x = self.origin[-1] + np.copysign(
                 (np.sign(self.spacing[-1]) * (x - self.origin[-1])) % 360, self.spacing[-1]
             )
-        world = {"z": height, "y": y, "x": x}
         return {
-            axis: (np.asarray(world[axis], "f8") - origin) / step
-            for axis, origin, step in zip(self.axes, self.origin, self.spacing, strict=True)
+            "y": (np.asarray(y) - self.origin[-2]) / self.spacing[-2],
+            "x": (np.asarray(x) - self.origin[-1]) / self.spacing[-1],
         }
 
     def contains(self, cells: Mapping[str, ArrayLike]) -> NDArray[np.bool_]:
@@ -117,10 +158,12 @@ class Grid:
             inside = inside & (at >= 0) & (at <= (length if wraps else length - 1))
         return inside
 
-    def latitude_longitude(self) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """The place of every column of cells, as two (y, x) arrays."""
+    def latitude_longitude(
+        self, rows: Any = slice(None), columns: Any = slice(None)
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+        """The place of every column of cells, or of those chosen, as two (y, x) arrays."""
         centres = self.coordinates()
-        x, y = np.meshgrid(centres["x"], centres["y"])
+        x, y = np.meshgrid(centres["x"][columns], centres["y"][rows])
         longitude, latitude = self._projector.transform(x, y, direction="INVERSE")
         return latitude, longitude
 
@@ -142,14 +185,20 @@ class Grid:
     def from_metadata(
         cls, shape: Sequence[int], periodic: Sequence[bool], coordinates: Mapping[str, Any]
     ) -> Self:
-        """The inverse of `to_metadata`. Axes that were not described count in cells."""
-        axes = [coordinates.get(axis, {}) for axis in AXES[-len(shape) :]]
+        """The inverse of `to_metadata`. Axes that it did not describe count in cells."""
+        names = AXES[-len(shape) :]
+        attributes = {axis: coordinates.get(axis, {}).get("attributes", {}) for axis in AXES}
+        regular = {axis for axis in names if "spacing" in attributes[axis]}
+        crs = coordinates.get("crs", {}).get("attributes", {}).get("crs_wkt")
+        vertical = {k: v for k, v in attributes["z"].items() if k not in ("axis", "spacing")}
+        is_height = "z" in regular and vertical == _PROJECTED["z"]
         return cls(
             shape,
-            origin=[axis.get("values", [0])[0] for axis in axes],
-            spacing=[axis.get("attributes", {}).get("spacing", 1) for axis in axes],
-            projection=coordinates.get("crs", {}).get("attributes", {}).get("crs_wkt"),
+            origin=[coordinates[axis]["values"][0] if axis in regular else 0 for axis in names],
+            spacing=[attributes[axis].get("spacing", 1) for axis in names],
+            projection=crs if {"y", "x"} <= regular else None,
             periodic=periodic,
+            vertical=None if is_height else vertical or {"long_name": "level"},
         )
 
     def __eq__(self, other: object) -> bool:
@@ -165,10 +214,12 @@ class Grid:
             parts.append(f"projection=<{operation.method_name if operation else self.crs.name}>")
         if any(self.periodic):
             parts.append(f"periodic={self.periodic}")
+        if self.vertical:
+            parts.append(f"vertical={self.vertical}")
         return f"Grid({', '.join(parts)})"
 
     def _identity(self) -> tuple[Any, ...]:
-        return self.shape, self.origin, self.spacing, self.periodic, self.crs
+        return self.shape, self.origin, self.spacing, self.periodic, self.crs, self.vertical
 
     def _each(self, name: str, value: Any) -> Sequence[Any]:
         if np.ndim(value) == 0:
@@ -180,8 +231,10 @@ class Grid:
     def _meaning(self, axis: str) -> dict[str, str]:
         if self.crs is None:
             return {}
-        if self.crs.is_geographic or axis == "z":
-            return _GEOGRAPHIC[axis]
+        if axis == "z":
+            return self.vertical or _PROJECTED[axis]
+        if self.crs.is_geographic:
+            return (_ROTATED if self.crs.is_derived else _GEOGRAPHIC)[axis]
         metres = self.crs.axis_info[0].unit_conversion_factor
         return _PROJECTED[axis] | {"units": "m" if metres == 1 else f"{metres} m"}
 

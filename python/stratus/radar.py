@@ -30,6 +30,7 @@ import xarray as xr
 
 from stratus.errors import InvalidError
 from stratus.grid import Grid
+from stratus.units import conversion, in_units
 
 _SCHEMA = pa.schema([(n, pa.float32()) for n in ("z", "y", "x", "ez", "ey", "ex", "vr", "dbz")])
 # In order of preference: xradar's names, then the CF standard names of CfRadial.
@@ -43,6 +44,8 @@ _VELOCITY = (
     "radial_velocity_of_scatterers_away_from_instrument",
 )
 _UNPACKERS: dict[bytes, Any] = {b"BZ": bz2.open, b"\x1f\x8b": gzip.open}
+_RAY_UNITS = {"azimuth": "degrees", "elevation": "degrees", "range": "m"}
+_SITE_UNITS = {"latitude": "degrees", "longitude": "degrees", "altitude": "m"}
 _THREADS = 8
 _NEXRAD = "nexradlevel2"
 # Refraction bends a beam as if it ran straight over an earth a third larger.
@@ -94,8 +97,11 @@ def read(
 
     Gates are dropped as `no_echo`, `range_folded`, `velocity_only`, `no_direction` or `off_grid`.
     """
-    if grid.crs is None or len(grid.shape) != 3:
-        raise InvalidError("Radar gates need a projected grid of z, y and x: see `Grid.around`.")
+    if grid.crs is None or len(grid.shape) != 3 or grid.vertical:
+        raise InvalidError(
+            "Radar gates need a projected grid of z, y and x, with heights for z: "
+            "see `Grid.around`."
+        )
     dropped: Counter[str] = Counter()
     placing = []
     # Geodesics take most of the time, and pyproj lets go of the interpreter's lock for them.
@@ -117,7 +123,8 @@ def read(
             dropped.update(_unusable(dbz, vr, folded))
             if misplaces_velocity:
                 vr[:] = np.nan
-            rays = [sweep[n].to_numpy().astype("f8") for n in ("azimuth", "elevation", "range")]
+            vr *= _to_outward_m_s(sweep[names[1]]) if names[1] else 1
+            rays = [in_units(name, sweep[name], units) for name, units in _RAY_UNITS.items()]
             placing.append(pool.submit(_place, rays, dbz, vr, antenna, grid))
     tables, unplaced = zip(*(sweep.result() for sweep in placing), strict=True)
     table = pa.concat_tables(tables)
@@ -171,7 +178,8 @@ def _format(path: Path) -> str:
 
 
 def _site(volume: xr.DataTree) -> Site:
-    place = [np.ravel(volume.to_dataset().get(name, np.nan)) for name in Site._fields]
+    root = volume.to_dataset()
+    place = [in_units(n, root.get(n, np.nan), units).ravel() for n, units in _SITE_UNITS.items()]
     if any(np.ptp(values) > 0 for values in place[:2]):
         raise InvalidError("This radar moves. Only a fixed site is supported.")
     site = Site(*(float(values[0]) for values in place))
@@ -209,6 +217,14 @@ def _values(sweep: xr.Dataset, name: str | None, is_nexrad: bool) -> tuple[np.nd
     if "_Undetect" in moment.attrs and "scale_factor" in moment.encoding:
         values[codes == moment.attrs["_Undetect"]] = np.nan
     return values, False
+
+
+def _to_outward_m_s(velocity: xr.DataArray) -> float:
+    """The factor that gives a velocity in metres a second away from the radar."""
+    units = velocity.attrs.get("units") or "m s-1"
+    if (factor := conversion(units, "m s-1")) is None:
+        raise InvalidError(f"The velocity {velocity.name} is in {units}, which is not a speed.")
+    return -factor if "toward" in velocity.attrs.get("standard_name", "") else factor
 
 
 def _unusable(dbz: np.ndarray, vr: np.ndarray, folded: Any) -> dict[str, int]:
@@ -261,11 +277,14 @@ def _heading(
     grid: Grid, latitude: np.ndarray, longitude: np.ndarray, bearing: np.ndarray
 ) -> tuple[np.ndarray, np.ndarray]:
     """Compass bearings as unit vectors in the grid's y and x, which need not point north."""
-    if grid.crs is not None and grid.crs.is_geographic:
+    if grid.units["x"] == "degrees_east":
         return np.cos(np.radians(bearing)), np.sin(np.radians(bearing))
     ahead_longitude, ahead_latitude, _ = _EARTH.fwd(
         longitude, latitude, bearing, np.ones_like(bearing)
     )
     here, ahead = grid.cells(latitude, longitude, 0), grid.cells(ahead_latitude, ahead_longitude, 0)
     dy, dx = ((ahead[a] - here[a]) * step for a, step in zip("yx", grid.spacing[1:], strict=True))
+    if grid.units["x"] == "degrees":
+        # Around a rotated pole, too, a degree of x shrinks away from the equator.
+        dx *= np.cos(np.radians(grid.origin[1] + here["y"] * grid.spacing[1]))
     return dy / np.hypot(dy, dx), dx / np.hypot(dy, dx)

@@ -44,6 +44,7 @@ def test_a_grid_survives_being_stored_with_a_simulation():
         {"shape": (0, 2)},
         {"shape": (2.5, 2)},
         {"shape": (2, 2), "spacing": 0},
+        {"shape": (2, 2), "periodic": "x"},
         {"shape": (2, 2), "origin": (1, 2, 3)},
         {"shape": (2, 2), "projection": "flat"},
     ],

@@ -33,7 +33,9 @@ def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
 def test_a_load_that_was_cut_short_is_finished_by_the_same_call(cluster, name):
     cluster.simulation(name, nudging(), CASE.initial, part=(1, 2))
     assert cluster.open(name).committed == -1
-    assert_same_bits(cluster.simulation(name, nudging(), CASE.initial).read(), CASE.initial)
+    with pytest.warns(UserWarning, match="not compared"):
+        resumed = cluster.simulation(name, nudging(), CASE.initial)
+    assert_same_bits(resumed.read(), CASE.initial)
 
 
 @pytest.mark.filterwarnings("ignore:Consolidated metadata")
@@ -82,8 +84,18 @@ def test_resuming_with_one_other_cell_is_refused(cluster, name):
     first = cluster.simulation(name, nudging(), SMALL.initial, attributes={"title": "first"})
     changed = SMALL.initial
     changed["t"][3, 7, 9] += 1
-    with pytest.raises(stratus.ConflictError, match="another initial state"):
-        cluster.simulation(name, nudging(), changed)
-    for same in None, {"t": SMALL.initial["t"].astype("f8")}, lambda z, y, x: changed:
+    for other in changed, lambda *box: {"t": changed["t"][box]}:
+        with pytest.raises(stratus.ConflictError, match="another initial state"):
+            cluster.simulation(name, nudging(), other)
+    cells = SMALL.initial["t"]
+    for same in None, {"t": cells.astype("f8")}, lambda *box: {"t": cells[box]}:
         again = cluster.simulation(name, nudging(), same, attributes={"title": "first"})
         assert again.id == first.id
+
+
+def test_resuming_compares_coordinates_as_well_as_values(cluster, name):
+    field = xr.DataArray(SMALL.initial["t"], stratus.Grid(SMALL.shape, spacing=5).coordinates())
+    first = cluster.simulation(name, nudging(), {"t": field})
+    assert cluster.simulation(name, nudging(), {"t": field[:, ::-1]}).id == first.id
+    with pytest.raises(stratus.InvalidError, match="but the grid has it at"):
+        cluster.simulation(name, nudging(), {"t": field.assign_coords(x=field.x + 5)})

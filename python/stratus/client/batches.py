@@ -5,6 +5,7 @@ Values are checked by the node that takes a batch, so every client gets the same
 
 import mmap
 import os
+from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
@@ -14,6 +15,7 @@ import pyarrow as pa
 
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
+from stratus.units import conversion, split_units
 
 MOST_ROWS = 1 << 24
 MOST_BYTES = 256 << 20
@@ -102,11 +104,16 @@ def _check_size(rows: int, size_bytes: int) -> None:
 
 
 def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
-    columns = _columns(observations)
+    columns = _columns(observations, fields)
+    for name in columns.keys() & fields:
+        _check_units(name, columns[name])
     if "x" not in columns and "longitude" in columns:
         if "latitude" not in columns:
             raise InvalidError("The batch has a column `longitude` but no `latitude`.")
-        columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
+        if "z" in columns and "height" not in columns and grid.vertical:
+            columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
+        else:
+            columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
     # The node never sees the other columns, among which is the one that was misspelt.
     for name in fields:
         if name not in columns and name not in AXES[: -len(grid.shape)]:
@@ -119,21 +126,62 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
     return pa.Table.from_arrays(list(arrays.values()), list(arrays))
 
 
-def _columns(observations: Any) -> dict[str, Any]:
+def _check_units(name: str, column: Any) -> None:
+    """A model gives no units for its observations, so a quantity cannot be converted to them."""
+    plain, units = split_units(column)
+    if name in AXES and units and conversion(units, "m"):
+        raise InvalidError(
+            f"Column `{name}` is in {units}, but positions count in cells. Convert it, or give "
+            "`latitude`, `longitude` and `height` instead."
+        )
+    if plain is not column:
+        raise InvalidError(
+            f"Column `{name}` is a quantity in {units}. Give plain numbers in the units that the "
+            "model expects, for example with `.m_as(...)`."
+        )
+
+
+def _columns(observations: Any, fields: Sequence[str]) -> dict[str, Any]:
     if isinstance(observations, pa.Table | pa.RecordBatch):
-        return dict(zip(observations.schema.names, observations.columns, strict=True))
-    if isinstance(observations, np.ndarray) and observations.dtype.names:
-        return {name: observations[name] for name in observations.dtype.names}
-    if hasattr(observations, "to_dataframe"):
-        observations = observations.to_dataframe().reset_index()
-    if hasattr(observations, "items"):
-        return {str(name): column for name, column in observations.items()}
-    if hasattr(observations, "__arrow_c_stream__"):
-        return _columns(pa.table(observations))
-    raise InvalidError(
-        f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
-        "a dict of columns, a structured array or the path of a Parquet file."
-    )
+        pairs = list(zip(observations.schema.names, observations.columns, strict=True))
+    elif isinstance(observations, np.ndarray) and observations.dtype.names:
+        pairs = [(name, observations[name]) for name in observations.dtype.names]
+    elif hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
+        pairs = _flattened(observations, fields)
+    elif hasattr(observations, "items"):
+        pairs = [(str(name), column) for name, column in observations.items()]
+    elif hasattr(observations, "__arrow_c_stream__"):
+        return _columns(pa.table(observations), fields)
+    else:
+        raise InvalidError(
+            f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
+            "a dict of columns, a structured array or the path of a Parquet file."
+        )
+    for name, count in Counter(name for name, _ in pairs).items():
+        if count > 1 and name in (*fields, *PLACE):
+            raise InvalidError(f"The batch has two columns named `{name}`.")
+    return dict(pairs)
+
+
+def _flattened(labelled: Any, fields: Sequence[str]) -> list[tuple[str, Any]]:
+    """A Dataset's variables as columns, with their units.
+
+    Only those that are used are broadcast: another's dimension would repeat every observation.
+    """
+    import xarray as xr
+
+    dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
+    dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
+    # A dimension without coordinates counts in cells, unless the places are given.
+    placed = "x" not in dataset.variables and "longitude" in dataset.variables
+    known = {*dataset.variables, *(() if placed else dataset.dims)}
+    wanted = [*fields, *(PLACE if placed else ())]
+    used = {name: dataset[name].variable for name in wanted if name in known}
+    sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
+    columns = {str(name): variable for name, variable in dataset.variables.items()}
+    for name, variable in used.items():
+        columns[name] = xr.Variable("row", variable.set_dims(sizes).data.ravel(), variable.attrs)
+    return list(columns.items())
 
 
 def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:

@@ -124,14 +124,15 @@ class Cluster:
         """Creates a simulation, or resumes the one of that name.
 
         Running a script again changes nothing. Resuming with another model, grid or initial state
-        is a `ConflictError`, but `initial` is not compared if it is a function, is over 64 MiB or
-        is loaded in parts. It is then read only for the pieces that the cluster lacks.
+        is a `ConflictError`. Only a sample of `initial` is compared if it is a function that gives
+        over 64 MiB, and none of it if it is loaded in parts.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
                 NetCDF store; or a function from one slice for each axis to a dict of fields,
                 which several threads will call. It is loaded piece by piece.
-            grid: Where the cells are. By default, what `initial` says.
+            grid: Where the cells are. By default, what `initial` says. If both say, they must
+                agree, though an axis may run the other way.
             shape: The grid's shape, if neither `grid` nor `initial` gives it.
             periodic: Which axes wrap round, if `grid` does not say.
             retention: How many iterations behind the newest stay readable.
@@ -142,21 +143,24 @@ class Cluster:
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
                 does not wait for the others; `sim.wait(0)` does.
         """
-        from stratus.client.definition import define, fingerprinted
+        from stratus.client.definition import checked, define, fingerprinted, stated_shape
         from stratus.client.initial import Initial
         from stratus.client.simulation import Simulation
 
         if part is not None and not 0 <= part[0] < part[1]:
             raise errors.InvalidError(f"`part` is (i, n) with 0 <= i < n, not {part}.")
         self._check_can_commit()
-        source = None if initial is None else Initial(initial)
         path, existing = f"/v1/simulations/{segment(name)}", None
         with contextlib.suppress(errors.NotFoundError):
             existing = self._transport.json("GET", path)
-        if source is None and (existing is None or existing["committed"] is None):
+        if initial is None and (existing is None or existing["committed"] is None):
             raise errors.InvalidError(
                 f"{name} has no initial state yet. Give `initial=`, or --initial."
             )
+        source, shape = None, stated_shape(grid, shape)
+        if initial is not None:
+            source = Initial(initial, checked(model), grid, shape, existing)
+        shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {"retention": retention, "priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}

@@ -1,9 +1,8 @@
 """What defines a simulation: the caller's arguments, over what the cluster already has."""
 
+import warnings
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
-
-import numpy as np
 
 from stratus.client.initial import Initial
 from stratus.errors import ConflictError, InvalidError
@@ -20,7 +19,7 @@ def define(
     initial: Initial | None,
     existing: dict[str, Any] | None,
     grid: Grid | None,
-    shape: Sequence[int] | None,
+    shape: Sequence[int],
     periodic: bool | Sequence[bool] | None,
     options: dict[str, Any],
     notes: dict[str, Any],
@@ -28,7 +27,6 @@ def define(
     """The request that creates or resumes. What is `None` keeps its existing or default value."""
     kept = ["shape", "periodic", "owner", "metadata", *options]
     definition = {key: existing[key] for key in kept} if existing else {}
-    shape = _shape(model, initial, grid, shape, definition.get("shape"))
     if periodic is None and grid is not None:
         periodic = grid.periodic
     if periodic is not None:
@@ -37,8 +35,8 @@ def define(
 
     metadata = definition.get("metadata", {}) | _given(notes)
     if existing is None and initial is not None:
-        initial.check(cell_dtype(definition["model"]), shape)
-        grid = grid or initial.grid(shape)
+        initial.check()
+        grid = initial.grid
         metadata["fields"] = _field_attributes(model, initial, grid)
     if grid is not None:
         metadata["coordinates"] = grid.to_metadata()
@@ -51,18 +49,14 @@ def fingerprinted(
     definition: dict[str, Any], existing: dict[str, Any] | None, initial: Initial | None
 ) -> dict[str, Any]:
     """The request with a hash of the initial state, which must be the one that it began with."""
-    dtype, shape = cell_dtype(definition["model"]), tuple(definition["shape"])
     if existing is None:
-        kept = initial and initial.fingerprint(dtype, shape)
+        kept = initial and initial.fingerprint()
     else:
         kept = existing["metadata"].get("attributes", {}).get(FINGERPRINT)
         # Other fields or another shape get a better reason from the node.
-        alike = (dtype, shape) == (cell_dtype(existing["model"]), tuple(existing["shape"]))
-        if kept and alike and initial and initial.fingerprint(dtype, shape) not in (None, kept):
-            raise ConflictError(
-                f"{existing['name']} began with another initial state. Choose another name, or "
-                "delete it first; or leave out `initial` to go on with it as it is."
-            )
+        same_fields = definition["model"]["state"] == existing["model"]["state"]
+        if initial and same_fields and initial.shape == tuple(existing["shape"]):
+            _compare(existing["name"], kept, initial)
     if not kept:
         return definition
     attributes = {**definition["metadata"].get("attributes", {}), FINGERPRINT: kept}
@@ -71,32 +65,31 @@ def fingerprinted(
 
 def compiled(model: "Model", ndim: int) -> dict[str, Any]:
     """A model as it travels."""
-    return _checked(model).compile(ndim).to_json()
+    return checked(model).compile(ndim).to_json()
 
 
-def cell_dtype(model: dict[str, Any]) -> np.dtype:
-    """The layout of a compiled model's packed cells."""
-    return np.dtype([(field["name"], "<" + field["dtype"]) for field in model["state"]])
+def stated_shape(grid: Grid | None, shape: Sequence[int] | None) -> tuple[int, ...] | None:
+    """The shape that the arguments `grid` and `shape` give."""
+    if grid is None:
+        return None if shape is None else Grid(shape).shape
+    if not isinstance(grid, Grid):
+        raise InvalidError(f"`grid` is a `stratus.Grid`, not {grid!r}. Did you mean `shape=`?")
+    if shape is not None and tuple(shape) != grid.shape:
+        raise InvalidError(f"`shape` is {shape}, but the grid's is {grid.shape}. Give one.")
+    return grid.shape
 
 
-def _shape(
-    model: "Model",
-    initial: Initial | None,
-    grid: Grid | None,
-    given: Sequence[int] | None,
-    existing: Sequence[int] | None,
-) -> tuple[int, ...]:
-    if grid is not None:
-        if not isinstance(grid, Grid):
-            raise InvalidError(f"`grid` is a `stratus.Grid`, not {grid!r}. Did you mean `shape=`?")
-        if given is not None and tuple(given) != grid.shape:
-            raise InvalidError(f"`shape` is {given}, but the grid's is {grid.shape}. Give one.")
-        return grid.shape
-    if given is None and initial is not None:
-        given = initial.shape(list(_checked(model).state))
-    if (shape := existing if given is None else given) is None:
-        raise InvalidError("`initial` does not show the grid's shape. Give `shape=` or `grid=`.")
-    return Grid(shape).shape
+def _compare(name: str, kept: str | None, initial: Initial) -> None:
+    if not kept:
+        message = f"{name} has no hash of its initial state, so `initial` is not compared with it."
+        warnings.warn(message, stacklevel=4)
+        return
+    hashes = zip(kept.split("-"), initial.fingerprint().split("-"), strict=False)
+    if any(old != new for old, new in hashes):
+        raise ConflictError(
+            f"{name} began with another initial state. Choose another name, or "
+            "delete it first; or leave out `initial` to go on with it as it is."
+        )
 
 
 def _field_attributes(model: "Model", initial: Initial, grid: Grid | None) -> dict[str, Any]:
@@ -107,7 +100,8 @@ def _field_attributes(model: "Model", initial: Initial, grid: Grid | None) -> di
     }
 
 
-def _checked(model: "Model") -> "Model":
+def checked(model: "Model") -> "Model":
+    """The model, if it is one."""
     if not hasattr(model, "compile"):
         raise InvalidError(f"A {type(model).__name__} is not a `stratus.Model`.")
     return model

@@ -1,102 +1,175 @@
 """A simulation's iteration 0, produced one piece at a time so that no process holds it all."""
 
 import hashlib
+import itertools
 import math
 import os
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
+from stratus.client import coordinates
+from stratus.client.overlap import overlapped
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
+from stratus.units import conversion, split_units
+
+if TYPE_CHECKING:
+    from stratus.model import Model
 
 #: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
 InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
-#: A larger state is not read whole just to resume.
-FINGERPRINT_BYTES = 64 << 20
+Box = tuple[slice, ...]
+#: A function may be slow, so a larger state that comes from one is only sampled.
+MAX_HASHED_FUNCTION_BYTES = 64 << 20
+SLAB_BYTES = 16 << 20
+SAMPLES, SAMPLE_SIDE = 32, 4
+THREADS = 4
+_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
 
 
 class Initial:
-    """Where a simulation's first cells come from."""
+    """A simulation's first cells, and the grid that they lie on.
 
-    def __init__(self, source: InitialLike) -> None:
-        self._source = _open(source) if isinstance(source, str | os.PathLike) else source
-        if not isinstance(self._source, Mapping) and not callable(self._source):
+    Args:
+        grid, shape: What the caller says. Without either, the source must show the shape.
+        resumed: The description of the simulation that is being resumed.
+    """
+
+    def __init__(
+        self,
+        source: InitialLike,
+        model: "Model",
+        grid: Grid | None,
+        shape: Sequence[int] | None,
+        resumed: dict[str, Any] | None = None,
+    ) -> None:
+        opened = _open(source) if isinstance(source, str | os.PathLike) else source
+        if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 "`initial` is a dict of fields, an xarray Dataset, the path of a Zarr or NetCDF "
                 f"store, or a function of slices; not a {type(source).__name__}."
             )
+        self._model = model
+        self._dtype = np.dtype([(name, "<" + kind) for name, kind in model.state.items()])
+        self._function = None if isinstance(opened, Mapping) else opened
+        self._fields = {} if self._function else self._prepared(opened)
+        shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
+        if shape is None:
+            raise InvalidError(
+                "`initial` does not show the grid's shape. Give `shape=` or `grid=`."
+            )
+        self.shape = Grid(shape).shape
+        self.size_bytes = math.prod(self.shape) * self._dtype.itemsize
+        _check_shapes(self._fields, self.shape)
+        self._crs = coordinates.projection([opened, *self._fields.values()])
+        if grid is None and resumed and tuple(resumed["shape"]) == self.shape:
+            placed = resumed["metadata"].get("coordinates")
+            grid = Grid.from_metadata(self.shape, resumed["periodic"], placed) if placed else None
+        #: Where the cells are, if anything says so.
+        self.grid = grid or coordinates.described_grid(self._fields, self.shape, self._crs)
+        self._fields = self._fitted(self._fields, self.whole)
 
-    def shape(self, fields: Sequence[str]) -> tuple[int, ...] | None:
-        """The shape that the model's fields imply, if any of them is an array."""
-        if not isinstance(self._source, Mapping):
-            return None
-        values = {name: self._source[name] for name in fields if name in self._source}
-        named = {axis: n for v in values.values() for axis, n in getattr(v, "sizes", {}).items()}
-        if named and set(named) == set(AXES[-len(named) :]):
-            return tuple(named[axis] for axis in AXES[-len(named) :])
-        try:
-            return np.broadcast_shapes(*map(np.shape, values.values())) or None
-        except ValueError:
-            shapes = ", ".join(f"{name} is {np.shape(value)}" for name, value in values.items())
-            raise InvalidError(f"The initial fields differ in shape: {shapes}.") from None
-
-    def grid(self, shape: Sequence[int]) -> Grid | None:
-        """The grid that a Dataset's regular z, y and x coordinates and its projection describe."""
-        dataset: Any = self._source
-        axes = AXES[-len(shape) :]
-        if not all(axis in getattr(dataset, "coords", ()) for axis in axes):
-            return None
-        centres = [np.asarray(dataset[axis], "f8") for axis in axes]
-        steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
-        for axis, centre, step in zip(axes, centres, steps, strict=True):
-            if not np.allclose(np.diff(centre), step, rtol=1e-3, atol=0):
-                raise InvalidError(
-                    f"The initial state's `{axis}` is unevenly spaced. Interpolate it to a "
-                    "regular grid, or drop that coordinate to count in cells."
-                )
-        origin = [centre[0] for centre in centres]
-        return Grid(shape, origin=origin, spacing=steps, projection=_projection(dataset))
+    @property
+    def whole(self) -> Box:
+        """The box of all the cells."""
+        return tuple(slice(0, length) for length in self.shape)
 
     def attributes(self, field: str) -> dict[str, Any]:
         """What a Dataset says that a field means."""
-        given = self._source.get(field) if isinstance(self._source, Mapping) else None
-        known = getattr(given, "attrs", {})
+        known = getattr(self._fields.get(field), "attrs", {})
         return {key: known[key] for key in ("units", "standard_name", "long_name") if key in known}
 
-    def check(self, dtype: np.dtype, shape: Sequence[int]) -> None:
+    def check(self) -> None:
         """Refuses all that can be refused cheaply, before the simulation's name is taken."""
-        if not isinstance(self._source, Mapping):
-            self.cells(dtype, shape, tuple(slice(0, 1) for _ in shape))
-            return
-        for name in _names(dtype, self._source):
-            _aligned(name, self._source[name], shape)
-            if isinstance(given := self._source[name], np.ndarray) or np.ndim(given) == 0:
-                _check_values(name, np.asanyarray(given), dtype[name])
+        if self._function:
+            self.cells(tuple(slice(0, 1) for _ in self.shape))
+        for name, given in self._fields.items():
+            if isinstance(given, np.ndarray) or np.ndim(given) == 0:
+                _check_values(name, np.asanyarray(given), self._dtype[name])
 
-    def fingerprint(self, dtype: np.dtype, shape: Sequence[int]) -> str | None:
-        """A hash of all the cells, if they are cheap to get. A function's may not be."""
-        if callable(self._source) or math.prod(shape) * dtype.itemsize > FINGERPRINT_BYTES:
-            return None
-        cells = self.cells(dtype, shape, tuple(slice(0, length) for length in shape))
-        return hashlib.sha256(cells.reshape(-1).view("u1").data).hexdigest()[:16]
+    def fingerprint(self) -> str:
+        """A hash of a sample of the cells; then, unless a function has many, a dash and all's."""
+        sample = self._hash(_samples(self.shape))
+        if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES:
+            return sample
+        return f"{sample}-{self._hash(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))}"
 
-    def cells(self, dtype: np.dtype, shape: Sequence[int], box: tuple[slice, ...]) -> np.ndarray:
+    def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
-        extent = [side.stop - side.start for side in box]
-        if isinstance(self._source, Mapping):
-            source = self._source
-            fields = {n: _aligned(n, source[n], shape)(box) for n in _names(dtype, source)}
-        else:
-            source = self._source(*box)
-            fields = {n: _aligned(n, source[n], extent)(...) for n in _names(dtype, source)}
-        cells = np.zeros(extent, dtype)
-        for name, values in fields.items():
-            _check_values(name, values, dtype[name])
+        extent = tuple(side.stop - side.start for side in box)
+        fields, shape, window = self._fields, self.shape, box
+        if self._function:
+            fields = self._prepared(self._function(*box))
+            _check_shapes(fields, extent)
+            fields, shape = self._fitted(fields, box), extent
+            window = tuple(slice(0, length) for length in extent)
+        cells = np.zeros(extent, self._dtype)
+        for name, field in fields.items():
+            values = _read(field, shape, window)
+            _check_values(name, values, self._dtype[name])
             cells[name] = values
         return cells
+
+    def _prepared(self, source: Any) -> dict[str, Any]:
+        """The model's fields, unpacked, in the model's units and with the grid's axes."""
+        fields = {}
+        for name in _names(self._dtype, source):
+            fields[name], units = split_units(_unpacked(source[name]))
+            wanted = self._model.attributes.get(name, {}).get("units")
+            if units and wanted and conversion(units, wanted) != 1:
+                raise InvalidError(
+                    f"Initial `{name}` is in {units}, but the model declares {wanted}. "
+                    "Convert it, or correct its units."
+                )
+        return coordinates.with_grid_axes(fields)
+
+    def _fitted(self, fields: dict[str, Any], box: Box) -> dict[str, Any]:
+        return fields | {
+            name: coordinates.fitted(name, field, self.grid, box, self._crs)
+            for name, field in fields.items()
+            if self.grid and hasattr(field, "coords")
+        }
+
+    def _hash(self, boxes: Iterable[Box]) -> str:
+        def digest(box: Box) -> bytes:
+            return hashlib.sha256(self.cells(box).reshape(-1).view("u1").data).digest()
+
+        return hashlib.sha256(b"".join(overlapped(digest, boxes, THREADS))).hexdigest()[:16]
+
+
+def _samples(shape: Sequence[int]) -> list[Box]:
+    """Small boxes that are spread evenly, by steps of an irrational part of each axis."""
+    axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))
+    corners = [[int(k * s % 1 * n) for s, n in axes] for k in range(SAMPLES)]
+    return [
+        tuple(slice(low, min(low + SAMPLE_SIDE, n)) for low, n in zip(corner, shape, strict=True))
+        for corner in corners
+    ]
+
+
+def _slabs(shape: Sequence[int], max_cells: int) -> Iterable[Box]:
+    """The whole grid in C order, as boxes of at most `max_cells`."""
+    sides = []
+    for axis, length in enumerate(shape):
+        step = max(max_cells // math.prod(shape[axis + 1 :]), 1)
+        sides.append([slice(low, min(low + step, length)) for low in range(0, length, step)])
+    return itertools.product(*sides)
+
+
+def _implied_shape(fields: Mapping[str, Any]) -> tuple[int, ...] | None:
+    named = {axis: n for v in fields.values() for axis, n in getattr(v, "sizes", {}).items()}
+    shapes = [np.shape(value) for value in fields.values() if not hasattr(value, "dims")]
+    if named:
+        first = min(AXES.index(axis) if axis in AXES else 0 for axis in named)
+        shapes.append(tuple(named.get(axis, 1) for axis in AXES[first:]))
+    try:
+        return np.broadcast_shapes(*shapes) or None
+    except ValueError:
+        listed = ", ".join(f"{name} is {np.shape(value)}" for name, value in fields.items())
+        raise InvalidError(f"The initial fields differ in shape: {listed}.") from None
 
 
 def _names(dtype: np.dtype, source: Any) -> Sequence[str]:
@@ -111,36 +184,51 @@ def _names(dtype: np.dtype, source: Any) -> Sequence[str]:
     return names
 
 
-def _aligned(name: str, value: Any, shape: Sequence[int]) -> Callable[[Any], np.ndarray]:
-    """A reader of boxes of `value`, broadcast to `shape`. Lazy arrays stay lazy."""
+def _unpacked(field: Any) -> Any:
+    """A DataArray that was opened without decoding still holds its file's codes."""
+    if not hasattr(field, "dims"):
+        return field
+    import xarray as xr
+
+    field = field if hasattr(field, "coords") else xr.DataArray(field)
+    if _PACKING & set(field.attrs):
+        return xr.decode_cf(field.to_dataset(name="packed"), decode_times=False)["packed"]
+    return field
+
+
+def _check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
+    lengths = dict(zip(AXES[-len(shape) :], shape, strict=True))
+    for name, value in fields.items():
+        if hasattr(value, "dims"):
+            own: Any = dict(value.sizes)
+            fits = own.items() <= lengths.items()
+        else:
+            own = np.shape(value)
+            pairs = zip(own[::-1], shape[::-1], strict=False)
+            fits = len(own) <= len(shape) and all(n in (1, length) for n, length in pairs)
+        if not fits:
+            raise InvalidError(f"Initial `{name}` has shape {own}, which does not fit {lengths}.")
+
+
+def _read(field: Any, shape: Sequence[int], box: Box) -> np.ndarray:
+    """What broadcasts to a box of a field. Lazy arrays are read only there, and masks are kept."""
     axes = AXES[-len(shape) :]
-    try:
-        if getattr(value, "dims", None) and set(value.dims) <= set(axes):
-            if any(n != shape[axes.index(axis)] for axis, n in value.sizes.items()):
-                raise ValueError
-            return lambda box: _read_named(value.variable, axes, box)
-        if tuple(getattr(value, "shape", ())) == tuple(shape):
-            return lambda box: np.asanyarray(value[box])
-        whole = np.broadcast_to(value, shape)
-        return lambda box: whole[box]
-    except ValueError:
-        raise InvalidError(
-            f"Initial `{name}` has shape {np.shape(value)}, which does not fit {tuple(shape)}."
-        ) from None
-
-
-def _read_named(variable: Any, axes: Sequence[str], box: Any) -> np.ndarray:
-    if box is not ...:
-        variable = variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")
-    return variable.compute().set_dims(axes).to_numpy()
+    if hasattr(field, "dims"):
+        variable = field.variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")
+        return variable.compute().set_dims(axes).to_numpy()
+    field = field if hasattr(field, "shape") else np.ma.asarray(field)
+    sides = zip(field.shape, box[len(box) - len(field.shape) :], strict=True)
+    values = field[tuple(slice(None) if length == 1 else side for length, side in sides)]
+    return np.asanyarray(values.compute() if hasattr(values, "compute") else values)
 
 
 def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
     if values.dtype.kind not in "biuf":
         raise InvalidError(f"Initial `{name}` holds {values.dtype}, which is not numbers.")
-    limits = np.finfo(dtype) if dtype.kind == "f" else np.iinfo(dtype)
-    # NaN fails both comparisons.
-    in_range = float(limits.min) <= float(values.min()) and float(values.max()) <= float(limits.max)
+    highest = float(np.finfo(dtype).max) if dtype.kind == "f" else np.iinfo(dtype).max
+    lowest = -highest if dtype.kind == "f" else -highest - 1
+    # Python compares integers with floats exactly, and NaN fails both comparisons.
+    in_range = lowest <= values.min().item() and values.max().item() <= highest
     if np.ma.is_masked(values) or not in_range:
         raise InvalidError(
             f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
@@ -163,12 +251,3 @@ def _open(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
             f"Cannot open the initial state {path}: {error} (NetCDF needs `pip install netcdf4`.)"
         ) from error
     return dataset.squeeze([d for d, n in dataset.sizes.items() if n == 1 and d not in AXES])
-
-
-def _projection(dataset: Any) -> Any:
-    for variable in dataset.variables.values():
-        if {"crs_wkt", "grid_mapping_name"} & set(variable.attrs):
-            import pyproj
-
-            return pyproj.CRS.from_cf(variable.attrs)
-    return None

@@ -3,7 +3,6 @@
 import contextlib
 import hashlib
 import json
-import math
 import operator
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -13,7 +12,7 @@ from typing import TYPE_CHECKING, Any
 
 from stratus import errors
 from stratus.client import batches
-from stratus.client.definition import cell_dtype, compiled
+from stratus.client.definition import compiled
 from stratus.client.history import Ack, History
 from stratus.client.initial import Initial
 from stratus.client.lease import Lease
@@ -261,9 +260,8 @@ class Simulation:
     def _load(self, initial: Initial, part: tuple[int, int] | None, progress: bool | None) -> None:
         """Sends the pieces of iteration 0 that the cluster lacks."""
         index, count = part or (0, 1)
-        dtype = cell_dtype(self._description["model"])
         pieces = self._transport.json("GET", f"{self._path}/pieces", kind="pieces")["pieces"]
-        fitting = LOADING_BYTES * len(pieces) // (math.prod(self.shape) * dtype.itemsize)
+        fitting = LOADING_BYTES * len(pieces) // initial.size_bytes
         threads = min(max(fitting, LOADING_THREADS[0]), LOADING_THREADS[1])
         # Neighbouring pieces go to the same nodes, so clients that took turns would crowd those.
         share = pieces[index * len(pieces) // count : (index + 1) * len(pieces) // count]
@@ -271,7 +269,7 @@ class Simulation:
 
         def send(piece: dict[str, Any]) -> None:
             box = tuple(map(slice, piece["low"], piece["high"]))
-            body = initial.cells(dtype, self.shape, box).reshape(-1).view("u1").data
+            body = initial.cells(box).reshape(-1).view("u1").data
             path = f"{self._path}/pieces/{piece['index']}"
             self._transport.send(Request("PUT", path, body, kind="piece"))
 

@@ -88,6 +88,11 @@ class _Freezer:
             value = value.value
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
             return value
+        if isinstance(value, np.ndarray) and not _is_plain(value):
+            raise ModelError(
+                f"The model uses `{label}`, a {type(value).__name__}, which compiled code would "
+                "take for a plain array. Make it one, for example with `.filled(...)`."
+            )
         if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
             return np.array(value, order="C") if isinstance(value, np.ndarray) else value
         if isinstance(value, tuple):
@@ -164,6 +169,13 @@ def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
         line = (step.positions and step.positions.lineno) or code.co_firstlineno
         site = Site(code.co_filename, line, code.co_name)
         raise ModelError(f"The model does not compile: {complaint}\n{site}")
+
+
+def _is_plain(array: np.ndarray) -> bool:
+    """netCDF4 gives a masked array even if nothing is masked."""
+    if isinstance(array, np.ma.MaskedArray):
+        return not np.ma.is_masked(array)
+    return type(array) in (np.ndarray, np.memmap, np.recarray)
 
 
 def _is_library(value: Any) -> bool:

@@ -11,12 +11,16 @@ import pyarrow.parquet as pq
 import xarray as xr
 
 from stratus.client import batches as tables
+from stratus.client.definition import checked, stated_shape
 from stratus.client.initial import Initial, InitialLike
 from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.model.definition import Model
 from stratus.model.layout import ROW_BITS, record_dtype
+
+#: How far rounding to the model's type may move a position, in cells. Nodes have the same limit.
+MAX_POSITION_ERROR = 1 / 16
 
 
 @dataclass(frozen=True)
@@ -39,30 +43,17 @@ class Problem:
         periodic: bool | Sequence[bool] | None,
         grid: Grid | None,
     ) -> "Problem":
-        if not isinstance(model, Model):
-            raise InvalidError(f"A {type(model).__name__} is not a `stratus.Model`.")
-        source = Initial(initial)
-        shape = grid.shape if grid else shape or source.shape(list(model.state))
-        if shape is None:
-            raise InvalidError("`initial` does not show the grid's shape. Give `shape=`.")
-        described = grid or source.grid(shape)
-        grid = described or Grid(shape)
-        if periodic is not None:
-            grid = Grid(
-                shape,
-                origin=grid.origin,
-                spacing=grid.spacing,
-                projection=grid.crs,
-                periodic=periodic,
-            )
-        cells = source.cells(record_dtype(model.state), shape, tuple(slice(0, n) for n in shape))
+        source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
+        grid = source.grid or Grid(source.shape)
+        grid = grid if periodic is None else grid.replace(periodic=periodic)
+        cells = source.cells(source.whole)
         packed: list[tuple[int, np.ndarray]] = []
         for sequence, batch in enumerate(batches):
             is_pair = isinstance(batch, tuple | list) and len(batch) == 2
-            if not (is_pair and isinstance(batch[0], Real) and int(batch[0]) >= 1):
+            if not (is_pair and isinstance(batch[0], Real) and 1 <= int(batch[0]) == batch[0]):
                 raise InvalidError("Give each batch as (first_iteration, table), counting from 1.")
             packed.append((int(batch[0]), _rows(model, grid, sequence, batch[1])))
-        return Problem(model, grid, cells, packed, placed=described is not None)
+        return Problem(model, grid, cells, packed, placed=source.grid is not None)
 
     def dataset(self, cells: np.ndarray, iteration: int, statistics: list[list[int]]) -> xr.Dataset:
         """The answer. `statistics` has each iteration's, in quanta."""
@@ -98,6 +89,8 @@ def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndar
             if name in AXES[: -len(grid.shape)]:
                 continue
             raise InvalidError(f"Batch {sequence} has no column `{name}`.")
+        if table.column_names.count(name) > 1:
+            raise InvalidError(f"Batch {sequence} has two columns named `{name}`.")
         values = table[name].to_numpy()
         if values.dtype.kind not in ("iuf" if dtype.startswith("f") else "iu"):
             raise InvalidError(f"`{name}` in batch {sequence} is {values.dtype}, not {dtype}.")
@@ -105,6 +98,9 @@ def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndar
             rows[name] = values
         fits = np.isfinite(rows[name]) if dtype.startswith("f") else rows[name] == values
         require(fits, name, f"is missing, not finite or beyond {dtype}")
+        if name in AXES:
+            precise = np.abs(rows[name].astype("f8") - values) <= MAX_POSITION_ERROR
+            require(precise, name, f'is too far out for {dtype}; declare it "f8" in the model')
     missing = 3 - len(grid.shape)
     ends = [n if wraps else n - 1 for n, wraps in zip(grid.shape, grid.periodic, strict=True)]
     for axis, end in zip(AXES, [0] * missing + ends, strict=True):

@@ -58,6 +58,7 @@ enum Defect {
     NotFinite,
     OutOfRange,
     OffGrid,
+    Imprecise,
 }
 
 /// Decodes Arrow IPC or Parquet in this process.
@@ -92,6 +93,7 @@ impl fmt::Display for BadRows {
             Defect::NotFinite => "not finite (NaN or infinite)",
             Defect::OutOfRange => "too large for the model's type",
             Defect::OffGrid => "off the grid",
+            Defect::Imprecise => "too far out for f4 (declare it f8 in the model)",
         };
         write!(f, "'{column}' is {defect} in row {first_row}")?;
         if *rows > 1 { write!(f, " and {} more", rows - 1) } else { Ok(()) }

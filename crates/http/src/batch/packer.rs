@@ -13,6 +13,9 @@ use super::{BadRows, Defect, Refusal, Target};
 
 /// Rows are written once for each column, so this many at a time should stay in the cache.
 const STRIPE_ROWS: usize = 4096;
+/// How far rounding to the model's type may move a position, in cells. An `f4` can exceed this
+/// only beyond cell 2^21.
+const MAX_POSITION_ERROR: f64 = 1.0 / 16.0;
 
 pub(super) struct Packer<'a> {
     target: &'a Target,
@@ -152,14 +155,16 @@ impl Slots<'_> {
     {
         let column = column.as_primitive::<T>();
         let allowed = self.end.map_or(f64::MIN..=f64::MAX, |end| 0.0..=end);
+        let max_error = self.end.map_or(f64::INFINITY, |_| MAX_POSITION_ERROR);
         let rows = self.rows.chunks_exact_mut(self.row_bytes);
         for (index, (row, &value)) in rows.zip(column.values()).enumerate() {
             match convert(value) {
                 _ if column.is_null(index) => note(index, Defect::Null),
-                Some((bytes, stored)) if allowed.contains(&stored) => {
-                    row[self.offset..][..BYTES].copy_from_slice(&bytes);
+                Some((_, stored)) if !allowed.contains(&stored) => note(index, Defect::OffGrid),
+                Some((_, stored)) if (stored - value.as_()).abs() > max_error => {
+                    note(index, Defect::Imprecise);
                 }
-                Some(_) => note(index, Defect::OffGrid),
+                Some((bytes, _)) => row[self.offset..][..BYTES].copy_from_slice(&bytes),
                 None if value.as_().is_finite() => note(index, Defect::OutOfRange),
                 None => note(index, Defect::NotFinite),
             }

@@ -97,6 +97,17 @@ fn bad_rows_are_counted_by_column_and_reason() {
 }
 
 #[test]
+fn a_position_that_f4_would_move_is_refused() {
+    let far = f64::from(1 << 24);
+    let grid = Grid::new([1, 1, 1 << 25], [false; 3]).unwrap();
+    let target = Target { grid, dimensions: 1, ..target(Dtype::F4) };
+    let at =
+        |x| decode(&target, stream(&table([("x", floats(&[x])), ("t", floats(&[far + 1.0]))])));
+    assert!(at(far + 2.0).is_ok() && at(1e6 + 0.3).is_ok());
+    assert!(at(far + 1.0).unwrap_err().to_string().contains("declare it f8"));
+}
+
+#[test]
 fn missing_doubled_and_mistyped_columns_are_named() {
     let one = || floats(&[1.0]);
     let with = |t: ArrayRef| table([("y", one()), ("x", one()), ("t", t)]);

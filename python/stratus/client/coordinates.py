@@ -1,0 +1,188 @@
+"""Where a labelled array says that its cells are, and how it fits a grid."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+import numpy as np
+
+from stratus.errors import InvalidError
+from stratus.grid import AXES, Grid
+from stratus.units import conversion, in_units, split_units
+
+#: How far a coordinate may be from a cell's centre, in cells. Files often hold them as float32.
+TOLERANCE = 0.01
+_HEIGHTS = {"z", "height", "altitude", "alt"}
+_LATITUDES = {"lat", "latitude", "xlat", "degrees_north", "degree_north"}
+_LONGITUDES = {"lon", "longitude", "xlong", "degrees_east", "degree_east"}
+#: The names, standard names and units that identify each axis.
+_LABELS = {
+    "z": _HEIGHTS | {"level", "lev", "plev", "depth", "pressure", "air_pressure", "bottom_top"},
+    "y": _LATITUDES | {"y", "projection_y_coordinate", "grid_latitude", "south_north"},
+    "x": _LONGITUDES | {"x", "projection_x_coordinate", "grid_longitude", "west_east"},
+}
+
+
+def with_grid_axes(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """The fields, with the dimensions of each DataArray identified and renamed z, y and x."""
+    known: dict[Any, str] = {}
+    return {
+        name: _renamed(name, value, known) if hasattr(value, "coords") else value
+        for name, value in fields.items()
+    }
+
+
+def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) -> Grid | None:
+    """The regular grid that the fields' coordinates describe. An axis with none counts in cells."""
+    axes = AXES[-len(shape) :]
+    found = {a: v[a] for v in reversed(list(fields.values())) for a in axes if _has(v, a)}
+    if not found:
+        return None
+    if "y" not in found or "x" not in found:
+        crs = None
+    elif crs is None and _labels(found["y"]) & _LATITUDES and _labels(found["x"]) & _LONGITUDES:
+        crs = "EPSG:4326"
+    vertical = _vertical(found.get("z")) if len(shape) == 3 and crs is not None else None
+    units = Grid(shape, projection=crs, vertical=vertical).units
+    centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
+    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
+    for axis, centre, step in zip(axes, centres, steps, strict=True):
+        if not _close(centre, centre[0] + step * np.arange(len(centre)), step):
+            raise InvalidError(
+                f"The initial state's `{axis}` is unevenly spaced. Interpolate it to a "
+                "regular grid, or drop that coordinate to count in cells."
+            )
+    origin = [centre[0] for centre in centres]
+    return Grid(shape, origin=origin, spacing=steps, projection=crs, vertical=vertical)
+
+
+def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> Any:
+    """A DataArray in the order of a box of the grid, whose coordinates it must have."""
+    centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
+    for axis, step in zip(grid.axes, grid.spacing, strict=True):
+        if not _has(field, axis):
+            continue
+        own, wanted = _centres(field[axis], grid.units[axis]), centres[axis]
+        period = 360 if axis == "x" and grid.units[axis] == "degrees_east" else None
+        if _close(own, wanted, step, period):
+            continue
+        if not _close(own[::-1], wanted, step, period):
+            raise InvalidError(
+                f"Initial `{name}` has {axis} at {_listed(own)}, but the grid has it at "
+                f"{_listed(wanted)}. Interpolate it to `grid.coordinates()`, or drop that "
+                "coordinate to take the cells as they come."
+            )
+        field = field.isel({axis: slice(None, None, -1)})
+    if grid.crs is not None and {"y", "x"} <= set(field.dims):
+        _check_corners(name, field, grid, box, crs)
+    return field
+
+
+def projection(holders: Sequence[Any]) -> Any:
+    """The projection in a CF grid mapping of some Dataset or DataArray, if any has one."""
+    for holder in holders:
+        for variable in getattr(holder, "variables", getattr(holder, "coords", {})).values():
+            if {"crs_wkt", "grid_mapping_name"} & set(variable.attrs):
+                import pyproj
+
+                try:
+                    return pyproj.CRS.from_cf(variable.attrs)
+                except (pyproj.exceptions.CRSError, KeyError) as error:
+                    raise InvalidError(f"Cannot read the grid mapping: {error}") from error
+    return None
+
+
+def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
+    """`known` has the axis of each dimension so far, on which all the fields must agree."""
+    single = [d for d, n in field.sizes.items() if n == 1 and _axis(field, d) is None]
+    field = field.squeeze([d for d in single if d in field.coords or str(d).lower() == "time"])
+    # A dimension with neither a known name nor coordinates goes by its position, as in NumPy.
+    axes = {
+        dim: _axis(field, dim) or (AXES[at] if at >= -3 and dim not in field.coords else "")
+        for at, dim in enumerate(field.dims, -field.ndim)
+    }
+    distinct = len(set(axes.values()) - {""}) == field.ndim
+    if not distinct or any(known.setdefault(dim, axis) != axis for dim, axis in axes.items()):
+        raise InvalidError(
+            f"Initial `{name}` has the dimensions {field.dims}. Rename them to z, y and x, "
+            "and select one value of any other."
+        )
+    field = field.drop_vars([a for a in AXES if a in field.coords and a not in axes])
+    for dim in field.dims:
+        if dim in field.coords:
+            # The old name may be all that says that this is a latitude.
+            field = field.assign_coords({dim: field[dim].assign_attrs(original_name=dim)})
+    return field.rename({dim: axis for dim, axis in axes.items() if dim != axis})
+
+
+def _axis(field: Any, dim: Any) -> str | None:
+    if dim in AXES:
+        return dim
+    coordinate = field[dim]
+    if (stated := str(coordinate.attrs.get("axis", "")).lower()) in AXES:
+        return stated
+    if "positive" in coordinate.attrs:
+        return "z"
+    return next((axis for axis in AXES if _labels(coordinate) & _LABELS[axis]), None)
+
+
+def _labels(coordinate: Any) -> set[str]:
+    attributes = {"original_name": coordinate.name} | coordinate.attrs
+    keys = "original_name", "standard_name", "units"
+    return {str(attributes[key]).lower() for key in keys if key in attributes}
+
+
+def _has(field: Any, axis: str) -> bool:
+    return axis in getattr(field, "coords", ())
+
+
+def _vertical(z: Any) -> dict[str, str] | None:
+    """What to say of the levels, unless they are heights."""
+    if z is None:
+        return {"long_name": "level"}
+    units = split_units(z)[1]
+    is_length = conversion(units, "m") if units else _labels(z) & _HEIGHTS
+    if is_length and z.attrs.get("positive") != "down" and "depth" not in _labels(z):
+        return None
+    kept = "standard_name", "long_name", "units", "positive"
+    return {"long_name": str(z.original_name)} | {k: str(z.attrs[k]) for k in kept if k in z.attrs}
+
+
+def _centres(coordinate: Any, units: str | None) -> np.ndarray:
+    return in_units(coordinate.name, coordinate, units or split_units(coordinate)[1] or "1")
+
+
+def _close(own: np.ndarray, wanted: np.ndarray, step: float, period: float | None = None) -> bool:
+    apart = own - wanted if period is None else (own - wanted + period / 2) % period - period / 2
+    return bool((np.abs(apart) <= TOLERANCE * abs(step)).all())
+
+
+def _check_corners(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> None:
+    """Equal values of y and x are different places if the projections differ."""
+    corners = field.isel(y=[0, -1], x=[0, -1])
+    latitude, longitude = (
+        next((c for c in corners.coords.values() if _labels(c) & labels and c.dims), None)
+        for labels in (_LATITUDES, _LONGITUDES)
+    )
+    rows, columns = (np.array([side.start, side.stop - 1]) for side in box[-2:])
+    if crs is not None and _has(field, "y") and _has(field, "x"):
+        own = Grid(grid.shape[-2:], origin=grid.origin[-2:], spacing=grid.spacing[-2:])
+        places = own.replace(projection=crs).latitude_longitude(rows, columns)
+    elif latitude is not None and longitude is not None:
+        sizes = {"y": 2, "x": 2}
+        places = latitude.variable.set_dims(sizes).data, longitude.variable.set_dims(sizes).data
+    else:
+        return
+    cells = grid.horizontal_cells(*places)
+    apart_x = cells["x"] - columns
+    if grid.units["x"] == "degrees_east":
+        period = 360 / abs(grid.spacing[-1])
+        apart_x = (apart_x + period / 2) % period - period / 2
+    if not (np.hypot(cells["y"] - rows[:, None], apart_x) < 0.5).all():
+        raise InvalidError(
+            f"Initial `{name}` lies elsewhere than the grid: its projection or its latitudes and "
+            "longitudes differ. Interpolate it to the grid, or leave out `grid=` to use its own."
+        )
+
+
+def _listed(values: np.ndarray) -> str:
+    return np.array2string(values, threshold=6, edgeitems=2, separator=", ")
