@@ -8,7 +8,7 @@ use super::Label;
 use crate::context::Cx;
 use crate::ledger::Holdings;
 use crate::message::encode;
-use crate::{Effect, Found, Ledger, Name, Record, StateId};
+use crate::{BlockId, Effect, Found, Ledger, Name, Record, StateId};
 
 /// Every record in it has its whole chain in it too.
 #[derive(Default)]
@@ -31,13 +31,15 @@ pub(super) struct Entry {
     flushed: bool,
 }
 
-impl Entry {
+impl Label {
     /// Two codings of a block are two records, so that a released one which is back after a
     /// restart cannot hide the one that later records were coded against.
-    pub fn disk_name(&self, name: Name) -> Vec<u8> {
-        encode(&(name, self.label.history)).into()
+    pub(super) fn disk_name(&self, name: Name) -> Vec<u8> {
+        encode(&(name, self.history)).into()
     }
+}
 
+impl Entry {
     fn shed_payload(&mut self) {
         self.payload.take_if(|_| self.flushed && !self.awaited);
     }
@@ -85,6 +87,14 @@ impl Catalog {
         self.entries.get(&name)
     }
 
+    /// Whether a record is a flushed difference that no other record was coded against.
+    pub(super) fn ends_chain(&self, name: Name) -> bool {
+        let Name::Block(id) = name else { return false };
+        let next = self.label(Name::Block(BlockId { iteration: id.iteration + 1, ..id }));
+        self.entry(name).is_some_and(|entry| entry.flushed && entry.label.history > 0)
+            && next.is_none_or(|next| next.history == 0)
+    }
+
     /// Whether all that a record was coded against is here.
     fn supports(&self, name: Name, label: &Label) -> bool {
         let before = predecessor(name).and_then(|before| self.label(before));
@@ -101,7 +111,7 @@ impl Catalog {
 
     fn release(&mut self, cx: &Cx, name: Name) -> Option<Entry> {
         let entry = self.entries.remove(&name)?;
-        cx.rt.emit(Effect::Release(entry.disk_name(name)));
+        cx.rt.emit(Effect::Release(entry.label.disk_name(name)));
         cx.meter.count(|counters| counters.stored_bytes -= entry.bytes);
         cx.shelf.notify(name);
         Some(entry)
@@ -142,7 +152,7 @@ pub(crate) fn store(cx: &Cx, name: Name, label: Label, payload: Bytes) {
     let entry = catalog.insert(cx, name, label, bytes as u64);
     entry.payload = Some(payload.clone());
     let record =
-        Record { name: entry.disk_name(name), label: encode(&entry.label).into(), payload };
+        Record { name: entry.label.disk_name(name), label: encode(&entry.label).into(), payload };
     let (serial, written, task_cx) = (entry.serial, cx.rt.write(record), cx.clone());
     cx.shelf.notify(name);
     cx.rt.detach(async move {
@@ -169,6 +179,21 @@ pub(crate) fn store(cx: &Cx, name: Name, label: Label, payload: Bytes) {
     });
 }
 
+/// Replaces the last record of a chain by a whole block, which is flushed first.
+pub(super) async fn replace(cx: &Cx, name: Name, label: Label, payload: Bytes) -> Option<()> {
+    let (disk_name, bytes) = (label.disk_name(name), payload.len() as u64);
+    let record = Record { name: disk_name.clone(), label: encode(&label).into(), payload };
+    cx.rt.write(record).await.ok()?;
+    let mut catalog = cx.shelf.catalog.borrow_mut();
+    if catalog.ends_chain(name) {
+        catalog.release(cx, name);
+        catalog.insert(cx, name, label, bytes).flushed = true;
+    } else if catalog.label(name).is_none_or(|current| current.history > 0) {
+        cx.rt.emit(Effect::Release(disk_name));
+    }
+    Some(())
+}
+
 /// Waits for a record that is being written. Gives its label if it is flushed.
 pub(crate) async fn flushed(cx: &Cx, name: Name) -> Option<Label> {
     loop {
@@ -185,7 +210,7 @@ pub(crate) async fn flushed(cx: &Cx, name: Name) -> Option<Label> {
 pub(crate) fn rotted(cx: &Cx, disk_name: &[u8]) {
     let Ok((name, _)) = postcard::from_bytes::<(Name, u8)>(disk_name) else { return };
     let entry = cx.shelf.catalog.borrow().entry(name).cloned();
-    if let Some(entry) = entry.filter(|entry| entry.disk_name(name) == disk_name) {
+    if let Some(entry) = entry.filter(|entry| entry.label.disk_name(name) == disk_name) {
         lose(cx, name, entry.serial);
     }
 }

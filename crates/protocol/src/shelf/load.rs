@@ -77,7 +77,7 @@ async fn read(cx: &Cx, name: Name) -> Option<(Entry, Bytes)> {
     let entry = cx.shelf.catalog.borrow().entry(name)?.clone();
     let payload = match entry.payload.clone() {
         Some(payload) => Ok(payload),
-        None => cx.rt.read(entry.disk_name(name)).await,
+        None => cx.rt.read(entry.label.disk_name(name)).await,
     };
     if payload.is_err() {
         catalog::lose(cx, name, entry.serial);

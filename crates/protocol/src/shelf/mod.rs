@@ -1,6 +1,7 @@
 //! The values that this node holds: records on its disk, and their decoded forms in memory.
 
 mod catalog;
+mod compaction;
 mod load;
 mod memory;
 mod parcel;
@@ -124,6 +125,7 @@ pub(crate) async fn nurse(cx: &Cx) {
             pause = if relapsed { (pause * 2).min(PROBE_PAUSE[1]) } else { PROBE_PAUSE[0] };
         }
         cx.rt.sleep(pause).await;
+        compaction::compact(cx).await;
         let payload = vec![0; failed.max(LEAST_PROBE_BYTES)].into();
         let probe = crate::Record { name: NAME.into(), label: Vec::new(), payload };
         if cx.rt.write(probe).await.is_ok() {
