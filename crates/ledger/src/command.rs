@@ -97,10 +97,7 @@ impl Ledger {
             Command::Load { sim, piece, witnesses } => return self.load(sim, piece, &witnesses),
             Command::Record(manifest) => return self.record(manifest),
             Command::Run { sim, until } => self.run_until(sim, until)?,
-            Command::Cancel(sim) => {
-                let sim = self.simulation_mut(sim)?;
-                sim.until = sim.opened;
-            }
+            Command::Cancel(sim) => self.cancel(sim)?,
             Command::Pin { sim, iteration, reader } => return self.pin(sim, iteration, reader),
             Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
@@ -125,6 +122,17 @@ impl Ledger {
             return Err(Error::Conflict(format!("{node} is running; drain it instead")));
         }
         self.set_presence(node, Presence::Gone);
+        Ok(())
+    }
+
+    fn cancel(&mut self, id: SimId) -> Result<(), Error> {
+        let sim = self.simulation_mut(id)?;
+        sim.until = sim.started;
+        // An iteration that has not started has no results, so it can be closed.
+        let last = sim.until;
+        for run in self.runs.values_mut().filter(|run| run.sim == id) {
+            run.open.truncate(last.saturating_sub(run.done) as usize);
+        }
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub enum Decision {
         run: RunId,
         chain_blocks: u8,
     },
+    /// Fixes the batches of a run's open iterations up to this one, so that nodes may compute them.
+    StartIterations(RunId, Iteration),
     Start {
         sim: SimId,
         from: Iteration,
@@ -59,6 +61,7 @@ impl Ledger {
                 chains.into_iter().for_each(|chain_blocks| self.open(run, chain_blocks));
             }
             Decision::Open { run, chain_blocks } => self.open(run, chain_blocks),
+            Decision::StartIterations(run, through) => self.start_iterations(run, through),
             Decision::Start { sim, from, replay_to } => self.start_run(sim, from, replay_to),
             Decision::Stop(run) => drop(self.runs.remove(&run)),
             Decision::Unpin(sim, iteration) => {
@@ -77,15 +80,18 @@ impl Ledger {
 
     fn open(&mut self, id: RunId, chain_blocks: u8) {
         let run = &self.runs[&id];
-        let (sim, iteration) = (run.sim, run.opened() + 1);
-        // Opening beyond what was asked for would make the next cycle's batches miss iterations.
-        if iteration > self.goal(run) {
+        // Going beyond what was asked for would make the next cycle's batches miss iterations.
+        if run.opened() >= self.goal(run) {
             return;
         }
         let placement = self.place(run.plan.clone().expect("it was planned first"), chain_blocks);
         self.run_mut(id).open.push_back(placement);
-        let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
-        sim.opened = sim.opened.max(iteration);
+    }
+
+    fn start_iterations(&mut self, id: RunId, through: Iteration) {
+        let run = &self.runs[&id];
+        let sim = self.simulations.get_mut(&run.sim).expect("a run has a simulation");
+        sim.started = sim.started.max(through.min(run.opened()));
     }
 
     fn commit(&mut self, id: RunId, Commit { summary, exceptions }: Commit) {

@@ -26,7 +26,10 @@ impl Ledger {
             entry.decisions.iter().filter(is_its).count() as u64
         };
         let decision_is_routine = |decision: &Decision| match decision {
-            Decision::Open { .. } | Decision::Plan(..) | Decision::Unpin(..) => true,
+            Decision::Open { .. }
+            | Decision::StartIterations(..)
+            | Decision::Plan(..)
+            | Decision::Unpin(..) => true,
             Decision::Commit(run, commit) => {
                 commit.exceptions.is_empty() && self.only_passes(*run, commits(*run))
             }

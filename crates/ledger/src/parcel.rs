@@ -84,7 +84,7 @@ impl Ledger {
         self.parcels.insert(parcel, Parcel { holders, rows });
         let simulation = self.simulation_mut(sim)?;
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
-        let cohort = simulation.cohorts.entry(simulation.opened + 1).or_default();
+        let cohort = simulation.cohorts.entry(simulation.started + 1).or_default();
         cohort.push(Portion { parcel, sequences, rows });
         Ok(Applied::Done)
     }
@@ -98,7 +98,7 @@ impl Simulation {
         }
         let ack = Ack {
             sequence: self.next_sequence,
-            first_iteration: self.opened + 1,
+            first_iteration: self.started + 1,
             rows,
             fingerprint,
         };
@@ -115,12 +115,12 @@ impl Simulation {
         self.batches = parent.batches.clone();
         // After an old tag, some batches may have expired. The fork does not claim to have them.
         self.batches.retain(|_, Ack { sequence, first_iteration, .. }| {
-            let is_over = parent.definition.last_iteration(*first_iteration) <= self.opened;
+            let is_over = parent.definition.last_iteration(*first_iteration) <= self.started;
             !left_out.contains(sequence)
                 && (is_over || parent.cohorts.contains_key(first_iteration))
         });
         self.cohorts = parent.cohorts.clone();
-        self.cohorts.retain(|&first, _| parent.definition.last_iteration(first) > self.opened);
+        self.cohorts.retain(|&first, _| parent.definition.last_iteration(first) > self.started);
         for sequence in self.cohorts.values_mut().flatten().flat_map(|p| &mut p.sequences) {
             sequence.take_if(|sequence| left_out.contains(sequence));
         }

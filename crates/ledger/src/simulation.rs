@@ -74,9 +74,10 @@ pub struct Simulation {
     pub base: StateId,
     /// Its newest commit; `None` while the initial state is being loaded.
     pub committed: Option<Iteration>,
-    /// The newest iteration that was ever opened. Its batches, and all earlier ones', are fixed.
-    pub opened: Iteration,
-    /// How far it has been asked to run. Never below `opened`.
+    /// The newest iteration that has started. Its batches, and all earlier ones', are fixed. In
+    /// an open iteration after it, nodes gather halos but compute nothing.
+    pub started: Iteration,
+    /// How far it has been asked to run. Never below `started`.
     pub until: Iteration,
     /// Why it goes no further, if its model failed.
     pub halt: Option<Halt>,
@@ -154,7 +155,7 @@ impl Simulation {
             definition: Arc::new(definition),
             base,
             committed: None,
-            opened: base.iteration,
+            started: base.iteration,
             until: base.iteration,
             halt: None,
             history: BTreeMap::new(),

@@ -134,6 +134,8 @@ pub(crate) struct Report {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum BlockResult {
+    /// A block has all the state that its step reads, and waits for the iteration to start.
+    Ready,
     /// A promise that this disk alone can produce the block until the ledger releases it.
     Receipt(Block, Summary),
     /// A step or a shard of the block took this many seconds.

@@ -24,7 +24,7 @@ pub enum Request {
     Observe { sim: SimId, id: String, rows: Bytes },
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
-    /// Open no more iterations.
+    /// Start no more iterations.
     Cancel { sim: SimId },
     /// Wait, for as long as it takes, until this iteration is committed: [`Response::Iteration`]
     /// with the newest commit that this node knows.

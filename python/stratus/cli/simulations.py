@@ -84,7 +84,7 @@ def export(cluster: Cluster, name: str, path: str, iteration: str | None, overwr
 def cancel(cluster: Cluster, name: str) -> None:
     """Stop a run. The simulation keeps its commits, and can be run again."""
     cluster.open(name).cancel()
-    click.echo(f"{name} opens no more iterations.")
+    click.echo(f"{name} starts no more iterations.")
 
 
 @click.command()

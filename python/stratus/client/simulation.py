@@ -145,7 +145,7 @@ class Simulation:
         return waiting.finish(timeout_s, progress)
 
     def cancel(self) -> None:
-        """Opens no more iterations until the next `run`. Those already open still commit."""
+        """Starts no more iterations until the next `run`. Those that have started still commit."""
         self._transport.json("POST", f"{self._path}/cancel")
 
     def read(self, iteration: int | str | None = None) -> "xr.Dataset":

@@ -34,9 +34,10 @@ use futures_channel::oneshot;
 
 use crate::context::Cx;
 use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
+use crate::member::feed_gap;
 use crate::message::{Answer, Petition, Report, encode};
 use crate::runtime::{Signal, Task, unless};
-use crate::{Effect, Index, Log, NodeId, RunId, Term, Time};
+use crate::{Effect, Index, Ledger, Log, NodeId, RunId, Term, Time};
 
 /// How often the coordinator looks at its clocks.
 const TICK: Duration = Duration::from_millis(25);
@@ -74,6 +75,8 @@ pub(crate) struct Coordinator {
     voters: RefCell<voters::Voters>,
     outlines: outlines::Outlines,
     planning_s: Cell<f64>,
+    /// How long the last two entries took to be applied.
+    entry_times: Cell<[Duration; 2]>,
     task: RefCell<Option<Task>>,
 }
 
@@ -97,6 +100,7 @@ impl Coordinator {
             voters: RefCell::default(),
             outlines: outlines::Outlines::default(),
             planning_s: Cell::default(),
+            entry_times: Cell::default(),
             task: RefCell::default(),
         });
         let (this, task_cx) = (coordinator.clone(), cx.clone());
@@ -170,6 +174,12 @@ impl Coordinator {
         }
     }
 
+    /// The time from a decision until the nodes know it. One slow entry does not raise it.
+    fn round_trip(&self, ledger: &Ledger) -> Duration {
+        let [earlier, last] = self.entry_times.get();
+        earlier.min(last) + feed_gap(ledger)
+    }
+
     fn press(&self) {
         self.pressing.0.set(self.log.borrow().ledger().index);
         self.pressing.1.notify();
@@ -238,7 +248,9 @@ impl Coordinator {
             self.in_flight.replace(Some((serial, waiting)));
             cx.rt.emit(Effect::Propose { term: self.term, entry: encode(&entry) });
             let applied = self.grown.until(|| self.in_flight.borrow().is_none().then_some(()));
+            let proposed_at = cx.rt.now();
             cx.rt.within(ENTRY_PATIENCE, applied).await;
+            self.entry_times.update(|[_, last]| [last, cx.rt.now() - proposed_at]);
             self.in_flight.take();
             if entry.is_pressing() {
                 self.press();

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use stratus_grid::Block;
@@ -16,6 +17,9 @@ use crate::message::BlockResult;
 pub(super) struct Tally {
     receipts: BTreeMap<Block, (Summary, SmallVec<[Witness; 2]>)>,
     cpu_s: BTreeMap<Block, f32>,
+    node_cpu_s: BTreeMap<NodeId, f32>,
+    /// Whether some block waits for the iteration to start.
+    pub is_awaited: bool,
     failures: BTreeMap<Block, (Failure, Vec<Witness>)>,
     /// Set if two nodes computed one block and disagree.
     alarm: Option<String>,
@@ -40,7 +44,11 @@ impl Tally {
                         witnesses.push(from);
                     }
                 }
-                BlockResult::Cost(block, cpu_s) => *self.cpu_s.entry(block).or_default() += cpu_s,
+                BlockResult::Ready => self.is_awaited = true,
+                BlockResult::Cost(block, cpu_s) => {
+                    *self.cpu_s.entry(block).or_default() += cpu_s;
+                    *self.node_cpu_s.entry(from.0).or_default() += cpu_s;
+                }
                 BlockResult::Failure(block, failure) => {
                     let entry = self.failures.entry(block).or_insert((failure.clone(), Vec::new()));
                     entry.0 = if failure.certain { failure } else { entry.0.clone() };
@@ -95,6 +103,12 @@ impl Tally {
     /// The nodes whose receipts for `block` stand, one from each machine.
     pub fn holders(&self, ledger: &Ledger, block: Block) -> Holders {
         self.receipts.get(&block).map(|(_, witnesses)| ledger.vouch(witnesses)).unwrap_or_default()
+    }
+
+    /// The processor time that the busiest node spent on the iteration.
+    pub fn busiest_node(&self) -> Option<Duration> {
+        let most = self.node_cpu_s.values().copied().max_by(f32::total_cmp)?;
+        Duration::try_from_secs_f32(most).ok()
     }
 
     /// What each block cost, in key order.

@@ -1,4 +1,4 @@
-//! Moves one run forwards: commits, then plans, then opens.
+//! Moves one run forwards: commits, then plans, then opens, then starts iterations.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
@@ -36,6 +36,8 @@ pub(super) struct Track {
     /// Since when the next commit has been due.
     pub due_since: Option<Time>,
     pub iterations_s: VecDeque<(Iteration, f64)>,
+    /// What the busiest node spent on the newest commit, and that commit's number of observations.
+    last_cost: Option<(Duration, u64)>,
     /// When it last opened iterations, and how many.
     last_opened: (Time, u32),
     /// Since when some disk has been full, while most have lately been.
@@ -45,6 +47,10 @@ pub(super) struct Track {
 impl View<'_> {
     pub fn sim(&self) -> &Simulation {
         &self.ledger.simulations[&self.run.sim]
+    }
+
+    fn live_rows(&self, iteration: Iteration) -> u64 {
+        self.sim().live(iteration).flat_map(|(_, portions)| portions).map(|it| it.rows).sum()
     }
 }
 
@@ -67,15 +73,46 @@ impl Track {
         self.due_since =
             (run.done < ledger.goal(run)).then(|| self.due_since.unwrap_or(view.cx.rt.now()));
         let Some(done) = self.commit(view, decisions) else { return };
+        let opened = run.opened() + u64::from(self.open(view, done, is_tick, decisions));
+        let started = view.sim().started;
+        if opened > started {
+            let through = self.last_to_start(view, done);
+            decisions.extend((through > started).then_some(Decision::StartIterations(id, through)));
+        }
+    }
+
+    /// An iteration starts once some block is ready for it, so that every batch which comes before
+    /// then takes part. Iterations that together cost less than a round trip of the log start with
+    /// it: otherwise each would wait longer for the log than it computes.
+    fn last_to_start(&self, view: &View, done: Iteration) -> Iteration {
+        let awaited = self.tallies.iter().rev().find(|(_, tally)| tally.is_awaited);
+        let ready = awaited.map_or(0, |(&iteration, _)| iteration).max(done + 1);
+        let round_trip = view.coordinator.round_trip(view.ledger);
+        let Some((cost, rows)) = self.last_cost.filter(|&(cost, _)| cost < round_trip) else {
+            return ready;
+        };
+        let growth = (view.live_rows(view.sim().started + 1) + 1) as f64 / (rows + 1) as f64;
+        ready.saturating_add((round_trip.div_duration_f64(cost) / growth.max(1.0)) as u64)
+    }
+
+    /// Plans and opens what follows `done`. Returns how many iterations it opens.
+    fn open(
+        &mut self,
+        view: &View,
+        done: Iteration,
+        is_tick: bool,
+        decisions: &mut Vec<Decision>,
+    ) -> u32 {
+        let View { ledger, id, run, .. } = *view;
         // Only a commit, an entry or the passing of time can change what follows.
         if self.due_since.is_none() || !(is_tick || done > run.done || self.planning.has_news(view))
         {
-            return;
+            return 0;
         }
         if self.awaits_room(view) || !ledger.has_machines(2, Member::works) {
-            return;
+            return 0;
         }
-        let Some(plan) = self.planning.review(view, done) else { return };
+        let Some(plan) = self.planning.review(view, done) else { return 0 };
         if run.plan.as_ref().is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
             let blocks = plan.assignments.len();
             tracing::info!(sim = view.sim().name, from = run.opened() + 1, blocks, "a new plan");
@@ -91,10 +128,11 @@ impl Track {
         let room = last.saturating_sub(run.opened());
         // What a window has beyond the usual is opened at once, so that questions share packets.
         if last == done + window && room < window.saturating_sub(USUAL_WINDOW) {
-            return;
+            return 0;
         }
         let count = self.admit(view, done, room as u32);
         decisions.extend((0..count).map(|_| Decision::Open { run: id, chain_blocks }));
+        count
     }
 
     /// Whether to wait for disks that may have room again. The first two to come back would
@@ -135,6 +173,7 @@ impl Track {
             let Some(commit) = tally.commit(view.ledger, placement) else { break };
             decisions.push(Decision::Commit(view.id, commit));
             done += 1;
+            self.last_cost = tally.busiest_node().map(|cost| (cost, view.live_rows(done)));
             self.planning.measured(view, done, placement, tally);
         }
         if let Some(since) = self.due_since.filter(|_| done > view.run.done) {

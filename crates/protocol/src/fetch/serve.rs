@@ -29,7 +29,7 @@ pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (An
             }
             Want::Copy(name, most_history) => copy(cx, index, name, most_history).await,
             Want::Rows { sim, first, parcels, areas } => {
-                cx.when(|ledger| ledger.index >= index || opened(ledger, sim) >= first).await;
+                cx.when(|ledger| ledger.index >= index || started(ledger, sim) >= first).await;
                 rows(cx, sim, first, &parcels, areas).await
             }
             Want::Outline { sim, parcel, count } => outline(cx, index, sim, parcel, count).await,
@@ -130,8 +130,8 @@ async fn copy(cx: &Cx, index: Index, name: Name, most_history: u8) -> Served {
     await_value(cx, index, name, look).await
 }
 
-fn opened(ledger: &crate::Ledger, sim: SimId) -> Iteration {
-    ledger.simulations.get(&sim).map_or(0, |sim| sim.opened)
+fn started(ledger: &crate::Ledger, sim: SimId) -> Iteration {
+    ledger.simulations.get(&sim).map_or(0, |sim| sim.started)
 }
 
 async fn rows(

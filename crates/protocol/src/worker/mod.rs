@@ -9,6 +9,7 @@ mod kernels;
 mod observations;
 mod step;
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ struct Stage {
     seats: Rc<[usize]>,
     chain_blocks: u8,
     is_replay: bool,
+    /// Whether the leader has been told that a block is ready.
+    is_announced: Cell<bool>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -95,6 +98,7 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
                     let stage = Stage {
                         seats: alike
                             .map_or_else(|| seats(&placement.plan, me), |it| it.seats.clone()),
+                        is_announced: Cell::new(false),
                         cx: cx.clone(),
                         run: id,
                         state: sim.state(iteration),
@@ -175,6 +179,20 @@ impl Stage {
     /// This iteration's placement, or an earlier one's, while it is open.
     fn placement<'a>(&self, ledger: &'a Ledger, iteration: Iteration) -> Option<&'a Placement> {
         ledger.runs.get(&self.run)?.placement(iteration)
+    }
+
+    fn has_started(&self, ledger: &Ledger) -> bool {
+        let StateId { sim, iteration } = self.state;
+        ledger.simulations.get(&sim).is_some_and(|sim| sim.started >= iteration)
+    }
+
+    /// Tells the leader that a block is ready, and waits until the iteration's batches are fixed.
+    async fn await_start(&self) {
+        if !self.has_started(&self.cx.ledger()) && !self.is_announced.replace(true) {
+            self.report(BlockResult::Ready);
+            self.cx.outbox.hurry();
+        }
+        self.cx.when(|ledger| self.has_started(ledger)).await;
     }
 
     fn report(&self, result: BlockResult) {

@@ -60,11 +60,11 @@ impl Observations {
         self.slots.borrow().len()
     }
 
-    /// Starts to fetch whatever `areas` lack for the stage's iteration.
+    /// Starts to fetch whatever `areas` lack for the stage's iteration, of the batches that are fixed.
     pub(super) fn request(&self, stage: &Stage, areas: &[Area]) {
         let (ledger, mut slots) = (stage.cx.ledger(), self.slots.borrow_mut());
         let Some(sim) = ledger.simulations.get(&stage.state.sim) else { return };
-        for (first, portions) in sim.live(stage.state.iteration) {
+        for (first, portions) in sim.live(stage.state.iteration).filter(|it| it.0 <= sim.started) {
             let last = stage.definition.last_iteration(first);
             let keep_until = last.min(stage.state.iteration + GRACE_ITERATIONS);
             let mut missing = Vec::new();
@@ -99,7 +99,7 @@ impl Observations {
         }
     }
 
-    /// Waits for an area's rows, which have been requested.
+    /// Waits for an area's rows. The stage's iteration must have started.
     pub(super) async fn rows(&self, stage: &Stage, area: Option<Area>) -> Vec<Sorted> {
         let Some(area) = area else { return Vec::new() };
         let all = || {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{join_all, try_join_all};
+use futures_util::FutureExt;
+use futures_util::future::{join, join_all, try_join_all};
 use stratus_grid::{Block, Cells, Digest};
 use stratus_kernel::{Failure, Input, Kernel, Observations, Spent, Totals};
 
@@ -62,14 +63,20 @@ impl Stage {
             sources.push(needed.then(|| gather.add(&halo, own)));
             areas.extend(duty.area().filter(|_| needed));
         }
-        self.cx.observations.request(self, &areas);
+        let observations = async {
+            self.cx.observations.request(self, &areas);
+            if !self.has_started(&self.cx.ledger()) {
+                self.cx.when(|ledger| self.has_started(ledger)).await;
+                self.cx.observations.request(self, &areas);
+            }
+        };
         let tries = duties.iter().zip(&sources).map(async |(&duty, sources)| {
             if let Some(sources) = sources {
                 self.run_kernel(duty, &gather, sources).await;
             }
             self.conclude(duty).await
         });
-        beside(gather.run(), join_all(tries)).await
+        beside(join(observations, gather.run()).map(drop), join_all(tries)).await
     }
 
     fn has(&self, duty: Duty) -> bool {
@@ -106,9 +113,11 @@ impl Stage {
         let inputs = async {
             let _waiting = self.cx.meter.awaited_halos.enter();
             let kernel = self.cx.kernels.get(&self.cx, id.sim, &self.definition).await?;
-            let observations = self.cx.observations.rows(self, duty.area()).await;
             let interior = sources.iter().all(|&source| gather.is_local(source));
-            Ok(Inputs { kernel, state: gather.parts(sources).await, observations, interior })
+            let state = gather.parts(sources).await;
+            self.await_start().await;
+            let observations = self.cx.observations.rows(self, duty.area()).await;
+            Ok(Inputs { kernel, state, observations, interior })
         };
         match duty {
             Duty::Shard(Area { block, share }) => {

@@ -32,11 +32,11 @@ impl World {
             let seen = seen.unwrap_or_else(|| self.check_origin(sim));
             self.check_batches(sim, &seen, owed);
             self.check_commits(sim, &seen, owed);
-            let (committed, opened, oldest) = (sim.committed, sim.opened, sim.oldest());
+            let (committed, started, oldest) = (sim.committed, sim.started, sim.oldest());
             let (halted, batches) = (sim.halt.is_some(), sim.batches.clone());
             self.oracle
                 .simulations
-                .insert(sim.id, Seen { committed, opened, oldest, halted, batches });
+                .insert(sim.id, Seen { committed, started, oldest, halted, batches });
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
         for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
@@ -72,7 +72,7 @@ impl World {
         }
         Seen {
             committed: Some(from),
-            opened: from,
+            started: from,
             batches: sim.batches.clone(),
             ..Seen::default()
         }
@@ -85,7 +85,7 @@ impl World {
         let distinct = sequences.len() == sim.batches.len();
         Promise::ExactlyOnce.require(distinct, format_args!("two batches share a sequence"));
         for (id, ack) in sim.batches.iter().filter(|(id, _)| !seen.batches.contains_key(*id)) {
-            let is_next = (seen.opened + 1..=sim.opened + 1).contains(&ack.first_iteration);
+            let is_next = (seen.started + 1..=sim.started + 1).contains(&ack.first_iteration);
             Promise::Acknowledged.require(is_next, format_args!("{id} is not next: {ack:?}"));
             let rows = self.oracle.rows[id].clone();
             let is_whole = ack.rows as usize * model::FIELD_BYTES == rows.len();
@@ -100,8 +100,8 @@ impl World {
         let name = &sim.name;
         Promise::Durable.require(sim.committed >= seen.committed, format_args!("{name} went back"));
         let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(sim.base.iteration);
-        let how = format_args!("{name} opened {} though asked for {asked}", sim.opened);
-        Promise::Acknowledged.require(sim.opened <= asked.max(sim.base.iteration), how);
+        let how = format_args!("{name} started {} though asked for {asked}", sim.started);
+        Promise::Acknowledged.require(sim.started <= asked.max(sim.base.iteration), how);
         let Some(newest) = sim.committed else { return };
         let kept = newest.saturating_sub(sim.definition.retention).max(sim.base.iteration);
         Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));

@@ -69,7 +69,7 @@ pub(crate) struct Oracle {
 #[derive(Clone, Default)]
 struct Seen {
     committed: Option<Iteration>,
-    opened: Iteration,
+    started: Iteration,
     oldest: Iteration,
     halted: bool,
     batches: BTreeMap<String, Ack>,

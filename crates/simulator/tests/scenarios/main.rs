@@ -11,4 +11,5 @@ mod room;
 mod rules;
 mod scene;
 mod sharing;
+mod starting;
 mod stragglers;

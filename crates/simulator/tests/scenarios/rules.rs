@@ -15,9 +15,9 @@ fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change()
         scene.start_running(4);
         let plan = scene.head().open[0].plan.clone();
         let divided = plan.assignments.iter().find(|it| it.shards.len() > 1).unwrap();
-        let (helper, opened) = (scene.host_of(divided.shards[1]), scene.simulation().opened);
+        let (helper, started) = (scene.host_of(divided.shards[1]), scene.simulation().started);
         scene.world.set_paused(helper, true);
-        assert!(scene.observe("late").first_iteration > opened);
+        assert!(scene.observe("late").first_iteration > started);
         scene.world.add_host(9);
         scene.world.run(scene.sim, 8).unwrap();
         scene.world.recover();

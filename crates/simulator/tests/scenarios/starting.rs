@@ -1,0 +1,54 @@
+//! When an iteration starts, and so which iteration a batch joins.
+
+use std::time::Duration;
+
+use stratus_protocol::Request;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+/// Iterations take seconds, and each block reads every other, so they follow one another.
+fn slow_scene(seed: u64) -> Scene {
+    let mut scene = Scene::new(seed, 3, |it| it.model.reach.neighbours = [0, 12, 23]);
+    scene.world.set_times(Duration::from_millis(1), Duration::from_millis(2));
+    scene
+}
+
+#[test]
+fn a_batch_joins_the_iteration_after_the_one_that_is_being_computed() {
+    each_seed(|seed| {
+        let mut scene = slow_scene(seed);
+        scene.start_running(20);
+        for (id, commit) in [("a", 2), ("b", 5), ("c", 8)] {
+            let sim = scene.sim;
+            scene.world.until("it commits", |it| it.ledger().head(sim).unwrap().1.done >= commit);
+            assert!(scene.head().opened() > commit + 2, "later iterations are open");
+            assert_eq!(scene.observe(id).first_iteration, commit + 2);
+        }
+        scene.world.run(scene.sim, 20).unwrap();
+    });
+}
+
+#[test]
+fn a_cancel_closes_the_iterations_that_have_not_started() {
+    each_seed(|seed| {
+        let mut scene = slow_scene(seed);
+        scene.start_running(20);
+        scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
+        scene.world.pass(60 * SECOND);
+        assert!(scene.simulation().committed <= Some(1));
+        assert_eq!(scene.observe("batch").first_iteration, 2);
+        scene.world.run(scene.sim, 4).unwrap();
+    });
+}
+
+#[test]
+fn iterations_that_cost_less_than_a_log_entry_start_together() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.set_times(Duration::from_millis(20), Duration::from_nanos(50));
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.start_running(20);
+        assert_eq!(scene.simulation().started, scene.head().opened());
+        assert!(scene.head().open.len() > 1);
+    });
+}
