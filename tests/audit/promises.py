@@ -171,7 +171,6 @@ class Checker(Judge):
             return
         history, *reads = own
         listed = {b["id"]: b["first_iteration"] for b in history.got["batches"]}
-        # Batches that start after the commit may or may not come along, so the fork says which.
         live = {
             id: batch["first_iteration"]
             for id, batch in self.batches.items()
@@ -179,6 +178,7 @@ class Checker(Judge):
             and id not in without
         }
         inherited = live.items() <= listed.items() and not listed.keys() & without
+        inherited = inherited and all(first <= base for first in listed.values())
         self.require(Promise.FORKED, inherited, history, "other batches")
         batches = [self.batch(each) for each in history.got["batches"]]
         for read in reads:

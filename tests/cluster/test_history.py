@@ -112,7 +112,9 @@ def test_a_failed_model_stops_at_its_last_commit_and_a_fork_goes_on(cluster, nam
     fork = simulation.fork(f"{name}-without", without=["zeros"])
     fork.run(5)
     assert_same_bits(fork.read(), CASE.expected(fragile, sent, 5))
-    simulation.fork(f"{name}-mended", model=nudging()).run(5)
+    mended = simulation.fork(f"{name}-mended", model=nudging(), later_batches=True)
+    mended.run(5)
+    assert mended.history().commits[-1].inputs == ("good", "zeros")
 
 
 def test_an_export_is_the_commit_and_replaces_nothing_else(cluster, name, tmp_path, monkeypatch):

@@ -107,20 +107,22 @@ impl Simulation {
         Some(ack.sequence)
     }
 
-    /// Takes over the parent's batches that take part after the fork, but for those in `without`.
-    pub(super) fn inherit(&mut self, parent: &Simulation, without: &[String]) {
+    /// Takes over the batches that the parent had at the fork's first commit, but for those in
+    /// `without`. Which ones the parent has got since depends on the time, so they are optional.
+    pub(crate) fn inherit(&mut self, parent: &Simulation, without: &[String], later: bool) {
         let left_out: BTreeSet<u64> =
             without.iter().map(|id| parent.batches[id].sequence).collect();
+        let from = self.base.iteration;
+        let is_inherited = |first: Iteration| later || first <= from;
         self.next_sequence = parent.next_sequence;
         self.batches = parent.batches.clone();
-        // After an old tag, some batches may have expired. The fork does not claim to have them.
-        self.batches.retain(|_, Ack { sequence, first_iteration, .. }| {
-            let is_over = parent.definition.last_iteration(*first_iteration) <= self.started;
-            !left_out.contains(sequence)
-                && (is_over || parent.cohorts.contains_key(first_iteration))
+        self.batches.retain(|_, ack| {
+            is_inherited(ack.first_iteration) && !left_out.contains(&ack.sequence)
         });
         self.cohorts = parent.cohorts.clone();
-        self.cohorts.retain(|&first, _| parent.definition.last_iteration(first) > self.started);
+        self.cohorts.retain(|&first, _| {
+            is_inherited(first) && parent.definition.last_iteration(first) > from
+        });
         for sequence in self.cohorts.values_mut().flatten().flat_map(|p| &mut p.sequences) {
             sequence.take_if(|sequence| left_out.contains(sequence));
         }

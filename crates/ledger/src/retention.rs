@@ -1,7 +1,7 @@
 //! What is kept, and for how long.
 //!
 //! On disk: the newest commit, each run's starting point, and the commits that are anchors,
-//! tagged or pinned; and every batch that takes part after the oldest anchor or a tag. Any other
+//! tagged or pinned; and every batch that takes part after the oldest anchor or across a tag. Any other
 //! commit since the oldest anchor is recomputed when it is wanted. Older ones have expired.
 
 use std::collections::BTreeSet;
@@ -212,11 +212,11 @@ impl Ledger {
         }
         let sim = self.simulations.get_mut(&id).expect("it was just read");
         sim.anchors.pop_first();
-        // A tagged commit can be forked, so it keeps the batches that were live just after it.
+        // A tagged commit can be forked, so it keeps the batches of its own that live on after it.
         let tags: BTreeSet<Iteration> = sim.tags.values().copied().collect();
         sim.cohorts.retain(|&first, _| {
             let last = sim.definition.last_iteration(first);
-            last > next || tags.range(first - 1..last).next().is_some()
+            last > next || tags.range(first..last).next().is_some()
         });
         sim.history.retain(|k, _| k + EXPIRED_HISTORY >= next || tags.contains(k));
         self.drop_unused_parcels();

@@ -121,8 +121,11 @@ impl Ledger {
 
     pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {
         // Starting from the checkpoint's own plan leaves the blocks where they are.
-        let state = self.simulations[&sim].state(from);
-        let plan = self.checkpoints.get(&state).map(|kept| kept.plan().clone());
+        let simulation = &self.simulations[&sim];
+        let plan = self.checkpoints.get(&simulation.state(from)).map(|kept| kept.plan().clone());
+        // A fork's first checkpoint was planned for another model, whose shards it may not allow.
+        let has_shards = |plan: &Plan| plan.assignments.iter().any(|it| it.shards.len() > 1);
+        let plan = plan.filter(|plan| !(simulation.definition.model.ordered && has_shards(plan)));
         self.last_run.0 += 1;
         let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan };
         self.runs.insert(self.last_run, run);

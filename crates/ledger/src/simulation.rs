@@ -28,7 +28,7 @@ pub struct Definition {
     pub attributes: String,
 }
 
-/// A new simulation that goes on from a commit of another, with the batches that follow it.
+/// A new simulation that goes on from a commit of another, with the batches that were live there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fork {
     /// The simulation to go on from.
@@ -39,6 +39,8 @@ pub struct Fork {
     pub name: String,
     /// The ids of batches to leave out.
     pub without: Vec<String>,
+    /// Whether it also takes the batches that the parent has for later iterations, as of now.
+    pub later_batches: bool,
     /// The new simulation, whose grid and fields are the parent's.
     pub definition: Definition,
 }
@@ -209,7 +211,8 @@ impl Simulation {
         let Some(Halt { iteration, message }) = &self.halt else { return Ok(()) };
         Err(Error::Failed(format!(
             "simulation {:?} stopped at iteration {iteration}: {message}\nIts earlier commits can \
-             still be read. To go on, fork it with a mended model or without the bad batches.",
+             still be read. To go on, fork it with its later batches, and with a corrected model or \
+             without the bad batches.",
             self.name
         )))
     }
@@ -319,7 +322,7 @@ impl Ledger {
         let mut child = Simulation::new(id, fork.name, fork.definition, base);
         child.committed = Some(from);
         child.history.insert(from, Summary { statistics: Vec::new(), ..parent.history[&from] });
-        child.inherit(parent, &fork.without);
+        child.inherit(parent, &fork.without, fork.later_batches);
         self.last_sim = id;
         self.simulations.insert(id, child);
         self.start_run(id, from, None);
@@ -337,6 +340,13 @@ impl Ledger {
         }
         if let Some(id) = fork.without.iter().find(|&id| !parent.batches.contains_key(id)) {
             return Err(Error::NotFound(format!("{:?} has no batch {id:?}", parent.name)));
+        }
+        if fork.later_batches && fork.iteration < parent.oldest() {
+            return Err(Error::Expired(format!(
+                "the batches that follow iteration {} of {:?} have expired; fork without them, \
+                 and send them again",
+                fork.iteration, parent.name
+            )));
         }
         self.check_room(new)
     }

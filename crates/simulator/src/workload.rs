@@ -174,8 +174,9 @@ impl World {
         let mut definition = (*parent.definition).clone();
         definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
         let without = parent.batches.keys().filter(|_| self.one_in(5)).cloned().collect();
-        let name = self.new_name("fork");
-        Request::Fork(Fork { parent: parent.id, iteration, name, without, definition })
+        let (name, later_batches) = (self.new_name("fork"), self.one_in(3));
+        let parent = parent.id;
+        Request::Fork(Fork { parent, iteration, name, without, later_batches, definition })
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {

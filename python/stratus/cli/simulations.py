@@ -50,6 +50,7 @@ def tag(cluster: Cluster, name: str, label: str, iteration: int | None, remove: 
 @_iteration
 @click.option("--without", metavar="BATCH", multiple=True, help="A batch id to leave behind.")
 @click.option("--model", metavar="FILE", help="Another model, named as for `stratus run`.")
+@click.option("--later-batches", is_flag=True, help="Also take the batches after that commit.")
 @login.patient
 def fork(
     cluster: Cluster,
@@ -58,12 +59,15 @@ def fork(
     iteration: str | None,
     without: tuple[str, ...],
     model: str | None,
+    later_batches: bool,
 ) -> None:
     """Start a new simulation from a commit of another."""
     from stratus.cli.job import Job
 
     mended = None if model is None else Job.load(model).model
-    forked = cluster.open(name).fork(new_name, iteration, without=without, model=mended)
+    forked = cluster.open(name).fork(
+        new_name, iteration, without=without, model=mended, later_batches=later_batches
+    )
     click.echo(f"{new_name} goes on from iteration {forked.committed}.")
 
 

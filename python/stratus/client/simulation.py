@@ -207,6 +207,7 @@ class Simulation:
         *,
         without: Iterable[str] = (),
         model: "Model | None" = None,
+        later_batches: bool = False,
     ) -> "Simulation":
         """A new simulation that goes on from a commit, with the batches that were live there.
 
@@ -214,9 +215,11 @@ class Simulation:
             iteration: A number or a tag. The default is the newest commit.
             without: The ids of batches to leave behind.
             model: Another model with the same fields.
+            later_batches: Also take the batches that this simulation has got for later iterations,
+                so far. Without them, a fork depends on the commit alone.
         """
         without = [without] if isinstance(without, str) else list(without)
-        request: dict[str, Any] = {"name": name, "without": without}
+        request: dict[str, Any] = {"name": name, "without": without, "later_batches": later_batches}
         if iteration is not None:
             is_tag = isinstance(iteration, str)
             request["iteration"] = self._pin(iteration)[1]["iteration"] if is_tag else iteration

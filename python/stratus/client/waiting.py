@@ -59,12 +59,16 @@ class Wait:
     def _check_can_reach(self) -> None:
         status = self._status
         if failure := status["failure"]:
-            remedy = "model=mended"
-            if failure["batch"] is not None:
-                remedy = f"without=[{failure['batch']!r}])` or `sim.fork(name, {remedy}"
+            batch = failure["batch"]
+            changes = (
+                ["model=corrected"]
+                if batch is None
+                else [f"without=[{batch!r}]", "model=corrected"]
+            )
+            forks = " or ".join(f"`sim.fork(name, {it}, later_batches=True)`" for it in changes)
             raise errors.ModelError(
                 f"{self._name} failed: {failure['message']}\n"
-                f"It stays at commit {status['committed']}. Go on with `sim.fork(name, {remedy})`."
+                f"It stays at commit {status['committed']}. Go on with {forks}."
             )
         if self._asked and status["until"] < self._until:
             raise errors.CancelledError(

@@ -41,6 +41,8 @@ pub(super) struct Forking {
     iteration: Option<Iteration>,
     #[serde(default)]
     without: Vec<String>,
+    #[serde(default)]
+    later_batches: bool,
     model: Option<Model>,
 }
 
@@ -67,7 +69,7 @@ pub(super) async fn fork(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Readable(parent): Readable,
-    Given(Forking { name, iteration, without, model }): Given<Forking>,
+    Given(Forking { name, iteration, without, later_batches, model }): Given<Forking>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
     let definition = inherit(&parent, &caller, model);
@@ -76,7 +78,7 @@ pub(super) async fn fork(
         Some((_, base)) => iteration.unwrap_or(base),
         None => commits::lease(&server, parent.id, iteration, None).await?,
     };
-    let fork = Fork { parent: parent.id, iteration, name, without, definition };
+    let fork = Fork { parent: parent.id, iteration, name, without, later_batches, definition };
     make(&server, Request::Fork(fork)).await
 }
 

@@ -32,11 +32,9 @@ impl World {
             let seen = seen.unwrap_or_else(|| self.check_origin(sim));
             self.check_batches(sim, &seen, owed);
             self.check_commits(sim, &seen, owed);
-            let (committed, started, oldest) = (sim.committed, sim.started, sim.oldest());
+            let (committed, started) = (sim.committed, sim.started);
             let (halted, batches) = (sim.halt.is_some(), sim.batches.clone());
-            self.oracle
-                .simulations
-                .insert(sim.id, Seen { committed, started, oldest, halted, batches });
+            self.oracle.simulations.insert(sim.id, Seen { committed, started, halted, batches });
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
         for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
@@ -49,10 +47,11 @@ impl World {
         self.mark_ledger();
     }
 
-    /// A fork starts with its parent's batches, but for those left out and those that have expired.
+    /// A fork starts with the batches of its commit, and later ones only if it asks for them.
     fn check_origin(&mut self, sim: &Simulation) -> Seen {
         self.oracle.origins.insert(sim.id, sim.clone());
-        let Some(Fork { parent, without, .. }) = self.oracle.forks.get(&sim.name) else {
+        let Some(Fork { parent, without, later_batches, .. }) = self.oracle.forks.get(&sim.name)
+        else {
             let cells =
                 Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
             self.oracle.states.insert(sim.base, cells);
@@ -62,12 +61,8 @@ impl World {
         let (from, name) = (sim.base.iteration, &sim.name);
         let parent = &self.oracle.simulations[parent];
         for (id, ack) in &parent.batches {
-            let last = sim.definition.last_iteration(ack.first_iteration);
-            let may_have_expired = ack.first_iteration > from + 1 && last <= parent.oldest;
-            let fits = match sim.batches.get(id) {
-                Some(inherited) => inherited == ack && !without.contains(id),
-                None => without.contains(id) || may_have_expired,
-            };
+            let is_due = (*later_batches || ack.first_iteration <= from) && !without.contains(id);
+            let fits = sim.batches.get(id) == is_due.then_some(ack);
             Promise::ExactlyOnce.require(fits, format_args!("{name} inherits {id} wrongly"));
         }
         Seen {

@@ -70,7 +70,6 @@ pub(crate) struct Oracle {
 struct Seen {
     committed: Option<Iteration>,
     started: Iteration,
-    oldest: Iteration,
     halted: bool,
     batches: BTreeMap<String, Ack>,
 }

@@ -5,6 +5,7 @@
 
 mod age;
 mod faults;
+mod forks;
 mod large;
 mod leases;
 mod room;

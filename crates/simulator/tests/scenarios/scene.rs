@@ -108,6 +108,7 @@ impl Scene {
 
     pub fn fork(&self, iteration: Iteration) -> Fork {
         let (parent, definition) = (self.sim, (*self.simulation().definition).clone());
-        Fork { parent, iteration, name: "fork".into(), without: Vec::new(), definition }
+        let (name, without) = ("fork".into(), Vec::new());
+        Fork { parent, iteration, name, without, later_batches: false, definition }
     }
 }
