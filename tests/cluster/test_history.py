@@ -71,6 +71,23 @@ def test_a_tag_keeps_a_commit_that_would_have_expired(cluster, name):
     assert simulation.status()["tags"] == {}
 
 
+def test_a_retention_of_none_is_for_ever_until_the_owner_changes_it(cluster, name):
+    assert cluster.simulation(f"{name}-default", nudging(), CASE.initial).retention == 100
+    simulation = cluster.simulation(name, nudging(), CASE.initial, retention=None)
+    sent = [observe(simulation, CASE.batch(0), "a")]
+    simulation.run(260)
+    assert cluster.simulation(name, nudging()).retention is None
+    assert_same_bits(simulation.read(3), CASE.expected(nudging(), sent, 3))
+    with pytest.raises(stratus.ConflictError, match="set_retention"):
+        cluster.simulation(name, nudging(), retention=5)
+
+    simulation.set_retention(5)
+    eventually(lambda: simulation.status()["oldest"] == 250)
+    simulation.set_retention(None)
+    simulation.run(400)
+    assert simulation.status()["oldest"] == 250
+
+
 def test_a_fork_goes_its_own_way_and_outlives_its_parent(played):
     simulation, sent = played
     fork = simulation.fork(f"{simulation.name}-fork", 4)

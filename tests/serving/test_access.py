@@ -34,6 +34,7 @@ ROUTES = {
     ("POST", SIM + "/cancel"): ("write", None),
     ("POST", SIM + "/fork"): ("write", lambda: {"name": "stolen"}),
     ("PUT", SIM + "/pieces/{index}"): ("write", lambda: b""),
+    ("PUT", SIM + "/retention"): ("write", lambda: {"retention": 100}),
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),

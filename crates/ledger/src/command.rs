@@ -10,7 +10,7 @@ use stratus_planner::{NodeId, Plan};
 use super::{
     Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
 };
-use crate::{Applied, Error, Iteration, Reader, SimId};
+use crate::{Applied, Error, Index, Iteration, Reader, SimId};
 
 /// A change that a node proposes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,6 +46,12 @@ pub enum Command {
         until: Iteration,
     },
     Cancel(SimId),
+    /// Changes a retention, unless it has been changed since the entry `saw`.
+    SetRetention {
+        sim: SimId,
+        retention: u64,
+        saw: Index,
+    },
     Pin {
         sim: SimId,
         iteration: Option<Iteration>,
@@ -98,6 +104,9 @@ impl Ledger {
             Command::Record(manifest) => return self.record(manifest),
             Command::Run { sim, until } => self.run_until(sim, until)?,
             Command::Cancel(sim) => self.cancel(sim)?,
+            Command::SetRetention { sim, retention, saw } => {
+                return self.set_retention(sim, retention, saw);
+            }
             Command::Pin { sim, iteration, reader } => return self.pin(sim, iteration, reader),
             Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,

@@ -41,7 +41,7 @@ pub use members::{MAX_DEPARTED, Members};
 pub use news::News;
 pub use outcome::{Applied, Error, Outcome};
 pub use parcel::{Ack, Manifest, Parcel, Portion};
-pub use retention::ANCHOR_INTERVAL;
+pub use retention::{ANCHOR_INTERVAL, FOR_EVER};
 pub use run::{Placement, Run};
 pub use simulation::{Definition, Fork, Halt, Simulation, Summary};
 pub use token::{Role, Token};

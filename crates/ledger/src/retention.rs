@@ -5,12 +5,16 @@
 //! commit since the oldest anchor is recomputed when it is wanted. Older ones have expired.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
-use crate::{Applied, Error, Iteration, ParcelId, Reader, SimId, StateId};
+use crate::{Applied, Error, Index, Iteration, ParcelId, Reader, SimId, StateId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
 pub const ANCHOR_INTERVAL: Iteration = 50;
+
+/// The retention of a simulation whose commits never expire.
+pub const FOR_EVER: u64 = u64::MAX;
 
 /// The digests of this many expired commits stay in a simulation's history.
 const EXPIRED_HISTORY: Iteration = 10_000;
@@ -179,6 +183,20 @@ impl Ledger {
         self.simulations.remove(&sim);
         self.runs.retain(|_, run| run.sim != sim);
         self.drop_unused_parcels();
+    }
+
+    /// A delayed repeat of an earlier change must not undo a later one: commits would expire that
+    /// the owner wants to keep. So a change applies only to the retention that its sender `saw`.
+    pub(crate) fn set_retention(&mut self, id: SimId, retention: u64, saw: Index) -> Outcome {
+        let (index, sim) = (self.index, self.simulation_mut(id)?);
+        if saw >= sim.retention_changed {
+            Arc::make_mut(&mut sim.definition).retention = retention;
+            sim.retention_changed = index;
+        }
+        match sim.definition.retention == retention {
+            true => Ok(Applied::Done),
+            false => Err(Error::Conflict("the retention was changed meanwhile; try again".into())),
+        }
     }
 
     /// Draws the consequences of an entry.

@@ -9,7 +9,7 @@ use stratus_kernel::Model;
 use stratus_planner::{Capacity, Plan, Problem};
 
 use super::{Ack, Checkpoint, Lease, Ledger, Outcome, Portion, Witness};
-use crate::{Applied, Error, Iteration, SimId, StateId};
+use crate::{Applied, Error, Index, Iteration, SimId, StateId};
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,7 +18,8 @@ pub struct Definition {
     pub grid: Grid,
     /// Its model.
     pub model: Model,
-    /// At least this many iterations before the newest stay readable.
+    /// At least this many iterations before the newest stay readable; [`FOR_EVER`](crate::FOR_EVER)
+    /// keeps them all. Its owner can change it.
     pub retention: u64,
     /// A simulation of higher priority computes first.
     pub priority: i32,
@@ -99,6 +100,8 @@ pub struct Simulation {
     pub cohorts: BTreeMap<Iteration, Vec<Portion>>,
     /// The sequence that the next batch gets.
     pub next_sequence: u64,
+    /// The entry that last changed its retention.
+    pub(crate) retention_changed: Index,
     /// While loading: what each piece must hash to. It is logged before the piece is stored, so
     /// that two clients cannot store different cells under one name.
     pub declared: BTreeMap<usize, Digest>,
@@ -168,6 +171,7 @@ impl Simulation {
             forking: BTreeSet::new(),
             cohorts: BTreeMap::new(),
             next_sequence: 0,
+            retention_changed: Index::default(),
             declared: BTreeMap::new(),
         }
     }
@@ -201,7 +205,11 @@ impl Simulation {
             () if old.owner != definition.owner => Err(taken(name, "owner")),
             () if old.grid != definition.grid => Err(taken(name, "grid")),
             () if old.model != definition.model => Err(taken(name, "model")),
-            () if old != definition => Err(taken(name, "retention, priority or description")),
+            () if old.retention != definition.retention => Err(Error::Conflict(format!(
+                "a simulation named {name:?} exists with another retention; leave the retention \
+                 out to resume it, and then change it with `set_retention`"
+            ))),
+            () if old != definition => Err(taken(name, "priority or description")),
             () => Ok(Applied::Simulation(self.id)),
         }
     }

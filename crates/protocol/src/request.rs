@@ -26,6 +26,8 @@ pub enum Request {
     Run { sim: SimId, until: Iteration },
     /// Start no more iterations.
     Cancel { sim: SimId },
+    /// Change how many iterations before the newest stay readable.
+    SetRetention { sim: SimId, retention: u64 },
     /// Wait, for as long as it takes, until this iteration is committed: [`Response::Iteration`]
     /// with the newest commit that this node knows.
     Wait { sim: SimId, iteration: Iteration },

@@ -46,6 +46,22 @@ def tag(cluster: Cluster, name: str, label: str, iteration: int | None, remove: 
 
 @click.command()
 @click.argument("name")
+@click.argument("iterations", type=click.IntRange(min=0), required=False)
+@click.option("--for-ever", is_flag=True, help="Let no commit expire.")
+@login.connected()
+def retention(cluster: Cluster, name: str, iterations: int | None, for_ever: bool) -> None:
+    """Show or change how many iterations behind the newest stay readable."""
+    if for_ever and iterations is not None:
+        raise click.UsageError("Give a number of iterations or --for-ever, not both.")
+    simulation = cluster.open(name)
+    if for_ever or iterations is not None:
+        simulation.set_retention(iterations)
+    kept = simulation.retention
+    click.echo(f"{name} keeps {'every commit' if kept is None else f'{kept} iterations'}.")
+
+
+@click.command()
+@click.argument("name")
 @click.argument("new_name")
 @_iteration
 @click.option("--without", metavar="BATCH", multiple=True, help="A batch id to leave behind.")
@@ -104,4 +120,4 @@ def delete(cluster: Cluster, name: str, yes: bool) -> None:
     click.echo(f"{name} is deleted.")
 
 
-COMMANDS = (list_, history, tag, fork, export, cancel, delete)
+COMMANDS = (list_, history, tag, retention, fork, export, cancel, delete)

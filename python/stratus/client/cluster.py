@@ -6,6 +6,7 @@ import os
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
@@ -113,7 +114,7 @@ class Cluster:
         grid: "Grid | None" = None,
         shape: Sequence[int] | None = None,
         periodic: bool | Sequence[bool] | None = None,
-        retention: int | None = None,
+        retention: int | EllipsisType | None = ...,
         priority: int | None = None,
         readers: Sequence[str] | None = None,
         attributes: Mapping[str, Any] | None = None,
@@ -135,7 +136,8 @@ class Cluster:
                 agree, though an axis may run the other way.
             shape: The grid's shape, if neither `grid` nor `initial` gives it.
             periodic: Which axes wrap round, if `grid` does not say.
-            retention: How many iterations behind the newest stay readable.
+            retention: How many iterations behind the newest stay readable, or `None` to keep
+                every commit for ever. The default is 100, or what the simulation already has.
             priority: Higher goes first. Only an administrator may go above 0.
             readers: Other users who may read it; "*" is everyone.
             attributes: Global attributes for its Datasets.
@@ -162,9 +164,11 @@ class Cluster:
             source = Initial(initial, checked(model), grid, shape, existing)
         shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
-        options = {"retention": retention, "priority": priority, "readers": readers}
+        options = {"priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
+        if retention is not ...:
+            definition["retention"] = retention
         definition = fingerprinted(definition, existing, None if part else source)
         description = self._transport.json("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description)

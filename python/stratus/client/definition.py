@@ -25,7 +25,7 @@ def define(
     notes: dict[str, Any],
 ) -> dict[str, Any]:
     """The request that creates or resumes. What is `None` keeps its existing or default value."""
-    kept = ["shape", "periodic", "owner", "metadata", *options]
+    kept = ["shape", "periodic", "owner", "retention", "metadata", *options]
     definition = {key: existing[key] for key in kept} if existing else {}
     if periodic is None and grid is not None:
         periodic = grid.periodic

@@ -200,6 +200,19 @@ class Simulation:
         with contextlib.suppress(errors.NotFoundError):
             self._transport.json("DELETE", f"{self._path}/tags/{segment(name)}")
 
+    @property
+    def retention(self) -> int | None:
+        """How many iterations behind the newest stay readable; `None` is for ever."""
+        return self.status()["retention"]
+
+    def set_retention(self, iterations: int | None) -> None:
+        """Changes the retention. Commits that have already expired do not come back.
+
+        With `None` nothing expires, and new work is refused once the disks are full.
+        """
+        request = {"retention": None if iterations is None else _whole(iterations)}
+        self._transport.json("PUT", f"{self._path}/retention", request)
+
     def fork(
         self,
         name: str,

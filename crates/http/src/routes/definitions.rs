@@ -8,6 +8,7 @@ use stratus_kernel::Model;
 use stratus_protocol::ledger::{Definition, Fork};
 use stratus_protocol::{Iteration, Request, Response};
 
+use super::retention::Retention;
 use super::{Answer, commits, simulations};
 use crate::Shared;
 use crate::access::Caller;
@@ -17,7 +18,6 @@ use crate::extract::{Given, Path, check_name};
 use crate::metadata::Metadata;
 use crate::subject::{Notes, Readable, Subject, on_three_axes};
 
-const DEFAULT_RETENTION: u64 = 100;
 /// Every node keeps every definition in memory.
 const MOST_NOTES_BYTES: usize = 1 << 20;
 
@@ -27,7 +27,8 @@ pub(super) struct Creation {
     shape: Vec<u32>,
     model: Model,
     periodic: Option<Vec<bool>>,
-    retention: Option<u64>,
+    #[serde(default)]
+    retention: Retention,
     priority: Option<i32>,
     owner: Option<String>,
     readers: Option<Vec<String>>,
@@ -134,7 +135,7 @@ impl Creation {
             let message = "the metadata is over 1 MiB; describe coordinates by a projection";
             return Err(Kind::TooLarge.says(message));
         }
-        let retention = self.retention.unwrap_or(DEFAULT_RETENTION);
+        let retention = self.retention.iterations();
         let priority = self.priority.unwrap_or(0);
         Ok(Definition { grid, model: self.model, retention, priority, owner, attributes })
     }

@@ -12,6 +12,7 @@ use stratus_protocol::ledger::{Ack, Halt, Simulation, Summary};
 use stratus_protocol::{Iteration, Request, SimId};
 use tokio::time::sleep;
 
+use super::retention::Retention;
 use super::{Answer, done};
 use crate::Shared;
 use crate::access::Caller;
@@ -112,7 +113,7 @@ pub(super) fn outline(sim: &Subject, standing: &Standing) -> Value {
     let mut outline = json!(standing);
     let fixed = json!({
         "id": id, "name": name, "owner": definition.owner, "readers": notes.readers,
-        "priority": definition.priority, "retention": definition.retention,
+        "priority": definition.priority, "retention": Retention::of(definition.retention),
         "shape": sim.seen(grid.shape()), "periodic": sim.seen(grid.periodic()),
         "model": {
             "state": model.state, "observation": model.observation,

@@ -46,6 +46,10 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
         Request::Sync => Command::Sync,
         Request::Run { sim, until } => Command::Run { sim, until },
         Request::Cancel { sim } => Command::Cancel(sim),
+        Request::SetRetention { sim, retention } => {
+            log(cx, Command::Sync).await?;
+            Command::SetRetention { sim, retention, saw: cx.ledger().index }
+        }
         Request::Pin { sim, iteration, reader } => Command::Pin { sim, iteration, reader },
         Request::Release { sim, readers } => Command::Release(sim, readers),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
