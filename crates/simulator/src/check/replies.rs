@@ -72,6 +72,13 @@ impl World {
             Err(Error::Conflict(_)) if matches!(request, Request::Read { if_stored: true, .. }) => {
                 return;
             }
+            // A tag keeps a commit, but not the batches that follow it.
+            Err(Error::Expired(_))
+                if matches!(request, Request::Fork(fork) if fork.later_batches)
+                    && now.is_some_and(|sim| iteration < Some(sim.oldest())) =>
+            {
+                return;
+            }
             Err(error) => {
                 let is_due = self.is_due(error, now, iteration, then)
                     || matches!(error, Error::NotFound(_)) && self.made_a_deleted_fork(request);
