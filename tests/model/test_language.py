@@ -308,7 +308,7 @@ def many_functions(x):
         math.sqrt(x), math.hypot(x, 2), math.atan2(x, -2), math.pow(x, 2.5), x**x, 2**x, 10**x,
         math.erf(x), math.erfc(x), math.gamma(x), math.lgamma(x), math.degrees(x), x**3, x**-2,
         math.ldexp(x, int(9 * x)), math.copysign(2, -x), (7 * x) % -2, (7 * x) // 2,
-        float(math.floor(7 * x)), float(math.ceil(7 * x)), float(round(7 * x)), round(x, 2),
+        float(math.floor(7 * x)), float(math.ceil(7 * x)), float(round(7 * x)), np.round(x, 2),
         float(math.trunc(7 * x)), np.exp(x), np.cbrt(x), np.maximum(x, 0.5), abs(complex(x, 1)),
         float(math.gcd(int(100 * x), 12)), float(int(100 * x) ** int(5 * x)), x ** int(9 * x),
     )  # fmt: skip

@@ -55,6 +55,9 @@ class _Pickler(pickle.Pickler):
             return importlib.import_module, (value.__name__,)
         if isinstance(value, type) and issubclass(value, tuple) and hasattr(value, "_fields"):
             return namedtuple, (value.__name__, value._fields)
+        if isinstance(value, enum.EnumType) and value is not enum.Enum:
+            members: Any = value
+            return enum.Enum, (value.__name__, {member.name: member.value for member in members})
         return NotImplemented
 
 
@@ -83,9 +86,14 @@ class _Freezer:
 
     def freeze(self, value: Any, label: str, names: set[str]) -> Any:
         """`names` are those that the function which refers to `value` mentions."""
-        value = getattr(value, "py_func", value)
+        value = plain_function(value)
         if isinstance(value, enum.Enum):
-            value = value.value
+            return value.value if isinstance(value, int | float | str) else value
+        if isinstance(value, np.ma.MaskedArray | np.matrix):
+            raise ModelError(
+                f"The model uses `{label}`, a {type(value).__name__}, which would be compiled in "
+                "as a plain array. Convert it yourself, as with `.filled(0)` or `np.asarray`."
+            )
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
             return value
         if isinstance(value, np.ndarray) and not _is_plain(value):
@@ -137,10 +145,27 @@ class _Freezer:
             frozen = self.namespaces[place] = Namespace(label, {})
             self.kept_alive.append(value)
             for name in sorted(names.union(_fields(value))):
-                if not name.startswith("__") and hasattr(value, name):
+                # An attribute can lead to a new object without end, as `x.x.x` does in xarray.
+                repeats = name in label.split(".")[1:]
+                if not (name.startswith("__") or repeats) and hasattr(value, name):
                     member = getattr(value, name)
                     frozen.attributes[name] = self.freeze(member, f"{label}.{name}", names)
         return self.namespaces[place]
+
+
+def plain_function(value: Any) -> Any:
+    """The function inside a `numba.njit`. Any other value is returned as it is."""
+    if not hasattr(value, "py_func"):
+        return value
+    declared = [] if value._can_compile else value.nopython_signatures
+    if any(str(kind) != "float64" for it in declared for kind in (it.return_type, *it.args)):
+        raise _refusal(value.py_func.__code__, "it cannot keep a Numba signature. Remove it.")
+    return value.py_func
+
+
+def _refusal(code: CodeType, complaint: str, line: int | None = None) -> ModelError:
+    site = Site(code.co_filename, line or code.co_firstlineno, code.co_name)
+    return ModelError(f"The model does not compile: {complaint}\n{site}")
 
 
 def _fields(value: Any) -> list[str]:
@@ -153,6 +178,9 @@ def _fields(value: Any) -> list[str]:
 def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
     """Refuses what Numba would accept wrongly, or would refuse without saying where."""
     code, defined = function.__code__, function.__globals__.keys() | vars(builtins).keys()
+    for inner in _codes(code):
+        if inner.co_kwonlyargcount:
+            raise _refusal(inner, "it cannot have keyword-only parameters. Remove the `*`.")
     for step in steps:
         if step.opname == "PUSH_EXC_INFO":
             complaint = "it cannot use `try` or `with`."
@@ -160,15 +188,17 @@ def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
             complaint = "it cannot use generators. Use a loop, or a list in [brackets]."
         elif step.opname == "IMPORT_NAME":
             complaint = "it cannot import. Do that outside the function."
-        elif step.opname == "STORE_GLOBAL":
+        elif step.opname in ("DELETE_FAST", "DELETE_DEREF"):
+            complaint = "it cannot `del` a variable."
+        elif step.opname == "STORE_GLOBAL" or (
+            step.opname == "STORE_DEREF" and step.argval in code.co_freevars
+        ):
             complaint = "it cannot change a global. Only the state lasts between calls."
         elif step.opname == "LOAD_GLOBAL" and step.argval not in defined:
             complaint = f"name {step.argval!r} is not defined."
         else:
             continue
-        line = (step.positions and step.positions.lineno) or code.co_firstlineno
-        site = Site(code.co_filename, line, code.co_name)
-        raise ModelError(f"The model does not compile: {complaint}\n{site}")
+        raise _refusal(code, complaint, step.positions and step.positions.lineno)
 
 
 def _is_plain(array: np.ndarray) -> bool:

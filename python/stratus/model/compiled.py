@@ -108,6 +108,7 @@ def run_compiler(request: bytes) -> bytes:
     """The compiler's JSON answer to a captured model."""
     environment = {k: v for k, v in os.environ.items() if not k.startswith("NUMBA_")}
     environment |= {
+        "NUMBA_BOUNDSCHECK": "1",
         "NUMBA_CPU_NAME": "generic",
         "NUMBA_COLOR_SCHEME": "no_color",
         "OPENBLAS_NUM_THREADS": "1",

@@ -12,6 +12,7 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES
+from stratus.model.capture import plain_function
 from stratus.model.compiled import CompiledModel, compile_model
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.layout import Layout, Margin
@@ -198,7 +199,7 @@ def _margin(what: str, reach: Reach, ndim: int) -> Margin:
 
 
 def _function(function: Any, form: str, counts: tuple[int, ...]) -> Callable[..., Any]:
-    function = getattr(function, "py_func", function)
+    function = plain_function(function)
     if not inspect.isfunction(function) or function.__code__.co_argcount not in counts:
         raise ModelError(f"{function!r} must be a function of the form {form}.")
     return function

@@ -65,14 +65,20 @@ class _State:
 
     def interpolate(self, *place: Any) -> SimpleNamespace:
         near = self._near
-        position = getattr(place[0], "_position", None) or near.clamp(near.require(place, "read"))
+        position = getattr(place[0], "_position", None)
+        edges: list[Any] = near.edges
+        if position is None:
+            position = near.clamp(near.require(place, "read"))
+            # A cell beyond the reach is not read, even with a weight of zero.
+            sides = zip(near.edges, near.centre, near.reach, strict=True)
+            edges = [(max(first, c - r), last, c + r) for (first, last), c, r in sides]
 
         def along(outer: Index) -> dict[str, float]:
             if len(outer) == len(position):
                 return {name: float(value) for name, value in self._fields(outer).items()}
-            p, (first, last) = position[len(outer)], near.edges[len(outer)]
+            p, (first, last, *farthest) = position[len(outer)], edges[len(outer)]
             low = int(max(min(math.floor(p), last - 1), first))
-            a, b = along((*outer, low)), along((*outer, int(min(low + 1, last))))
+            a, b = along((*outer, low)), along((*outer, int(min(low + 1, last, *farthest))))
             return {name: a[name] + (p - low) * (b[name] - a[name]) for name in a}
 
         return SimpleNamespace(**along(()))

@@ -5,6 +5,7 @@ import json
 import pickle
 import re
 import sys
+import traceback
 from typing import Any
 
 from llvmlite import ir
@@ -12,12 +13,10 @@ from numba import types
 from numba.core import compiler_lock, errors, typed_passes
 from numba.extending import typeof_impl
 
-from stratus.model.compiler import backend, entries, harness
-from stratus.model.compiler.loops import MAY_CLIP
+from stratus.model.compiler import backend, entries, frontend, harness
 from stratus.model.compiler.lowering import ModelLower
 from stratus.model.compiler.unit import Unit
-from stratus.model.compiler.values import I64
-from stratus.model.compiler.views import KEYWORDS, Mistake, Views
+from stratus.model.compiler.views import KEYWORDS, Mistake, Views, compile_for
 from stratus.model.layout import Layout
 from stratus.model.site import Site
 from stratus.model.surroundings import nearby
@@ -31,7 +30,7 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
     trigger, aggregate, parameters = (
         thawer.thaw(roots[name]) for name in ("trigger", "aggregate", "parameters")
     )
-    unit = ModelLower.unit = Unit(layout, parameters, thawer.files)
+    unit = ModelLower.unit = Unit(layout, parameters)
     views = ModelLower.views = Views(unit)
     views.register()
     typeof_impl.register(_NearbyFunction)(lambda *_: views.nearby)
@@ -43,10 +42,6 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
     module = ir.Module("entries")
     entries.add_trigger(unit, module, compiled_trigger)
     entries.add_aggregate(unit, module, compiled_aggregate)
-    # A skipped turn of a loop would renumber ordered transitions, or leave an array unchanged.
-    may_clip = not layout.ordered and "NRT_MemInfo_" not in trigger_text
-    flag = ir.GlobalVariable(module, I64, MAY_CLIP)
-    flag.initializer, flag.global_constant = I64(int(may_clip)), True
 
     parts = [str(module), trigger_text, compiled_aggregate.library.get_llvm_str()]
     return {
@@ -58,9 +53,7 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
 
 
 def _compile(dispatcher: Any, *kinds: Any) -> Any:
-    kinds = kinds[: dispatcher.py_func.__code__.co_argcount]
-    dispatcher.compile(kinds)
-    compiled = dispatcher.overloads[kinds]
+    compiled = compile_for(dispatcher, *kinds[: dispatcher.py_func.__code__.co_argcount])
     if compiled.signature.return_type != types.none:
         advice = "returns a value, which nothing would use. Emit it, or assign it to the cell."
         raise Mistake(f"`{dispatcher.__name__}` {advice}")
@@ -89,15 +82,30 @@ def explain(error: Exception, files: set[str]) -> dict[str, Any]:
     return {"error": gist or type(error).__name__, "site": None}
 
 
+def locate(error: Exception, files: set[str]) -> Site | None:
+    """The user's line that Numba was working on when it failed, with an error that names none."""
+    for frame, _ in reversed(list(traceback.walk_tb(error.__traceback__))):
+        at: Any = getattr(frame.f_locals.get("self"), "__dict__", {}).get("loc")
+        if getattr(at, "filename", None) in files:
+            return Site(at.filename, at.line)
+    return None
+
+
 def main() -> None:
     layout, roots = pickle.load(sys.stdin.buffer)
     harness.detach_from_this_machine()
+    frontend.install()
     thawer = harness.Thawer({id(nearby): _NearbyFunction()})
     try:
         with compiler_lock.global_compiler_lock:
             answer = compile_captured(layout, thawer, roots)
     except (errors.NumbaError, errors.UnsupportedBytecodeError, NotImplementedError) as error:
         answer = explain(error, thawer.files)
+        answer["site"] = answer["site"] or locate(error, thawer.files)
+    except Exception as error:
+        if not (site := locate(error, thawer.files)):
+            raise
+        answer = {"error": f"this line is not supported ({error!r:.300}).", "site": site}
     json.dump(answer, sys.stdout)
 
 

@@ -36,7 +36,7 @@ def to_webassembly(parts: list[str]) -> bytes:
     module = _optimise(module, machine)
     needed = [s.name for s in [*module.functions, *module.global_variables] if s.is_declaration]
     _require_offered([name for name in needed if not name.startswith("llvm.")])
-    code = _without_custom_sections(machine.emit_object(module)) + _version_section()
+    code = _without_custom_sections(_emit(module, machine)) + _version_section()
     if len(code) > MOST_MODULE_BYTES:
         raise Mistake("its code and tables take over 8 MiB. Keep large arrays in the state.")
     return code
@@ -75,13 +75,17 @@ def _optimise(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> llvm.Modul
     return module
 
 
+def _emit(module: llvm.ModuleRef, machine: llvm.TargetMachine) -> bytes:
+    """Only the code generator knows whether it needs `__multi3`, and it changes its input."""
+    code = machine.emit_object(module.clone())
+    if b"__multi3" not in code:
+        return code
+    module.link_in(_parse((HERE / "wide.ll").read_text(), machine))
+    return machine.emit_object(module)
+
+
 def _require_offered(names: list[str]) -> None:
     missing = sorted(set(names) - OFFERED)
-    if any("random" in name or "rnd" in name for name in missing):
-        raise Mistake(
-            "it draws random numbers, which would differ between machines. "
-            "Hash the cell's position and the iteration instead."
-        )
     if missing:
         raise Mistake(
             f"it needs {', '.join(missing[:3])}, which nodes do not offer. A model may use "

@@ -116,7 +116,8 @@ def _transitions(scope: Scope, compiled: Any, items: Value, number: Value) -> An
         shape=[((end - start) // record_bytes).raw],
         strides=[stride],
         itemsize=stride,
-        meminfo=None,
+        # Any address will do: it only tells `guards` that this array is not a constant.
+        meminfo=builder.bitcast(scope.pointer, array.meminfo.type),
     )
     return array._getvalue()
 

@@ -9,10 +9,12 @@ import marshal
 from types import CellType, FunctionType, ModuleType
 from typing import Any
 
-import numba
+import numpy as np
 from numba.core import base, callconv, codegen, registry
 
 from stratus.model.capture import Function, Namespace
+from stratus.model.compiler import library
+from stratus.model.compiler.unit import USERS_MARK
 from stratus.model.compiler.views import Mistake
 
 
@@ -80,6 +82,8 @@ class Thawer:
             return module
         if isinstance(value, tuple):
             return getattr(value, "_make", tuple)([self.thaw(item) for item in value])
+        if isinstance(value, np.ndarray):
+            value.setflags(write=False)
         return value
 
     def _function(self, frozen: Function) -> Any:
@@ -87,11 +91,10 @@ class Thawer:
         self.files.add(code.co_filename)
         # Under any other module name, Numba would spell a recursive call unlike its callee.
         names: dict[str, Any] = {"__builtins__": builtins, "__name__": "<dynamic>"}
+        names |= {USERS_MARK: True, **library.BUILTINS}
         cells = tuple(CellType() for _ in frozen.closure)
         function = FunctionType(code, names, None, self.thaw(frozen.defaults), cells)
-        dispatcher = self.thawed[id(frozen)] = numba.njit(
-            function, boundscheck=True, no_cpython_wrapper=True, no_cfunc_wrapper=True
-        )
+        dispatcher = self.thawed[id(frozen)] = library.compiled(function)
         names.update({name: self.thaw(value) for name, value in frozen.globals.items()})
         for cell, value in zip(cells, frozen.closure, strict=True):
             cell.cell_contents = self.thaw(value)

@@ -1,5 +1,6 @@
 """Numba's lowering, extended to the views and to failures that know their line."""
 
+import functools
 from typing import Any, ClassVar
 
 from llvmlite import ir as llvm
@@ -8,16 +9,15 @@ from numba.core import cgutils, ir, lowering
 
 from stratus.grid import AXES
 from stratus.model.compiler.abi import Fault, Slot
+from stratus.model.compiler.guards import Guards
 from stratus.model.compiler.loops import find_loops
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.turns import RAISES
-from stratus.model.compiler.unit import Unit
+from stratus.model.compiler.unit import Unit, is_users
 from stratus.model.compiler.values import I32, Value, call
-from stratus.model.compiler.views import Method, Mistake, View, Views
+from stratus.model.compiler.views import ONLY_FOR, Method, Mistake, View, Views, compile_for
 from stratus.model.layout import Margin
 from stratus.model.site import Site
-
-ONLY_FOR = "`nearby(obs)` can only be what a `for` loops over, with nothing wrapped round it."
 
 
 class ModelLower(lowering.Lower):
@@ -28,7 +28,8 @@ class ModelLower(lowering.Lower):
 
     def pre_lower(self) -> None:
         super().pre_lower()
-        self.is_users = self.func_ir.loc.filename in self.unit.files
+        self.is_users = is_users(self.func_ir)
+        self.guards = Guards(self, lambda note: self._fail(self._site(note)))
         self.loops = {}
         if self.is_users:
             typemap = self.fndesc.typemap
@@ -47,13 +48,6 @@ class ModelLower(lowering.Lower):
     def lower_inst(self, inst: ir.Inst) -> None:
         if not self.is_users or isinstance(inst, ir.Return):
             return super().lower_inst(inst)
-        if isinstance(inst, ir.Print):
-            advice = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
-            raise Mistake(advice, self.loc)
-        if isinstance(inst, ir.Assign) and isinstance(
-            self.typeof(inst.target.name), types.DictType
-        ):
-            raise Mistake("nodes have no dicts. Use a tuple, a list or an array.", self.loc)
         if isinstance(inst, RAISES):
             self._fail(self._site(_describe_raise(inst)))
             return self.builder.unreachable()
@@ -64,6 +58,8 @@ class ModelLower(lowering.Lower):
         if loop and self.label not in loop.body:
             return loop.enter(self._scope(loop.iterator))
         started, count = self.builder.block, len(self.function.blocks)
+        if isinstance(inst, ir.SetItem | ir.StaticSetItem):
+            self.guards.store(inst)
         try:
             super().lower_inst(inst)
         except NotImplementedError as error:
@@ -78,12 +74,15 @@ class ModelLower(lowering.Lower):
                     self._fail(site)
 
     def lower_expr(self, resty: Any, expr: ir.Expr) -> Any:
+        as_numba = functools.partial(super().lower_expr, resty, expr)
+        if not self.is_users:
+            return as_numba()
         subject = {"call": "func", "getattr": "value", "iternext": "value", "getiter": "value"}
         subject |= {"getitem": "value", "static_getitem": "value"}
         var: Any = getattr(expr, subject[expr.op]) if expr.op in subject else None
         kind: Any = self.typeof(var.name) if var else None
         if not (isinstance(kind, View) or kind == self.views.cells):
-            return super().lower_expr(resty, expr)
+            return self.guards.expression(expr, resty, as_numba)
         if expr.op == "getiter":
             return self.loadvar(var.name)
         if expr.op == "iternext":
@@ -99,6 +98,15 @@ class ModelLower(lowering.Lower):
             cell = scope.read(index, self._reach(kind), self._site())
             result, result_type = self._tuple(self.views.stored, cell), self.views.stored
         return self.context.cast(self.builder, result, result_type, resty)
+
+    def _lower_call_RecursiveCall(self, callee: Any, expr: ir.Expr, signature: Any) -> Any:
+        """A function may call a version of itself for other types, which Numba would not link."""
+        compiled = callee.dispatcher_type.dispatcher.overloads.get(signature.args)
+        if compiled is None:
+            return super()._lower_call_RecursiveCall(callee, expr, signature)
+        args = self.fold_call_args(callee, signature, expr.args, expr.vararg, expr.kws)
+        self.context.add_linking_libs([compiled.library])
+        return self.context.call_internal(self.builder, compiled.fndesc, signature, args)
 
     def _scope(self, var: ir.Var) -> Scope:
         return Scope(self.unit.layout, self.builder, self.loadvar(var.name))
@@ -208,11 +216,12 @@ class ModelLower(lowering.Lower):
         """Each axis's window, at the distance of each index within reach."""
         layout, weights = scope.layout, []
         for axis, window in zip(layout.axes, windows * layout.ndim, strict=False):
-            compiled = self.typeof(window.name).dispatcher.overloads[types.float64,]
+            compiled = compile_for(self.typeof(window.name).dispatcher, types.float64)
             self.context.add_linking_libs([compiled.library])
+            defaults = [self.context.get_constant_null(it) for it in compiled.signature.args[1:]]
             for distance in scope.distances(axis):
                 weight = self.context.call_internal(
-                    self.builder, compiled.fndesc, compiled.signature, [distance.raw]
+                    self.builder, compiled.fndesc, compiled.signature, [distance.raw, *defaults]
                 )
                 kind = compiled.signature.return_type
                 weights.append(scope.value(self.context.cast(self.builder, weight, kind, types.f8)))

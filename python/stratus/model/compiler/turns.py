@@ -3,11 +3,22 @@
 from collections import defaultdict
 from typing import Any
 
+from numba import types
 from numba.core import analysis, ir
 
-from stratus.model.compiler.views import Views
+from stratus.model.compiler.views import Nearby, View, Views
 
 RAISES = (ir.Raise, ir.StaticRaise, ir.DynamicRaise)
+IMMUTABLE = (
+    *(View, Nearby, types.Number, types.Boolean, types.NoneType, types.Omitted, types.RangeType),
+    *(types.Module, types.Dispatcher, types.Function, types.StringLiteral, types.EnumMember),
+)
+
+
+def _is_immutable(kind: types.Type) -> bool:
+    if isinstance(kind, types.BaseTuple):
+        return all(map(_is_immutable, kind))
+    return isinstance(kind, IMMUTABLE) or (isinstance(kind, types.Array) and not kind.mutable)
 
 
 class Turns:
@@ -36,11 +47,15 @@ class Turns:
         )
         return emits if own and self._runs_to_its_end() else []
 
-    def leave_nothing(self) -> bool:
-        """Whether no variable that a turn sets is read by a later turn, or after the loop."""
+    def leave_nothing(self, typemap: Any) -> bool:
+        """Whether a turn can change nothing that a later turn, or the code after the loop, reads:
+        it sets no such variable, and touches no older list, array or iterator."""
         uses = analysis.compute_use_defs(self.blocks)
         live = analysis.compute_live_map(self.graph, self.blocks, uses.usemap, uses.defmap)
-        return not any(uses.defmap[label] & live[self.header] for label in self.body)
+        older = live[self.header]
+        touched = {name for label in self.body for name in uses.usemap[label] & older}
+        sets_older = any(uses.defmap[label] & older for label in self.body)
+        return not sets_older and all(_is_immutable(typemap[name]) for name in touched)
 
     def may_repeat(self, label: int) -> bool:
         """Whether one turn can run a block twice."""

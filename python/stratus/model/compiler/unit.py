@@ -6,6 +6,14 @@ from typing import Any
 from stratus.model.layout import Layout
 from stratus.model.site import Site
 
+#: A global that only the user's own functions have.
+USERS_MARK = "__stratus_model__"
+
+
+def is_users(func_ir: Any) -> bool:
+    """Whether Numba's IR is of the user's code, and not of a library function that it calls."""
+    return USERS_MARK in func_ir.func_id.func.__globals__
+
 
 @dataclass
 class Unit:
@@ -13,8 +21,6 @@ class Unit:
 
     layout: Layout
     parameters: Any
-    #: The files that hold the user's own code.
-    files: set[str]
     #: The module holds only numbers for these, so it does not change when a line moves.
     sites: list[Site] = field(default_factory=list)
     assignments: dict[str, list[Site]] = field(default_factory=dict)

@@ -104,9 +104,12 @@ class Value:
     def floor(self) -> "Value":
         return self._intrinsic("llvm.floor")
 
-    def _intrinsic(self, name: str) -> "Value":
+    def power(self, exponent: "Value") -> "Value":
+        return self._intrinsic("llvm.pow", exponent)
+
+    def _intrinsic(self, name: str, *others: "Value") -> "Value":
         function = self.builder.module.declare_intrinsic(name, [F64])
-        return self.wrap(self.builder.call(function, [self.raw]))
+        return self.wrap(self.builder.call(function, [it.raw for it in (self, *others)]))
 
     def to(self, kind: ir.Type) -> "Value":
         """Converted to another type of number."""

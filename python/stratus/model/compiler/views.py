@@ -18,6 +18,7 @@ from stratus.grid import AXES
 from stratus.model.compiler.unit import Unit
 
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
+ONLY_FOR = "`nearby(obs)` can only be what a `for` loops over, with nothing wrapped round it."
 
 
 class Mistake(TypingError):
@@ -25,6 +26,12 @@ class Mistake(TypingError):
 
     def __init__(self, advice: str, loc: Any = None) -> None:
         super().__init__(f"<<{advice}>>", loc=loc)
+
+
+def compile_for(dispatcher: Any, *kinds: types.Type) -> Any:
+    """Numba's result for a function whose remaining parameters take their defaults."""
+    _, _, kinds, _ = dispatcher.get_call_template(kinds, {})
+    return dispatcher.overloads[tuple(kinds)]
 
 
 def widened(dtype: str) -> types.Type:
@@ -156,10 +163,11 @@ class Views:
         ):
             raise Mistake("emit.spread takes `obs`, then one function or one for each axis.")
         for window in windows:
-            window.dispatcher.compile((types.float64,))
-            result = window.dispatcher.overloads[types.float64,].signature.return_type
+            result = compile_for(window.dispatcher, types.float64).signature.return_type
             if not _is_number(result):
                 raise Mistake(f"a window must always return a number, not {result}.")
+        if self.layout.ordered and self.layout.transition.keys() - kws.keys():
+            raise Mistake("emit.spread needs a value for every field that is `Ordered`.")
         return _check_values("transition", kws, self.layout.transition)
 
     def _statistics(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
