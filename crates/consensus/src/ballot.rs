@@ -27,9 +27,9 @@ pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet
     let asked: BTreeMap<_, _> = count.voters.iter().map(|(&id, &address)| (address, id)).collect();
     let calls = asked.iter().map(|(&to, &id)| (to, Request::Vote(id, request.clone()))).collect();
     let granted = |replies: &Replies| {
-        count.tally(replies, |id, reply| match reply {
-            Reply::Granted(report) => Some(Answer::of(report, me.peers.cluster, id, |_| true)),
-            other => Some(Answer::of(other.report()?, me.peers.cluster, id, |_| false)),
+        count.tally(replies, |id, reply| {
+            let agrees = |_: &_| matches!(reply, Reply::Granted(_));
+            Some(Answer::of(reply.report()?, (me.peers.cluster, id), request.last_log_id, agrees))
         })
     };
     let mut first = me.peers.gather(calls, FLUSH_DEADLINE, |r| settled(&granted(r))).await;

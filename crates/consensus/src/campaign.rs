@@ -96,7 +96,7 @@ fn tally<'a>(voter: &'a Voter, stored: &'a StoredMembership, replies: &Replies) 
         !other.led && !taken && other.last <= last
     };
     Count::new(&voter.me, stored.membership())
-        .tally(replies, |id, reply| Some(Answer::of(reply.report()?, cluster, id, willing)))
+        .tally(replies, |id, reply| Some(Answer::of(reply.report()?, (cluster, id), last, willing)))
 }
 
 fn is_sole(tally: &Tally) -> bool {
@@ -160,7 +160,7 @@ async fn reseat_partner(
 
 /// What an operator should know, if the voters cannot help themselves.
 fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
-    use Answer::{Against, Lost, Proven, Unproven};
+    use Answer::{Against, Lost, Proven, Replaced, Unproven};
     if outdated && is_sole(tally) {
         return Some(Status::Refusing(
             "this disk is from when its node was the only voter, and others hold a newer log. \
@@ -168,7 +168,7 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
                 .into(),
         ));
     }
-    if outdated && tally.has_quorum() {
+    if outdated && (tally.has_quorum() || tally.answers.values().any(|it| *it == Replaced)) {
         return Some(Status::Waiting(
             "another node knows of a newer log than this one. Start every node that has voted"
                 .into(),
@@ -181,8 +181,11 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
     };
     tally.membership.get_joint_config().iter().find_map(|voters| {
         let (all, lost) = (voters.len(), tally.count(voters, &[Lost]));
-        let heard = tally.count(voters, &[Proven, Unproven, Lost, Against]);
-        let needed = if tally.count(voters, &[Unproven, Lost]) > 0 { wide } else { majority }(all);
+        let heard = tally.count(voters, &[Proven, Unproven, Lost, Replaced, Against]);
+        let needed = match tally.count(voters, &[Unproven, Lost]) {
+            0 => majority(all),
+            _ => all.min(wide(all) + lost),
+        };
         if all - lost < majority(all) && (all, lost) != (2, 1) {
             Some(Status::Refusing(format!(
                 "{lost} of {all} voters have lost their disks ({}), so committed entries may be \
@@ -192,8 +195,9 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
             )))
         } else if heard < needed && !tally.has_quorum() {
             Some(Status::Waiting(format!(
-                "{heard} of {all} voters answer and {needed} must. Start the nodes at {}; one \
-                 whose disk is gone may start with an empty one",
+                "{heard} of {all} voters answer and {needed} must, because the others may hold \
+                 the only copies of the newest commits. Start the nodes at {}. Only if one's disk \
+                 is gone for good, start a node with an empty folder at its address",
                 list(voters, None),
             )))
         } else {

@@ -1,13 +1,14 @@
-//! Whose word is enough, when one disk may have forgotten what it promised.
+//! Which answers make a quorum, when one disk may be an old copy and others may be empty.
 //!
 //! Raft is safe because any two majorities share a voter. If that voter is unproven, it may be
-//! the one that forgot. So a quorum that leans on unproven voters must be *wide*: it must share
-//! two voters with every majority.
+//! the one that forgot. So a quorum that counts unproven voters must be *wide*: it must share
+//! two voters with every majority. The only other choice is a majority beside which every
+//! remaining disk is known to be lost, because then waiting can bring nothing more.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::message::{Position, Report};
-use crate::types::{ClusterId, Membership, VoterId};
+use crate::types::{ClusterId, LogId, Membership, Vote, VoterId};
 
 /// What one voter said to a candidate or a leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,9 +17,12 @@ pub(crate) enum Answer {
     Proven,
     /// Yes, from one that may not.
     Unproven,
-    /// Another disk, or none, answers at its address. Being the bad disk that a wide quorum
-    /// allows for, it adds to the width, but never to a majority.
+    /// Another disk, or none, answers at its address. It adds neither to a majority nor to the
+    /// width: beside an old disk and a silent voter, it may be all that a majority shares.
     Lost,
+    /// A leader with a newer log has retired it, or given its node a new id. Its disk is sound,
+    /// so whoever asked is out of date, and must not count it as lost.
+    Replaced,
     Against,
 }
 
@@ -27,17 +31,35 @@ impl Answer {
         if proven { Self::Proven } else { Self::Unproven }
     }
 
-    /// Judges what came from the address where voter `id` should be.
+    /// Judges what came from the address where voter `id` should be, for a candidate or a leader
+    /// whose log ends at `last`.
     pub fn of(
         report: &Report,
-        cluster: ClusterId,
-        id: VoterId,
+        (cluster, id): (ClusterId, VoterId),
+        last: Option<LogId>,
         agrees: impl FnOnce(&Position) -> bool,
     ) -> Self {
         match report.position_of(cluster, id) {
+            None if report.newest_in(cluster) > last => Self::Replaced,
             None => Self::Lost,
             Some(position) if agrees(position) => Self::yes(position.proven),
             Some(_) => Self::Against,
+        }
+    }
+
+    /// Whether a voter still follows `leader`, as its reply to the leader's check shows.
+    pub fn to_leader(
+        report: &Report,
+        voter: (ClusterId, VoterId),
+        last: Option<LogId>,
+        leader: Vote,
+    ) -> Self {
+        let follows = |other: &Position| other.vote.leader_id.term <= leader.leader_id.term;
+        let admitted_by = report.position.as_ref().and_then(|other| other.admitted_by);
+        match Self::of(report, voter, last, follows) {
+            // Its log may lag, but one that this leader admitted has no promise left to recall.
+            Self::Unproven if admitted_by == Some(leader) => Self::Proven,
+            answer => answer,
         }
     }
 }
@@ -77,9 +99,10 @@ impl Tally<'_> {
         use Answer::{Lost, Proven, Unproven};
         self.in_each_set(|voters| {
             let (majority, wide) = (majority(voters.len()), wide(voters.len()));
+            let yes = self.count(voters, &[Proven, Unproven]);
             self.count(voters, &[Proven]) >= majority
-                || (self.count(voters, &[Proven, Unproven]) >= majority
-                    && self.count(voters, &[Proven, Unproven, Lost]) >= wide)
+                || yes >= wide
+                || (yes >= majority && yes + self.count(voters, &[Lost]) == voters.len())
         })
     }
 
@@ -93,7 +116,7 @@ impl Tally<'_> {
 
 #[cfg(test)]
 mod tests {
-    use super::Answer::{Against, Lost, Proven, Unproven};
+    use super::Answer::{Against, Lost, Proven, Replaced, Unproven};
     use super::*;
 
     fn has_quorum(answers: &[Answer]) -> bool {
@@ -119,9 +142,11 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_disk_widens_a_quorum_but_makes_no_majority() {
+    fn a_bare_majority_is_enough_only_if_every_other_disk_is_lost() {
         assert!(has_quorum(&[Unproven, Unproven, Lost]));
         assert!(has_quorum(&[Unproven, Unproven, Unproven, Lost, Lost]));
+        assert!(!has_quorum(&[Unproven, Proven, Proven, Lost, Against]));
+        assert!(!has_quorum(&[Proven, Unproven, Replaced]));
         assert!(!has_quorum(&[Proven, Lost, Lost]));
         assert!(!has_quorum(&[Proven, Lost]));
     }

@@ -98,6 +98,7 @@ impl<'a> Roll<'a> {
     }
 
     fn has_quorum_since(&self, since: Moment, membership: &Membership) -> bool {
+        let last = self.me.log.last();
         let answer = |id: VoterId, at: SocketAddr| {
             if at == self.me.peers.address {
                 let leads = self.me.log.vote() == self.vote;
@@ -105,14 +106,8 @@ impl<'a> Roll<'a> {
                     .then(|| if self.is_lost(id, at) { Answer::Lost } else { Answer::Proven });
             }
             self.asked_of(id, at).filter(|asked| *asked > since)?;
-            Some(match self.position(id, at) {
-                None => Answer::Lost,
-                Some(other) if other.vote.leader_id.term > self.vote.leader_id.term => {
-                    Answer::Against
-                }
-                // Its log may lag, but one that this leader admitted has no promise left to recall.
-                Some(other) => Answer::yes(other.proven || other.admitted_by == Some(self.vote)),
-            })
+            let report = &self.heard.get(&at)?.report;
+            Some(Answer::to_leader(report, (self.me.peers.cluster, id), last, self.vote))
         };
         let members = self.me.peers.locate_all(membership).into_iter();
         let answers = members.filter_map(|(id, at)| Some((id, answer(id, at)?))).collect();

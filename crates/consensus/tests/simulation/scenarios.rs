@@ -258,3 +258,42 @@ fn voters_that_swap_addresses_find_each_other_from_seeds() {
         world.heal();
     }
 }
+
+#[test]
+fn five_voters_wait_for_the_last_when_one_disk_is_empty_and_another_may_be_old() {
+    let [old, empty, slow] = [0, 1, 2];
+    let mut world = World::new(0, 5);
+    let before = commit_only_on(&mut world, &[old, empty, slow]);
+    world.swap_disk(old, before[old].clone());
+    world.swap_disk(empty, None);
+    (0..NODES).filter(|&node| node != slow).for_each(|node| world.start(node));
+    assert_stalls(&mut world);
+    assert!(matches!(world.status(3), Some(Status::Waiting(why)) if why.contains("10.0.0.2:1")));
+    world.heal();
+}
+
+/// Pauses node 0 of three voters, and replaces it and node 2. Then node 1's disk goes back, and
+/// node 0 wakes to find only that disk and node 2, which has been retired.
+fn wake_beside_an_old_disk_and_a_retired_voter(world: &mut World, old: Option<Vec<u8>>) {
+    world.wanted = vec![1, 3, 4];
+    world.settle();
+    world.until("retirement", |world| world.status(2) == Some(Status::Idle));
+    world.swap_disk(1, old);
+    world.network.heal();
+    world.isolate(&[0, 1, 2]);
+    world.kill(3);
+    world.start(1);
+    world.nodes[0].paused_until_ms = 0;
+    assert_stalls(world);
+    world.heal();
+}
+
+#[test]
+fn a_retired_voter_does_not_help_a_deposed_leader_to_admit_an_old_disk() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(1);
+    world.nodes[0].paused_until_ms = u64::MAX;
+    world.isolate(&[0]);
+    world.until("a successor", |world| world.leader() != Some(0));
+    wake_beside_an_old_disk_and_a_retired_voter(&mut world, old);
+}
