@@ -209,12 +209,16 @@ impl World {
         }
     }
 
-    /// The wanted voters come into force a little after all of them can be reached.
+    /// The wanted voters come into force a little after the new ones, and a majority of them all,
+    /// can be reached.
     fn reconfigure(&mut self, leader: ProcessId) {
         let wanted = self.consensus.wanted.clone();
-        let reachable = wanted.iter().all(|&voter| self.linked(leader.host, voter));
-        if !wanted.is_empty() && reachable && self.one_in(3) {
-            wanted.iter().for_each(|&voter| self.consensus.seat(voter));
+        let (reached, silent): (Vec<_>, Vec<_>) =
+            wanted.iter().partition(|&&voter| self.linked(leader.host, voter));
+        let can_change =
+            reached.len() > silent.len() && silent.iter().all(|&it| self.consensus.counts(it));
+        if can_change && self.one_in(3) {
+            reached.into_iter().for_each(|voter| self.consensus.seat(voter));
             if !wanted.contains(&leader.host) {
                 return self.hand_over(leader);
             }

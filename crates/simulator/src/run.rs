@@ -96,6 +96,7 @@ impl World {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
+        self.remove_destroyed_machines();
         self.exercise_all();
         self.await_repair();
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
@@ -117,6 +118,21 @@ impl World {
             if self.simulations().is_empty() {
                 return self.check_nothing_is_left();
             }
+        }
+    }
+
+    /// Machines count until they are removed, so a cluster that has lost all but a few of its
+    /// machines for good needs its operator before it makes do with fewer voters or copies.
+    fn remove_destroyed_machines(&mut self) {
+        let destroyed = |world: &World| {
+            let mut members = world.ledger().members.iter().filter(|it| it.is_enrolled());
+            members.find(|it| world[crate::HostId::at(it.address)].retired).map(|it| it.id)
+        };
+        while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < 5) {
+            self.until("it is missed", |world| {
+                destroyed(world) != Some(node) || !world.ledger().member(node).responds()
+            });
+            drop(self.call(Request::Remove { node }));
         }
     }
 

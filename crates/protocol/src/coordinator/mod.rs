@@ -186,8 +186,9 @@ impl Coordinator {
     }
 
     fn can_spare(&self, node: NodeId) -> bool {
-        let address = self.log.borrow().ledger().members.get(node).map(|m| m.address);
-        address.is_some_and(|address| self.voters.borrow().can_spare(address))
+        let log = self.log.borrow();
+        let address = log.ledger().members.get(node).map(|m| m.address);
+        address.is_some_and(|address| self.voters.borrow().can_spare(log.ledger(), address))
     }
 
     async fn submit(&self, command: Command) -> Option<Outcome> {

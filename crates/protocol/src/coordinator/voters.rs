@@ -1,4 +1,8 @@
 //! Chooses the voters: five once there are five machines, and never two on one.
+//!
+//! Five voters survive two lost disks, and fewer survive one. So one of five that is down keeps its
+//! seat until a live node can take it, or until an operator removes it. Three may become two: a
+//! pair survives one lost disk too, and can restart without the machine that is down.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -8,6 +12,7 @@ use crate::context::Cx;
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::{Effect, Ledger, Term, Time};
 
+const MAX_VOTERS: usize = 5;
 const PERIOD: Duration = Duration::from_millis(100);
 /// A voter that has been late for this long gives way to a node that is not.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -40,9 +45,19 @@ impl Voters {
 
     /// Whether the node at `address` can leave without taking a vote with it. The ledger's list
     /// does not show that: it may be an earlier leader's, and omits voters that were not answering.
-    pub fn can_spare(&self, address: SocketAddr) -> bool {
+    pub fn can_spare(&self, ledger: &Ledger, address: SocketAddr) -> bool {
         let is_at_rest = self.asked.as_ref().is_some_and(|(asked, _)| *asked == self.seats);
-        is_at_rest && self.ready.as_ref() == Some(&self.seats) && !self.seats.contains(&address)
+        let is_accounted_for = |seat: &SocketAddr| {
+            self.ready.iter().flatten().any(|ready| ready == seat)
+                || self.down(ledger).any(|member| member.address == *seat)
+        };
+        is_at_rest && self.seats.iter().all(is_accounted_for) && !self.seats.contains(&address)
+    }
+
+    /// The members that hold a seat and are down, but are still expected back.
+    fn down<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Member> {
+        let is_expected = |member: &&Member| member.is_enrolled() && !member.is_alive();
+        ledger.members.iter().filter(is_expected).filter(|m| self.seats.contains(&m.address))
     }
 
     pub fn review(
@@ -53,7 +68,8 @@ impl Voters {
         watch: &Watch,
     ) -> Option<Decision> {
         let now = cx.rt.now();
-        if now >= self.next_review {
+        // Until consensus has reported the seats, a voter that is down would be left out.
+        if now >= self.next_review && !self.seats.is_empty() {
             self.next_review = now + PERIOD;
             self.choose(cx, term, ledger, watch);
         }
@@ -75,13 +91,16 @@ impl Voters {
             ledger.members.iter().filter(|m| m.is_alive() && !m.draining).collect();
         staying.sort_by_cached_key(merit);
         let mut chosen = Vec::new();
-        for member in staying {
-            if chosen.len() < 5 && !ledger.shares_machine(member.id, &chosen) {
+        for member in staying.into_iter().chain(self.down(ledger)) {
+            if chosen.len() < MAX_VOTERS && !ledger.shares_machine(member.id, &chosen) {
                 chosen.push(member.id);
             }
         }
         // Four voters survive no more than three do. One would leave the log on a single disk.
-        chosen.truncate(if chosen.len() == 4 { 3 } else { 5 });
+        if chosen.len() < MAX_VOTERS {
+            chosen.retain(|&node| ledger.member(node).is_alive());
+            chosen.truncate(3);
+        }
         let me = ledger.members.iter().find(|member| member.is_alive() && member.address == own);
         let Some(me) = me.filter(|_| chosen.len() >= 2) else { return };
         let mut voters: Vec<_> = chosen.iter().map(|&node| ledger.member(node).address).collect();

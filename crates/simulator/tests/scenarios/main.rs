@@ -14,3 +14,4 @@ mod scene;
 mod sharing;
 mod starting;
 mod stragglers;
+mod voters;

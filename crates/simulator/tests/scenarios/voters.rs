@@ -1,0 +1,58 @@
+//! How many voters there are while machines are away.
+
+use crate::scene::{SECOND, Scene, each_seed};
+use stratus_protocol::Request;
+use stratus_protocol::ledger::Presence;
+use stratus_simulator::HostId;
+
+/// Cuts the power of a host, and waits until it has long been given up for dead.
+fn switch_off(scene: &mut Scene, host: HostId) {
+    let node = scene.member(host).id;
+    scene.world.cut_power(host);
+    scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+    scene.world.pass(20 * SECOND);
+}
+
+fn voters(scene: &Scene) -> Vec<HostId> {
+    scene.world.ledger().voters.iter().copied().map(HostId::at).collect()
+}
+
+#[test]
+fn five_machines_survive_two_lost_disks_while_another_is_off() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 3).unwrap();
+        switch_off(&mut scene, HostId(seed as usize % 5));
+        scene.world.elect();
+        scene.world.pass(5 * SECOND);
+        voters(&scene).into_iter().take(2).for_each(|host| scene.world.destroy(host));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_voter_that_is_down_gives_up_its_seat_when_it_is_removed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        switch_off(&mut scene, host);
+        assert_eq!(voters(&scene).len(), 4);
+        scene.world.call(Request::Remove { node: scene.member(host).id }).unwrap();
+        scene.world.until("three vote", |it| it.ledger().voters.len() == 3);
+    });
+}
+
+#[test]
+fn a_voter_drains_while_another_that_is_down_keeps_its_seat() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let off = voters(&scene)[1];
+        let leaving = voters(&scene)[2];
+        let node = scene.member(leaving).id;
+        scene.world.cut_power(off);
+        scene.world.drain(leaving);
+        scene.world.until("it has left", |it| it.ledger().member(node).presence == Presence::Gone);
+        assert_eq!(voters(&scene).len(), 4);
+    });
+}
