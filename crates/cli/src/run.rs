@@ -33,7 +33,8 @@ pub struct Options {
     /// The addresses of some nodes of the cluster.
     #[arg(long, value_name = "HOST:PORT", value_delimiter = ',')]
     join: Vec<String>,
-    /// Start a new cluster. Give it to one node, on the cluster's very first start only.
+    /// Start a new cluster. Give it to one node, on the cluster's very first start only. It is
+    /// ignored if --dir, or a running node named by --join, belongs to a cluster already.
     #[arg(long)]
     found: bool,
     /// Compute threads [default: the cores that this process may use].

@@ -101,6 +101,16 @@ impl Consensus {
         }
     }
 
+    /// Names the founding that this node's log descends from, if the node votes or once did.
+    pub fn cluster_id(&self) -> Option<u64> {
+        let seat = match self.0.role() {
+            Role::Idle { retired, .. } => retired?,
+            Role::Voting(voter) => voter.me.seat,
+            Role::Absent(_) => return None,
+        };
+        seat.cluster.0.first_chunk().copied().map(u64::from_le_bytes)
+    }
+
     /// Stops voting, and closes the file.
     pub async fn stop(&self) {
         self.0.stop().await;

@@ -40,7 +40,9 @@ impl Cluster {
 
     fn not_caught_up(&self) -> Error {
         let voting = self.node.voting();
-        Kind::Unavailable.says(format!("this node has not joined and caught up yet ({voting})"))
+        let conflict = self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default();
+        let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
+        Kind::Unavailable.says(why)
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {

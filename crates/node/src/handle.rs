@@ -8,6 +8,7 @@ use stratus_link::{Link, Traffic};
 use stratus_protocol::{Error, Event, Request, Response, Ticket};
 use tokio::sync::{Semaphore, oneshot};
 
+use crate::binding::Binding;
 use crate::inbox::{Client, Inbox, Mail, View};
 
 /// The most requests that may be open at once, those that wait for a commit included.
@@ -23,6 +24,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     inbox: Inbox,
     link: Link,
+    binding: Binding,
     consensus: Consensus,
     room: Arc<Semaphore>,
     tickets: AtomicU64,
@@ -41,10 +43,11 @@ impl Drop for Waiting<'_> {
 }
 
 impl Handle {
-    pub(crate) fn new(inbox: Inbox, link: Link, consensus: Consensus) -> Self {
+    pub(crate) fn new(inbox: Inbox, link: Link, binding: Binding, consensus: Consensus) -> Self {
         Self(Arc::new(Shared {
             inbox,
             link,
+            binding,
             consensus,
             room: Arc::new(Semaphore::new(REQUESTS_MAX)),
             tickets: AtomicU64::new(FIRST_TICKET),
@@ -93,6 +96,11 @@ impl Handle {
     /// The node's part in consensus. Its `Display` tells an operator what stands in the way.
     pub fn voting(&self) -> Status {
         self.0.consensus.status()
+    }
+
+    /// What an operator should know, if a node of another cluster has answered this one lately.
+    pub fn conflict(&self) -> Option<String> {
+        self.0.binding.conflict()
     }
 
     /// Whether it holds a voter's seat that does not count yet, as for a moment after a restart.

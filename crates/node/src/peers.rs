@@ -7,12 +7,15 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures_util::future::{AbortHandle, BoxFuture, abortable};
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use stratus_link::{Arrival, Link, Payload, Responder};
+use stratus_link::{Arrival, Link, Responder};
 use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
 use tokio::sync::mpsc;
 
+use crate::binding::Binding;
+
 pub(crate) struct Peers {
     link: Link,
+    binding: Binding,
     arrivals: mpsc::Receiver<Arrival>,
     asked: HashMap<Ticket, Responder>,
     /// Each gives nothing if it was cancelled.
@@ -21,9 +24,9 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(link: Link, arrivals: mpsc::Receiver<Arrival>) -> Self {
+    pub fn new(link: Link, binding: Binding, arrivals: mpsc::Receiver<Arrival>) -> Self {
         let (asked, calls, cancels) = Default::default();
-        Self { link, arrivals, asked, calls, cancels }
+        Self { link, binding, arrivals, asked, calls, cancels }
     }
 
     pub fn ask(&mut self, op: Op, to: SocketAddr, lane: Lane, parts: Vec<Bytes>) {
@@ -32,7 +35,7 @@ impl Peers {
             Lane::Halo => stratus_link::Lane::Halo,
             Lane::Bulk => stratus_link::Lane::Bulk,
         };
-        let (call, cancel) = abortable(self.link.call(to, lane, Payload::from_iter(parts)));
+        let (call, cancel) = abortable(self.binding.call(&self.link, to, lane, parts));
         self.cancels.insert(op, cancel);
         self.calls.push(Box::pin(async move {
             Some(Event::Answered { op, result: call.await.ok()?.map_err(|why| verdict(&why)) })
@@ -48,7 +51,7 @@ impl Peers {
 
     pub fn answer(&mut self, ticket: Ticket, parts: Vec<Bytes>) {
         if let Some(responder) = self.asked.remove(&ticket) {
-            responder.answer(Payload::from_iter(parts));
+            responder.answer(self.binding.wrap(parts));
         }
     }
 
@@ -74,6 +77,7 @@ impl Peers {
     fn route(&mut self, arrival: Arrival) -> Option<Event> {
         match arrival {
             Arrival::Question(message, responder) => {
+                let (message, responder) = self.binding.accept(message, responder)?;
                 let ticket = Ticket(responder.ticket().0);
                 self.asked.insert(ticket, responder);
                 Some(Event::Asked { ticket, message })

@@ -5,13 +5,16 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures_util::future::join_all;
 use stratus_consensus::Folder;
-use stratus_link::{Authority, IdentityError, Link};
+use stratus_link::{Authority, IdentityError, Lane, Link};
 use stratus_protocol::{DiskId, Found, Node};
 use stratus_store::{Entry, FileDisk, Store};
 use tokio::runtime::{Builder, Runtime};
 
+use crate::binding::Binding;
 use crate::compute::Compute;
 use crate::disk::Disk;
 use crate::driver::Parts;
@@ -26,6 +29,9 @@ const WIRE_VERSION: u32 = 5;
 
 /// About as many compute threads as one thread's links and HTTP can keep busy.
 const THREADS_PER_IO_THREAD: usize = 8;
+
+/// How long a founder waits for silent seeds, any of which may belong to a cluster already.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How to run a node. What is left out is taken from the machine.
 #[derive(Clone)]
@@ -44,7 +50,7 @@ pub struct Config {
     pub machine: Option<String>,
     /// The hosts and ports of some other nodes.
     pub join: Vec<String>,
-    /// Whether to start a new cluster.
+    /// Whether to start a new cluster, unless the folder or a seed belongs to one already.
     pub found: bool,
     /// How many steps to run at once.
     pub threads: Option<NonZeroUsize>,
@@ -102,6 +108,7 @@ fn threads_or_cores(threads: Option<NonZeroUsize>) -> usize {
 pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     machine::raise_file_limit();
     let (store, found, disk_bytes) = open_store(&config)?;
+    let binding = Binding::load(&config.dir)?;
     let chamber = Chamber::open()?;
     let (desk, ballots) = chamber.desk();
     let links = stratus_link::Config {
@@ -129,14 +136,19 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let records = found.len();
     tracing::info!(%address, url, machine, threads, memory_bytes, disk_bytes, records, "starting");
 
+    let founds = config.found && records == 0 && is_first(&binding, &link, &protocol).await;
+    if config.found && !founds {
+        tracing::warn!("ignoring --found: this folder or a seed belongs to a cluster already");
+    }
     let voting =
-        stratus_consensus::Config { address, found: config.found, seeds: protocol.seeds.clone() };
+        stratus_consensus::Config { address, found: founds, seeds: protocol.seeds.clone() };
+    let folder = Folder::new(&config.dir);
     let (consensus, news) =
-        chamber.convene(voting, Folder::new(&config.dir), link.clone(), ballots).await?;
+        chamber.convene(voting, folder, link.clone(), binding.clone(), ballots).await?;
     let (inbox, mail) = Inbox::new();
-    let handle = Handle::new(inbox.clone(), link.clone(), consensus.clone());
+    let handle = Handle::new(inbox.clone(), link.clone(), binding.clone(), consensus.clone());
     let parts = Parts {
-        peers: Peers::new(link, arrivals),
+        peers: Peers::new(link, binding, arrivals),
         compute: Compute::new(protocol.threads, inbox.clone()),
         disk: Disk::new(store, inbox)?,
         consensus,
@@ -147,6 +159,17 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
         _chamber: chamber,
     };
     Ok((Driver::new(Node::new(protocol, found), parts), handle))
+}
+
+/// Whether neither the folder nor any seed that answers belongs to a cluster. The answer of a seed
+/// that does binds the folder, so a founder that has lost its disk joins its old cluster.
+async fn is_first(binding: &Binding, link: &Link, node: &stratus_protocol::Config) -> bool {
+    if !binding.is_bound() {
+        let others = node.seeds.iter().filter(|&&seed| seed != node.address);
+        let probes = others.map(|&seed| binding.call(link, seed, Lane::Consensus, []));
+        tokio::time::timeout(PROBE_TIMEOUT, join_all(probes)).await.ok();
+    }
+    !binding.is_bound()
 }
 
 /// The store, what it holds, and its budget. Its lock and its cluster id guard the whole folder.

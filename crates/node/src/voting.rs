@@ -6,6 +6,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use stratus_consensus::{Config, Consensus, Event as News, Folder, StateMachine, Transport};
@@ -13,6 +14,8 @@ use stratus_link::{Arrival, Desk, Lane, Link};
 use stratus_protocol::{Event, Log, Term};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
+
+use crate::binding::Binding;
 
 /// The thread, which ends when this is dropped. It sleeps unless the node is a voter.
 pub(crate) struct Chamber {
@@ -41,20 +44,29 @@ impl Chamber {
         config: Config,
         folder: Folder,
         link: Link,
+        binding: Binding,
         arrivals: mpsc::Receiver<Arrival>,
     ) -> io::Result<(Consensus, mpsc::Receiver<News>)> {
-        let starting = Consensus::start::<Replica>(config, folder, Voters(link));
+        let starting = Consensus::start::<Replica>(config, folder, Voters(link, binding.clone()));
         let (consensus, news) = self.runtime.spawn(starting).await??;
-        self.runtime.spawn(answer(consensus.clone(), arrivals));
+        if let Some(id) = consensus.cluster_id().and_then(NonZeroU64::new) {
+            binding.bind(id)?;
+        }
+        self.runtime.spawn(answer(consensus.clone(), binding, arrivals));
         Ok((consensus, news))
     }
 }
 
-async fn answer(consensus: Consensus, mut arrivals: mpsc::Receiver<Arrival>) {
+async fn answer(consensus: Consensus, binding: Binding, mut arrivals: mpsc::Receiver<Arrival>) {
     while let Some(arrival) = arrivals.recv().await {
-        if let Arrival::Question(request, responder) = arrival {
-            let consensus = consensus.clone();
-            tokio::spawn(async move { responder.answer(consensus.handle(request).await) });
+        if let Arrival::Question(request, responder) = arrival
+            && let Some((request, responder)) = binding.accept(request, responder)
+        {
+            let (consensus, binding) = (consensus.clone(), binding.clone());
+            tokio::spawn(async move {
+                let reply = consensus.handle(request).await;
+                responder.answer(binding.wrap([reply]));
+            });
         }
     }
 }
@@ -78,11 +90,12 @@ impl StateMachine for Replica {
 }
 
 /// How voters reach each other.
-struct Voters(Link);
+struct Voters(Link, Binding);
 
 impl Transport for Voters {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
-        self.0.call(to, Lane::Consensus, request).await.map_err(io::Error::other)
+        let Self(link, binding) = self;
+        binding.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
     }
 }
 

@@ -78,11 +78,13 @@ impl Node {
         Config { listen, join: Vec::new(), found: false, ..self.config }
     }
 
-    /// Starts it again, once the threads that it left behind have let go of its folder.
+    /// Starts it again, once the threads that it left behind have let go of its folder and port.
     async fn restart(config: Config) -> Node {
         loop {
             match Node::start(config.clone()).await {
-                Err(StartError::Folder(_, stratus_store::Error::Locked)) => {}
+                Err(
+                    StartError::Folder(_, stratus_store::Error::Locked) | StartError::Listen(..),
+                ) => {}
                 other => return other.unwrap(),
             }
         }
@@ -150,4 +152,49 @@ async fn a_folder_that_is_in_use_or_is_another_clusters_is_refused() {
     node.crash().await;
     let theirs = Config { authority: Authority::generate().unwrap(), ..ours };
     while !refusal(theirs.clone()).await.contains("its own cluster") {}
+}
+
+#[tokio::test]
+async fn found_is_ignored_if_the_folder_or_a_seed_belongs_to_a_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut nodes = cluster(dir.path(), 4).await;
+    let join = vec![nodes[0].address().await.to_string()];
+    let used = Config { found: true, join, ..nodes.remove(3).crash().await };
+    assert!(!used.dir.join("raft.redb").exists(), "it never voted");
+    let empty = Config { dir: dir.path().join("empty"), ..used.clone() };
+    for config in [used, empty] {
+        let node = Node::restart(config).await;
+        assert!(node.until(|view| view.id.map(|_| view.ledger.members.len())).await >= 4);
+        node.crash().await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_does_not_follow_a_second_cluster_with_the_same_certificates() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut configs = Vec::new();
+    for node in cluster(dir.path(), 4).await.into_iter().rev() {
+        configs.insert(0, node.crash().await);
+    }
+    let stray = Config { dir: dir.path().join("stray"), found: true, ..configs[0].clone() };
+    let stray = Node::restart(stray).await;
+    let join = vec![stray.address().await.to_string()];
+    let mut nodes = Vec::new();
+    for config in &configs[1..] {
+        nodes.push(Node::restart(Config { join: join.clone(), ..config.clone() }).await);
+    }
+    for node in &nodes {
+        while node.handle.conflict().is_none() {
+            assert!(!node.handle.ready(), "it joined the second cluster");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    assert_eq!(stray.until(|view| Some(view.ledger.members.len())).await, 1);
+
+    stray.crash().await;
+    let empty = Config { dir: dir.path().join("empty"), join, ..configs[0].clone() };
+    nodes.push(Node::restart(empty).await);
+    for node in &nodes {
+        assert!(node.until(|view| view.id.map(|_| view.ledger.members.len())).await >= 4);
+    }
 }
