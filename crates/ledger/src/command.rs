@@ -90,7 +90,10 @@ impl Ledger {
                 let member = self.member_mut(node)?;
                 member.uploads_from = member.uploads_from.max(serial);
             }
-            Command::Drain(node) => self.member_mut(node)?.draining = true,
+            Command::Drain(node) => {
+                self.member_mut(node)?.draining = true;
+                self.members_changed_at = self.index;
+            }
             Command::Leave((node, _)) => {
                 self.member_mut(node)?.has_left = true;
                 self.set_presence(node, Presence::Gone);
@@ -139,9 +142,7 @@ impl Ledger {
         sim.until = sim.started;
         // An iteration that has not started has no results, so it can be closed.
         let last = sim.until;
-        for run in self.runs.values_mut().filter(|run| run.sim == id) {
-            run.open.truncate(last.saturating_sub(run.done) as usize);
-        }
+        self.runs.update(id, |run| run.open.truncate(last.saturating_sub(run.done) as usize));
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Definition, Holders, Ledger, Member};
+use super::{Definition, Holders, Ledger, Member, Simulation};
 use crate::{Name, StateId};
 
 /// A value that has too few copies.
@@ -45,42 +45,48 @@ impl Ledger {
         self.simulations.get(&state.sim).or_else(heir).map(|sim| sim.definition.clone())
     }
 
-    /// The values that have to last and have too few copies, batches first. A commit that the
-    /// next is about to supersede is not worth repairing.
+    /// The values that have to last and have too few copies, batches first.
     pub fn needs(&self) -> impl Iterator<Item = Need> {
+        self.needs_among(self.simulations.values())
+    }
+
+    /// As [`Ledger::needs`], but with the commits of only these simulations.
+    pub fn needs_among<'a>(
+        &'a self,
+        simulations: impl IntoIterator<Item = &'a Simulation>,
+    ) -> impl Iterator<Item = Need> {
         let wanted = self.copies_wanted();
         let parcels = self.parcels.iter().filter_map(move |(&id, parcel)| {
             self.need(Name::Parcel(id), parcel.holders.clone(), wanted)
         });
-        let states = self.simulations.values().flat_map(move |sim| {
-            // A head that has gone back will make the newest commit again.
-            let is_idle = self
-                .head(sim.id)
-                .is_some_and(|(_, run)| run.open.is_empty() && Some(run.done) == sim.committed);
-            let newest =
-                sim.committed.filter(|&k| is_idle && sim.lasting().all(|other| other != k));
-            let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));
-            copies.map(|(iteration, wanted)| (sim.state(iteration), wanted))
-        });
+        parcels.chain(simulations.into_iter().flat_map(|sim| self.commit_needs(sim)))
+    }
+
+    /// The blocks of a simulation's commits that have too few copies. A commit that the next is
+    /// about to supersede is not worth repairing.
+    pub fn commit_needs(&self, sim: &Simulation) -> impl Iterator<Item = Need> {
+        let wanted = self.copies_wanted();
+        // A head that has gone back will make the newest commit again.
+        let is_idle = self
+            .head(sim.id)
+            .is_some_and(|(_, run)| run.open.is_empty() && Some(run.done) == sim.committed);
+        let newest = sim.committed.filter(|&k| is_idle && sim.lasting().all(|other| other != k));
+        let copies = sim.lasting().map(move |k| (k, wanted)).chain(newest.map(|k| (k, 2)));
+        let blocks = copies.flat_map(|(k, wanted)| self.needs_of(sim.state(k), wanted));
         // A piece that is still on its way in would be claimed by one holder and copied again.
-        let is_arriving = |need: &Need| {
-            let Name::Block(id) = need.name else { return false };
-            need.holders.is_empty()
-                && self.simulations.get(&id.sim).is_some_and(|it| it.committed.is_none())
-        };
-        let blocks = states.flat_map(|(state, wanted)| self.needs_of(state, wanted));
-        parcels.chain(blocks.filter(move |need| !is_arriving(need))).chain(self.leaving_leases())
+        let is_arriving = |need: &Need| need.holders.is_empty() && sim.committed.is_none();
+        blocks.filter(move |need| !is_arriving(need)).chain(self.leaving_leases(sim))
     }
 
     /// Leased commits are too many to repair, but a node that leaves on purpose hands over the
     /// last copy of one.
-    fn leaving_leases(&self) -> impl Iterator<Item = Need> {
-        let is_any_leaving = self.members.iter().any(|it| it.draining && it.is_alive());
-        let leased = self.simulations.values().filter(move |_| is_any_leaving).flat_map(|sim| {
-            let passing = sim.pins.keys().filter(|&&k| sim.lasting().all(|other| other != k));
-            passing.map(|&iteration| sim.state(iteration))
-        });
-        leased.flat_map(|state| self.needs_of(state, 1)).filter(|need| !need.holders.is_empty())
+    fn leaving_leases(&self, sim: &Simulation) -> impl Iterator<Item = Need> {
+        let is_any_leaving =
+            !sim.pins.is_empty() && self.members.iter().any(|it| it.draining && it.is_alive());
+        let is_passing = move |&&k: &&_| is_any_leaving && sim.lasting().all(|other| other != k);
+        let needs =
+            sim.pins.keys().filter(is_passing).flat_map(|&k| self.needs_of(sim.state(k), 1));
+        needs.filter(|need| !need.holders.is_empty())
     }
 
     /// How many copies are still to be made. At zero, the cluster can stand its next loss.

@@ -109,6 +109,7 @@ impl Ledger {
         // Nothing is left open if an earlier decision of this entry halted the simulation.
         let Some(placement) = run.open.pop_front() else { return };
         run.done = iteration;
+        self.commits += 1;
         let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
         if sim.committed < Some(iteration) {
             sim.committed = Some(iteration);
@@ -125,8 +126,7 @@ impl Ledger {
         if halt.as_ref().is_none_or(|earlier| iteration < earlier.iteration) {
             *halt = Some(Halt { iteration, message });
         }
-        for run in self.runs.values_mut().filter(|run| run.sim == sim) {
-            run.open.truncate((iteration - 1).saturating_sub(run.done) as usize);
-        }
+        let last = iteration - 1;
+        self.runs.update(sim, |run| run.open.truncate(last.saturating_sub(run.done) as usize));
     }
 }

@@ -18,10 +18,13 @@ mod outcome;
 mod parcel;
 mod retention;
 mod run;
+mod runs;
+mod settle;
 mod simulation;
+mod simulations;
 mod token;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
@@ -43,7 +46,9 @@ pub use outcome::{Applied, Error, Outcome};
 pub use parcel::{Ack, Manifest, Parcel, Portion};
 pub use retention::{ANCHOR_INTERVAL, FOR_EVER};
 pub use run::{Placement, Run};
+pub use runs::Runs;
 pub use simulation::{Definition, Fork, Halt, Simulation, Summary};
+pub use simulations::{Simulations, Worklist};
 pub use token::{Role, Token};
 
 /// The cluster's metadata. Only entries of the log change it.
@@ -60,9 +65,11 @@ pub struct Ledger {
     /// The voters, as the leader last reported them.
     pub voters: Vec<SocketAddr>,
     /// The simulations.
-    pub simulations: BTreeMap<SimId, Simulation>,
+    pub simulations: Simulations,
     /// What is being computed.
-    pub runs: BTreeMap<RunId, Run>,
+    pub runs: Runs,
+    /// How many iterations runs have completed, those computed again included.
+    pub commits: u64,
     /// The commits that are kept on disk, and where.
     pub checkpoints: BTreeMap<StateId, Checkpoint>,
     /// The observations that are kept on disk, and where.
@@ -70,6 +77,10 @@ pub struct Ledger {
     /// The tokens that clients may use, by name.
     pub tokens: BTreeMap<String, Token>,
     last_incarnation: Incarnation,
+    /// The last entry that changed a member's presence, incarnation or draining.
+    members_changed_at: Index,
+    /// The checkpoints that forks keep as their first commits, with those forks.
+    fork_bases: BTreeSet<(StateId, SimId)>,
     last_sim: SimId,
     last_run: RunId,
 }

@@ -160,7 +160,7 @@ impl Ledger {
         const MOST_SHARE_BYTES: u64 = 4 << 20;
         let most_bytes = MOST_SHARE_BYTES * self.members.alive() as u64;
         self.members.alive() >= LEAST_MEMBERS
-            && self.simulations.values().all(|sim| sim.definition.state_bytes() <= most_bytes)
+            && self.simulations.largest_state_bytes() <= most_bytes
     }
 
     /// On how many machines data that cannot be recomputed is kept: three, unless only two can
@@ -270,6 +270,7 @@ impl Ledger {
             uploads_from: 0,
         };
         self.members.insert(member);
+        self.members_changed_at = self.index;
         self.void(id);
         self.claim(id, join.holdings);
         if !join.disk_works {
@@ -291,14 +292,16 @@ impl Ledger {
             member.full_at = Some(self.index);
         }
         if presence != Presence::Up {
-            for placement in self.runs.values_mut().flat_map(|run| &mut run.open) {
-                placement.absent.insert(node);
+            for sim in self.unsettled() {
+                self.runs
+                    .update(sim, |run| run.open.iter_mut().for_each(|it| it.absent.extend([node])));
             }
         }
         if was < Presence::Down && presence >= Presence::Down {
             self.void(node);
         }
         self.members.reindex(node);
+        self.members_changed_at = self.index;
     }
 
     /// Lists `node` as a holder of whatever it holds that is still kept.

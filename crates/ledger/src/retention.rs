@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
-use crate::{Applied, Error, Index, Iteration, ParcelId, Reader, SimId, StateId};
+use crate::{Applied, Error, Index, Iteration, ParcelId, Reader, SimId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
 pub const ANCHOR_INTERVAL: Iteration = 50;
@@ -124,8 +124,7 @@ impl Ledger {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))
         };
-        let others = self.simulations.values().map(|sim| sim.definition.state_bytes());
-        let (own, others) = (definition.state_bytes(), others.sum::<u64>());
+        let (own, others) = (definition.state_bytes(), self.simulations.total_state_bytes());
         let needs = [
             ("memory", own.saturating_mul(LEAST_MEMORY_STATES), total(|m| m.memory_bytes)),
             ("disk", (own + others).saturating_mul(LEAST_DISK_STATES), total(|m| m.disk_bytes)),
@@ -180,9 +179,10 @@ impl Ledger {
     }
 
     pub(super) fn delete(&mut self, sim: SimId) {
-        self.simulations.remove(&sim);
-        self.runs.retain(|_, run| run.sim != sim);
-        self.drop_unused_parcels();
+        let Some(deleted) = self.simulations.remove(&sim) else { return };
+        self.runs.remove_if(sim, |_| true);
+        self.release_fork_base(&deleted);
+        self.drop_unused_parcels(deleted.cohorts.values().flatten().map(|it| it.parcel).collect());
     }
 
     /// A delayed repeat of an earlier change must not undo a later one: commits would expire that
@@ -199,22 +199,8 @@ impl Ledger {
         }
     }
 
-    /// Draws the consequences of an entry.
-    pub(super) fn settle(&mut self) {
-        self.runs.retain(|_, run| run.replay_to != Some(run.done));
-        let mut kept = BTreeSet::<StateId>::new();
-        for id in self.simulations.keys().copied().collect::<Vec<_>>() {
-            self.finish_loading(id);
-            self.expire(id);
-            let sim = &self.simulations[&id];
-            let passing = sim.pins.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
-            kept.extend(sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)));
-        }
-        self.checkpoints.retain(|state, _| kept.contains(state));
-    }
-
     /// Drops the oldest anchor if it is past the retention and nothing depends on it.
-    fn expire(&mut self, id: SimId) {
+    pub(super) fn expire(&mut self, id: SimId) {
         let sim = &self.simulations[&id];
         let Some(&next) = sim.anchors.iter().nth(1) else { return };
         let waiting = |&k: &Iteration| k < next && !self.checkpoints.contains_key(&sim.state(k));
@@ -232,17 +218,25 @@ impl Ledger {
         sim.anchors.pop_first();
         // A tagged commit can be forked, so it keeps the batches of its own that live on after it.
         let tags: BTreeSet<Iteration> = sim.tags.values().copied().collect();
-        sim.cohorts.retain(|&first, _| {
+        let mut released = BTreeSet::new();
+        sim.cohorts.retain(|&first, portions| {
             let last = sim.definition.last_iteration(first);
-            last > next || tags.range(first..last).next().is_some()
+            let is_kept = last > next || tags.range(first..last).next().is_some();
+            released.extend(portions.iter().filter(|_| !is_kept).map(|portion| portion.parcel));
+            is_kept
         });
         sim.history.retain(|k, _| k + EXPIRED_HISTORY >= next || tags.contains(k));
-        self.drop_unused_parcels();
+        self.drop_unused_parcels(released);
     }
 
-    fn drop_unused_parcels(&mut self) {
-        let portions = self.simulations.values().flat_map(|sim| sim.cohorts.values()).flatten();
-        let used: BTreeSet<ParcelId> = portions.map(|portion| portion.parcel).collect();
-        self.parcels.retain(|id, _| used.contains(id));
+    /// Drops those of the parcels that one simulation has `released` which no other takes.
+    fn drop_unused_parcels(&mut self, mut released: BTreeSet<ParcelId>) {
+        let mut used = self.simulations.values().flat_map(|sim| sim.cohorts.values()).flatten();
+        while !released.is_empty()
+            && let Some(portion) = used.next()
+        {
+            released.remove(&portion.parcel);
+        }
+        released.iter().for_each(|id| drop(self.parcels.remove(id)));
     }
 }

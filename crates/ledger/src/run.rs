@@ -88,8 +88,18 @@ impl Ledger {
     }
 
     /// A simulation's head run and its replays.
-    pub fn runs_of(&self, sim: SimId) -> impl Iterator<Item = (RunId, &Run)> {
-        self.runs.iter().filter(move |(_, run)| run.sim == sim).map(|(&id, run)| (id, run))
+    pub fn runs_of(&self, sim: SimId) -> impl Iterator<Item = (RunId, &Run)> + Clone {
+        self.runs.ids_of(sim).map(|id| (id, &self.runs[&id]))
+    }
+
+    /// The runs of the active simulations. No other run has an iteration open or due.
+    pub fn active_runs(&self) -> impl Iterator<Item = (RunId, &Run)> + Clone {
+        self.simulations.active().flat_map(|sim| self.runs_of(sim.id))
+    }
+
+    /// Whether any iteration is open.
+    pub fn is_under_way(&self) -> bool {
+        self.active_runs().any(|(_, run)| !run.open.is_empty())
     }
 
     /// The last iteration that `run` has to compute.

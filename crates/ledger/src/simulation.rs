@@ -234,7 +234,7 @@ impl Ledger {
 
     /// The simulation with this name.
     pub fn named(&self, name: &str) -> Option<&Simulation> {
-        self.simulations.values().find(|sim| sim.name == name)
+        self.simulations.named(name)
     }
 
     /// While a simulation is loading: each piece of its initial state, and whether it is in.
@@ -286,6 +286,7 @@ impl Ledger {
     pub(super) fn load(&mut self, sim: SimId, piece: usize, witnesses: &[Witness]) -> Outcome {
         let (base, holders) = (self.simulation(sim)?.base, self.vouch(witnesses));
         self.check_copies(&holders)?;
+        self.simulations.touch(sim);
         if let Some(initial) = self.checkpoints.get_mut(&base) {
             let block = initial.plan().assignments[piece].block;
             holders.into_iter().for_each(|node| initial.add(block, node));
@@ -293,14 +294,16 @@ impl Ledger {
         Ok(Applied::Done)
     }
 
+    /// Whether a simulation is loading, and every piece of its initial state has been declared.
+    pub(super) fn is_all_declared(&self, sim: &Simulation) -> bool {
+        sim.committed.is_none()
+            && sim.declared.len() == self.checkpoints[&sim.base].plan().assignments.len()
+    }
+
     /// Commits iteration 0 once every piece has all its copies, for it could not be recomputed.
     pub(super) fn finish_loading(&mut self, id: SimId) {
         let sim = &self.simulations[&id];
-        let pieces = || self.checkpoints[&sim.base].plan().assignments.len();
-        if sim.committed.is_none()
-            && sim.declared.len() == pieces()
-            && self.has_copies(sim.base, self.copies_wanted())
-        {
+        if self.is_all_declared(sim) && self.has_copies(sim.base, self.copies_wanted()) {
             let sim = self.simulations.get_mut(&id).expect("it was just read");
             let digest = std::mem::take(&mut sim.declared).into_values().sum();
             sim.history.insert(0, Summary { digest, statistics: Vec::new() });

@@ -39,7 +39,8 @@ pub(crate) enum Petition {
     /// Logs a command. The answer also carries the entries after the index.
     Propose(Index, Command),
     Report(Box<Report>),
-    Status,
+    /// With the blocks of the active simulations, and of this one.
+    Status(Option<SimId>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -56,6 +56,8 @@ pub enum Request {
     Revoke { name: String },
     /// What the coordinator sees: [`Response::Status`].
     Status,
+    /// The same, with the blocks of this simulation even if it is idle.
+    Blocks { sim: SimId },
 }
 
 /// What a request gave. Those that name no other response give `Done`.

@@ -103,7 +103,7 @@ pub struct Progress {
     pub iterations_s: Vec<(Iteration, f64)>,
     /// Who holds up the next commit, if one is due.
     pub holdup: Option<Holdup>,
-    /// The blocks of the newest plan.
+    /// The blocks of the newest plan. Those of an idle simulation have to be asked for.
     pub blocks: Vec<BlockStatus>,
 }
 

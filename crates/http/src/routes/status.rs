@@ -25,7 +25,7 @@ pub(super) async fn cluster(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
 ) -> Answer {
-    let view = coordinators_view(&server).await.ok();
+    let view = coordinators_view(&server, Request::Status).await.ok();
     let own = server.cluster.node.inspect(|own| {
         let status = json!({
             "node": own.id,
@@ -52,10 +52,11 @@ fn join(
     let nodes = members
         .iter()
         .map(|member| node(member, leader == Some(member.id), reports.get(&member.id).copied()));
-    let simulations = simulations.iter().map(|(sim, standing)| {
-        let progress = view.iter().flat_map(|view| &view.simulations).find(|p| p.sim == sim.id);
-        simulation(sim, standing, progress)
-    });
+    let progress: BTreeMap<_, _> =
+        view.iter().flat_map(|view| &view.simulations).map(|it| (it.sim, it)).collect();
+    let simulations = simulations
+        .iter()
+        .map(|(sim, standing)| simulation(sim, standing, progress.get(&sim.id).copied()));
     status["leader"] = json!(leader);
     status["planning_s"] = json!(view.map(|view| view.planning_s));
     status["nodes"] = nodes.collect();
@@ -64,7 +65,7 @@ fn join(
 }
 
 pub(super) async fn blocks(State(server): State<Shared>, Readable(sim): Readable) -> Answer {
-    let view = coordinators_view(&server).await?;
+    let view = coordinators_view(&server, Request::Blocks { sim: sim.id }).await?;
     let progress = view.simulations.into_iter().find(|progress| progress.sim == sim.id);
     let blocks = progress.into_iter().flat_map(|progress| progress.blocks).map(move |block| {
         let (low, high) = (sim.seen(block.region.low), sim.seen(block.region.high));
@@ -73,9 +74,9 @@ pub(super) async fn blocks(State(server): State<Shared>, Readable(sim): Readable
     render(|| json!({"blocks": blocks.collect::<Value>()})).await
 }
 
-async fn coordinators_view(server: &Shared) -> Result<Box<Status>> {
+async fn coordinators_view(server: &Shared, request: Request) -> Result<Box<Status>> {
     let silent = |_| Kind::Unavailable.says("the coordinator does not answer this node");
-    let asking = timeout(COORDINATOR_PATIENCE, server.cluster.ask(Request::Status));
+    let asking = timeout(COORDINATOR_PATIENCE, server.cluster.ask(request));
     match asking.await.map_err(silent)?? {
         Response::Status(view) => Ok(view),
         _ => unreachable!("asking for the status gives it"),

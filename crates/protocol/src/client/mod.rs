@@ -36,12 +36,8 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
             log(cx, Command::Tag { sim, tag, iteration }).await?;
             return read::await_copies(cx, sim, iteration).await.map(|()| Response::Done);
         }
-        Request::Status => {
-            return match patiently(cx, petition(cx, || Petition::Status)).await? {
-                Answer::Status(status) => Ok(Response::Status(status)),
-                _ => Err(no_leader()),
-            };
-        }
+        Request::Status => return status(cx, None).await,
+        Request::Blocks { sim } => return status(cx, Some(sim)).await,
         Request::Create { name, definition } => return load::create(cx, name, definition).await,
         Request::Sync => Command::Sync,
         Request::Run { sim, until } => Command::Run { sim, until },
@@ -60,6 +56,13 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
         Request::Revoke { name } => Command::Revoke(name),
     };
     log(cx, command).await
+}
+
+async fn status(cx: &Cx, blocks_of: Option<SimId>) -> Outcome {
+    match patiently(cx, petition(cx, || Petition::Status(blocks_of))).await? {
+        Answer::Status(status) => Ok(Response::Status(status)),
+        _ => Err(no_leader()),
+    }
 }
 
 async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {

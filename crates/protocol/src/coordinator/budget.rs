@@ -48,7 +48,7 @@ impl Budget {
             let alive = ledger.members.iter().filter(|member| member.is_alive());
             alive.fold(0u64, |sum, member| sum.saturating_add(of(member)))
         };
-        let states: u64 = ledger.simulations.values().map(|sim| sim.definition.state_bytes()).sum();
+        let states = ledger.simulations.total_state_bytes();
         let own = sim.definition.state_bytes();
         // Both are counted in whole states; the disk is shared by size with the other simulations.
         let (memory, disk) = (total(|m| m.memory_bytes) / own, total(|m| m.disk_bytes) / states);

@@ -3,14 +3,16 @@
 //! A commit that is wanted but cannot be read is recomputed from the newest one before it that
 //! can. Waiting for its holders might be quicker, but they may never come back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::budget::Budget;
-use crate::ledger::{ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Run, Simulation};
+use crate::ledger::{
+    ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Run, Simulation, Worklist,
+};
 use crate::{Index, Iteration, Ledger, RunId, SimId, StateId, Time};
 
-/// Every kept block is looked at this often.
+/// The kept blocks of active simulations are looked at this often.
 const PERIOD: Duration = Duration::from_millis(100);
 /// A commit that is out of reach is given up once the wait has cost as much as computing it again
 /// would, or its holders are down; but not before this.
@@ -22,6 +24,7 @@ const LEASE: Duration = Duration::from_secs(60);
 pub(super) struct Course {
     next_look: Time,
     iteration: Duration,
+    worklist: Worklist,
     /// Since when each checkpoint has had a block that cannot be read.
     unreadable: BTreeMap<StateId, Time>,
     /// When this leader first saw each lease's last renewal.
@@ -34,9 +37,13 @@ impl Course {
         if now < self.next_look {
             return Vec::new();
         }
-        let blocks: usize = ledger.checkpoints.values().map(|c| c.plan().assignments.len()).sum();
+        let mut sims = self.worklist.take(ledger);
+        sims.retain(|sim| sim.committed.is_some());
+        let states: BTreeSet<StateId> = sims.iter().flat_map(|sim| stored(ledger, sim)).collect();
+        let blocks: usize =
+            states.iter().map(|state| ledger.checkpoints[state].plan().assignments.len()).sum();
         self.next_look = now + PERIOD + Duration::from_micros(blocks as u64);
-        let unreadable = ledger.checkpoints.keys().filter(|&&state| !is_in_reach(ledger, state));
+        let unreadable = states.iter().filter(|&&state| !is_in_reach(ledger, state));
         let since = |&state| (state, self.unreadable.get(&state).copied().unwrap_or(now));
         self.unreadable = unreadable.map(since).collect();
         self.leases.retain(|(sim, k), (renewal, _)| {
@@ -44,12 +51,22 @@ impl Course {
             lease.is_some_and(|lease| lease.renewed == *renewal)
         });
         let mut decisions = Vec::new();
-        for sim in ledger.simulations.values().filter(|sim| sim.committed.is_some()) {
+        for sim in sims {
             self.end_leases(ledger, sim, now, &mut decisions);
             self.steer_head(ledger, sim, now, &mut decisions);
             self.steer_replay(ledger, sim, now, &mut decisions);
+            if !self.is_at_rest(ledger, sim) {
+                self.worklist.keep(sim.id);
+            }
         }
         decisions
+    }
+
+    /// Whether the passing of time alone can call for no decision about a simulation.
+    fn is_at_rest(&self, ledger: &Ledger, sim: &Simulation) -> bool {
+        sim.pins.is_empty()
+            && sim.lasting().all(|k| ledger.checkpoints.contains_key(&sim.state(k)))
+            && stored(ledger, sim).all(|state| !self.unreadable.contains_key(&state))
     }
 
     fn end_leases(
@@ -164,14 +181,16 @@ impl Course {
         sim: &Simulation,
         last: Iteration,
     ) -> Option<Iteration> {
-        let own =
-            ledger.checkpoints.range(sim.state(sim.base.iteration + 1)..).map(|(state, _)| *state);
-        let stored = own.take_while(|state| state.sim == sim.id).chain([sim.base]);
-        let readable = stored.filter(|state| {
-            ledger.checkpoints.contains_key(state) && !self.unreadable.contains_key(state)
-        });
+        let readable = stored(ledger, sim).filter(|state| !self.unreadable.contains_key(state));
         readable.map(|state| state.iteration).filter(|&k| sim.oldest() <= k && k <= last).max()
     }
+}
+
+/// The checkpoints of a simulation, with the one that it was forked from.
+fn stored(ledger: &Ledger, sim: &Simulation) -> impl Iterator<Item = StateId> {
+    let own = ledger.checkpoints.range(sim.state(sim.base.iteration + 1)..);
+    let own = own.map(|(state, _)| *state).take_while(|state| state.sim == sim.id);
+    own.chain(ledger.checkpoints.contains_key(&sim.base).then_some(sim.base))
 }
 
 /// Whether `run` has iterations to go, and disks are too full for it to.
@@ -204,5 +223,5 @@ fn is_in_reach(ledger: &Ledger, state: StateId) -> bool {
     let is_anchor = |sim: &Simulation| sim.anchors.iter().any(|&k| sim.state(k) == state);
     let serves_all = |&node: &_| ledger.member(node).presence < Presence::Late(Cause::Cut);
     ledger.checkpoints[&state].all_holders().all(|holders| holders.iter().any(serves_all))
-        || ledger.simulations.values().any(is_anchor) && ledger.is_readable(state)
+        || ledger.is_readable(state) && ledger.simulations.values().any(is_anchor)
 }

@@ -24,7 +24,7 @@ mod voters;
 mod watch;
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
@@ -70,6 +70,8 @@ pub(crate) struct Coordinator {
     /// The whole ledger as it was last encoded, for followers that are far behind.
     whole: RefCell<Option<(Index, Bytes)>>,
     tracks: RefCell<BTreeMap<RunId, track::Track>>,
+    /// The runs that were active at the last decision.
+    active_runs: RefCell<BTreeSet<RunId>>,
     watch: RefCell<watch::Watch>,
     course: RefCell<course::Course>,
     voters: RefCell<voters::Voters>,
@@ -95,6 +97,7 @@ impl Coordinator {
             in_flight: RefCell::default(),
             whole: RefCell::default(),
             tracks: RefCell::default(),
+            active_runs: RefCell::default(),
             watch: watch::Watch::new(cx.config.address, cx.rt.now()).into(),
             course: RefCell::default(),
             voters: RefCell::default(),
@@ -158,7 +161,7 @@ impl Coordinator {
                     None => Answer::Later,
                 },
                 Petition::Report(report) => self.note(*report, cx.rt.now()),
-                Petition::Status => Answer::Status(Box::new(self.status(cx))),
+                Petition::Status(sim) => Answer::Status(Box::new(self.status(cx, sim))),
             }
         };
         unless(self.deposed.next(), answer).await
@@ -275,9 +278,18 @@ impl Coordinator {
     fn decide(self: &Rc<Self>, cx: &Cx, is_tick: bool) -> Vec<Decision> {
         let (log, mut tracks, now) = (self.log.borrow(), self.tracks.borrow_mut(), cx.rt.now());
         let (ledger, mut decisions) = (log.ledger(), Vec::new());
-        tracks.retain(|id, _| ledger.runs.contains_key(id));
+        // A run that has just become idle is advanced once more, which ends what was due of it.
+        let active: BTreeSet<RunId> = ledger.active_runs().map(|(id, _)| id).collect();
+        let due = &self.active_runs.replace(active.clone()) | &active;
+        if tracks.len() > ledger.runs.len() {
+            tracks.retain(|id, _| ledger.runs.contains_key(id));
+        }
         let precedence = precedence::Precedence::of(ledger);
-        for (&id, run) in &ledger.runs {
+        for id in due {
+            let Some(run) = ledger.runs.get(&id) else {
+                tracks.remove(&id);
+                continue;
+            };
             let allowance = precedence.allowance(ledger, run);
             let view = track::View { cx, coordinator: self, ledger, id, run, allowance };
             tracks.entry(id).or_default().advance(&view, is_tick, &mut decisions);
@@ -285,9 +297,10 @@ impl Coordinator {
         self.outlines.review(cx, self, ledger);
         if is_tick {
             let mut watch = self.watch.borrow_mut();
-            let tallies = tracks.values().flat_map(|track| track.tallies.values());
+            let tracks = active.iter().map(|id| &tracks[id]);
+            let tallies = tracks.clone().flat_map(|track| track.tallies.values());
             let outdone: Vec<_> = tallies.flat_map(tally::Tally::outdone).collect();
-            let iteration = tracks.values().filter_map(track::Track::usual_iteration).max();
+            let iteration = tracks.filter_map(track::Track::usual_iteration).max();
             decisions.extend(watch.judge(ledger, &outdone, iteration, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
             decisions.extend(self.course.borrow_mut().steer(ledger, watch.iteration(), now));

@@ -13,6 +13,7 @@ use stratus_planner::Sample;
 use super::Coordinator;
 use crate::context::Cx;
 use crate::fetch::fetch_one;
+use crate::ledger::Worklist;
 use crate::message::{Answer, Want};
 use crate::runtime::{Signal, Task};
 use crate::{Index, Ledger, Name, ParcelId, Time};
@@ -32,6 +33,7 @@ const PAUSE_PER_PARCEL: Duration = Duration::from_micros(10);
 pub(super) struct Outlines {
     known: RefCell<BTreeMap<ParcelId, Outline>>,
     arrived: Signal,
+    worklist: RefCell<Worklist>,
     /// The ledger at the last review, and the earliest time for the next.
     seen: Cell<(Index, Time)>,
 }
@@ -58,7 +60,7 @@ impl Outlines {
             return;
         }
         known.retain(|parcel, _| ledger.parcels.contains_key(parcel));
-        for sim in ledger.simulations.values() {
+        for sim in self.worklist.borrow_mut().take(ledger) {
             let cells_per_node =
                 sim.definition.grid.whole().volume() / ledger.members.alive().max(1);
             let stride = (cells_per_node / KEYS_PER_NODE).max(16);

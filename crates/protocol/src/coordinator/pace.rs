@@ -43,6 +43,8 @@ pub(super) struct Pace {
     /// The sum of commits at the last revision that changed a speed.
     revised: Option<u64>,
     nodes: BTreeMap<NodeId, Gait>,
+    /// Whether an iteration was open at the last review.
+    was_under_way: bool,
 }
 
 struct Gait {
@@ -95,8 +97,8 @@ impl Pace {
 
     /// A node has come or gone.
     pub fn disturb(&mut self, ledger: &Ledger, now: Time) {
-        if ledger.runs.values().any(|run| !run.open.is_empty()) {
-            self.disturbed_until = (commits(ledger) + SETTLING.0, now + SETTLING.1);
+        if ledger.is_under_way() {
+            self.disturbed_until = (ledger.commits + SETTLING.0, now + SETTLING.1);
             self.nodes.values_mut().for_each(|gait| gait.speed.suspicion = None);
         }
     }
@@ -105,9 +107,9 @@ impl Pace {
     fn await_first_commit(&mut self, ledger: &Ledger, now: Time) {
         let are_batches_new =
             |run: &Run| ledger.simulations[&run.sim].cohorts.contains_key(&(run.done + 1));
-        if ledger.runs.values().all(|run| run.open.is_empty()) {
-            let is_cycle_ahead = ledger.runs.values().any(are_batches_new);
-            self.disturbed_until = (commits(ledger) + u64::from(is_cycle_ahead), now + SETTLING.1);
+        if !std::mem::replace(&mut self.was_under_way, ledger.is_under_way()) {
+            let is_cycle_ahead = ledger.active_runs().any(|(_, run)| are_batches_new(run));
+            self.disturbed_until = (ledger.commits + u64::from(is_cycle_ahead), now + SETTLING.1);
         }
     }
 
@@ -147,19 +149,19 @@ impl Pace {
             self.forgive(ledger, window);
         }
         // The steps of different models cannot be compared.
-        let active = ledger.runs.values().filter(|run| !run.open.is_empty());
-        let is_settled = commits(ledger) >= self.disturbed_until.0 || now >= self.disturbed_until.1;
+        let active = ledger.active_runs().filter(|(_, run)| !run.open.is_empty());
+        let is_settled = ledger.commits >= self.disturbed_until.0 || now >= self.disturbed_until.1;
         if efforts.len() >= 3 && active.count() == 1 && is_settled {
             for resource in 0..3 {
                 discount(efforts.iter_mut().map(|(_, e)| (e.mix, &mut e.cost[resource])));
             }
             self.compare(&efforts, ledger.is_spread_thin());
-            self.revise(commits(ledger));
+            self.revise(ledger.commits);
         }
     }
 
     fn forgive(&mut self, ledger: &Ledger, window: Duration) {
-        let is_under_way = ledger.runs.values().any(|run| !run.open.is_empty());
+        let is_under_way = ledger.is_under_way();
         for (&node, gait) in &mut self.nodes {
             let is_working = is_under_way && ledger.member(node).works();
             if let Some(left) = gait.written_off_for.filter(|_| is_working) {
@@ -252,8 +254,4 @@ impl Gait {
         self.mark = latest.clone();
         (is_working || cells > 0.0).then_some(effort)
     }
-}
-
-fn commits(ledger: &Ledger) -> u64 {
-    ledger.runs.values().map(|run| run.done).sum()
 }

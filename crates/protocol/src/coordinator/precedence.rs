@@ -33,7 +33,8 @@ pub(super) struct Allowance {
 
 impl Precedence {
     pub fn of(ledger: &Ledger) -> Precedence {
-        let due = ledger.runs.values().filter(|run| run.done < ledger.goal(run));
+        let due =
+            ledger.active_runs().map(|(_, run)| run).filter(|run| run.done < ledger.goal(run));
         let mut priorities: Vec<i32> = due.map(|run| priority(ledger, run)).collect();
         priorities.sort_unstable_by(|a, b| b.cmp(a));
         let working_nodes = ledger.members.iter().filter(|member| member.works()).count();

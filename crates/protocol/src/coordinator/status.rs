@@ -10,13 +10,15 @@ use super::track::Track;
 use super::watch::Watch;
 use crate::context::Cx;
 use crate::ledger::Run;
-use crate::{Activity, BlockStatus, Holdup, Ledger, Name, NodeStatus, Progress, Status, Time};
+use crate::{
+    Activity, BlockStatus, Holdup, Ledger, Name, NodeStatus, Progress, SimId, Status, Time,
+};
 
 /// A node that has been quiet for this long is named before those that say what they are doing.
 const QUIET_S: f64 = 1.0;
 
 impl Coordinator {
-    pub(super) fn status(&self, cx: &Cx) -> Status {
+    pub(super) fn status(&self, cx: &Cx, blocks_of: Option<SimId>) -> Status {
         let (log, watch, tracks) = (self.log.borrow(), self.watch.borrow(), self.tracks.borrow());
         let (ledger, now) = (log.ledger(), cx.rt.now());
         let nodes = watch.reports().map(|(report, at)| NodeStatus {
@@ -37,7 +39,9 @@ impl Coordinator {
                 Holdup { node, why, waited_s: (now - since).as_secs_f64() }
             });
             let iterations_s = track.iterations_s.iter().copied().collect();
-            Progress { sim: run.sim, iterations_s, holdup, blocks: blocks(ledger, run, track) }
+            let has_blocks = blocks_of == Some(run.sim) || ledger.simulations.is_active(run.sim);
+            let blocks = if has_blocks { blocks(ledger, run, track) } else { Vec::new() };
+            Progress { sim: run.sim, iterations_s, holdup, blocks }
         });
         Status {
             leader: cx.me.get().map(|(node, _)| node),

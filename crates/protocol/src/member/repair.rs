@@ -12,7 +12,7 @@ use futures_util::stream;
 use super::propose;
 use crate::context::Cx;
 use crate::fetch::fetch_one;
-use crate::ledger::{Command, Need, Witness};
+use crate::ledger::{Command, Need, Witness, Worklist};
 use crate::message::{Answer, Want};
 use crate::runtime::unless;
 use crate::{Ledger, Name, shelf};
@@ -31,9 +31,10 @@ const PAUSE_PER_MEMBER: Duration = Duration::from_millis(1);
 const PAUSE_PER_PARCEL: Duration = Duration::from_micros(20);
 
 pub(super) async fn repair(cx: &Cx, me: Witness) {
+    let mut worklist = Worklist::default();
     loop {
         let shaken = cx.shaken.next();
-        let mine = my_part(cx, me);
+        let mine = my_part(cx, me, &mut worklist);
         if mine.is_empty() {
             cx.rt.within(ROUND, shaken).await;
         } else {
@@ -58,7 +59,7 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
 }
 
 /// What lacks a copy that this node has already, or is the one to make.
-fn my_part(cx: &Cx, (me, _): Witness) -> Vec<Name> {
+fn my_part(cx: &Cx, (me, _): Witness, worklist: &mut Worklist) -> Vec<Name> {
     let (ledger, catalog) = (cx.ledger(), cx.shelf.catalog.borrow());
     let can_write = ledger.member(me).works() && cx.shelf.failed_write.get().is_none();
     let is_mine = |need: &Need| {
@@ -67,7 +68,10 @@ fn my_part(cx: &Cx, (me, _): Witness) -> Vec<Name> {
             && (catalog.is_flushed(need.name)
                 || can_write && has_source && ledger.repairers(need).contains(&me))
     };
-    ledger.needs().filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
+    let mut lacking = worklist.take(&ledger);
+    lacking.retain(|sim| ledger.commit_needs(sim).next().is_some());
+    lacking.iter().for_each(|sim| worklist.keep(sim.id));
+    ledger.needs_among(lacking).filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
 }
 
 fn is_small(cx: &Cx, name: Name) -> bool {

@@ -100,8 +100,7 @@ pub(super) async fn feel_pulse(cx: &Cx) {
 
 fn compose(cx: &Cx, me: Witness) -> Report {
     let ledger = cx.ledger();
-    let busy = ledger.runs.values().any(|run| !run.open.is_empty());
-    let period = if busy { BUSY_PERIOD } else { IDLE_PERIOD };
+    let period = if ledger.is_under_way() { BUSY_PERIOD } else { IDLE_PERIOD };
     let each = if ledger.is_spread_thin() { THIN_PERIOD_PER_MEMBER } else { PERIOD_PER_MEMBER };
     Report {
         from: me,

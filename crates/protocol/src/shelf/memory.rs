@@ -96,7 +96,7 @@ impl Memory {
             return if ledger.keeps(name) { Need::Perhaps(IDLE_PARCEL) } else { Need::Never };
         };
         let mut need = if ledger.keeps(name) { Need::Perhaps(IDLE_CELLS) } else { Need::Never };
-        for run in ledger.runs.values() {
+        for (_, run) in ledger.runs_of(id.sim).chain(ledger.active_runs()) {
             let starts_here = ledger.simulations[&run.sim].state(run.done) == id.state();
             let Some(next) = run.open.front() else {
                 need = if starts_here { Need::Next } else { need };

@@ -1,6 +1,6 @@
 //! The models that this node has made ready to run.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,7 +8,7 @@ use stratus_kernel::{Failure, Kernel};
 use stratus_planner::NodeId;
 
 use crate::context::Cx;
-use crate::ledger::Definition;
+use crate::ledger::{Definition, Simulation, Worklist};
 use crate::runtime::{Signal, Task};
 use crate::{Ledger, Priority, SimId};
 
@@ -21,6 +21,9 @@ type Loaded = Result<Arc<dyn Kernel>, Failure>;
 pub(crate) struct Kernels {
     slots: RefCell<BTreeMap<SimId, Slot>>,
     loaded: Signal,
+    worklist: RefCell<Worklist>,
+    /// How many simulations had been deleted at the last review.
+    deletions: Cell<u64>,
 }
 
 struct Slot {
@@ -48,8 +51,20 @@ impl Kernels {
 
     /// Drops the kernels of deleted simulations, and compiles those that are about to be needed.
     pub(super) fn review(&self, cx: &Cx, ledger: &Ledger, me: NodeId) {
-        self.slots.borrow_mut().retain(|sim, _| ledger.simulations.contains_key(sim));
-        for sim in ledger.simulations.values().filter(|sim| sim.halt.is_none()) {
+        let deletions = ledger.simulations.deletions();
+        if self.deletions.replace(deletions) != deletions {
+            self.slots.borrow_mut().retain(|sim, _| ledger.simulations.contains_key(sim));
+        }
+        // One that is loading, or has been sent batches, will soon be asked to run.
+        let is_wanted = |sim: &&Simulation| {
+            let has_new_batches =
+                sim.cohorts.keys().last().is_some_and(|&k| Some(k) > sim.committed);
+            sim.halt.is_none()
+                && (sim.committed.is_none()
+                    || has_new_batches
+                    || ledger.simulations.is_active(sim.id))
+        };
+        for sim in self.worklist.borrow_mut().take(ledger).into_iter().filter(is_wanted) {
             let is_large =
                 sim.definition.grid.whole().volume() >= CELLS_PER_NODE * ledger.members.alive();
             if is_large && ledger.member(me).works() {

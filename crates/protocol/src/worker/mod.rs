@@ -77,7 +77,7 @@ pub(crate) async fn work(cx: &Cx, me: NodeId) {
 
 fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, Iteration), Shift>) {
     let mut previous = std::mem::take(shifts);
-    for (&id, run) in &ledger.runs {
+    for (id, run) in ledger.active_runs() {
         let sim = &ledger.simulations[&run.sim];
         let Some(checkpoint) = ledger.checkpoints.get(&sim.state(run.done)) else { continue };
         let plans_before = [checkpoint.plan()].into_iter().chain(run.open.iter().map(|p| &p.plan));

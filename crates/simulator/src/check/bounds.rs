@@ -1,6 +1,8 @@
 //! Queues stay bounded while a cluster works, and it lets go of everything afterwards.
 
-use stratus_protocol::ledger::Presence;
+use std::collections::BTreeSet;
+
+use stratus_protocol::ledger::{Ledger, Presence};
 
 use super::Promise;
 use crate::World;
@@ -12,6 +14,21 @@ const MOST_QUEUED: usize = 2000;
 
 /// An idle node follows the leader and reports to it. The leader also calls those that are down.
 const MOST_IDLE_CALLS: usize = 4;
+
+/// The ledger settles only the simulations that an entry changes. This looks at them all.
+pub(super) fn check_settled(ledger: &Ledger) {
+    let mut kept = BTreeSet::new();
+    for sim in ledger.simulations.values() {
+        let runs = ledger.runs.values().filter(|run| run.sim == sim.id);
+        let is_due = runs.clone().any(|run| run.done < ledger.goal(run) || !run.open.is_empty());
+        let how = format_args!("{} has iterations to compute, but is not active", sim.name);
+        Promise::Progress.require(!is_due || ledger.simulations.is_active(sim.id), how);
+        let passing = sim.pins.keys().copied().chain(runs.map(|run| run.done));
+        kept.extend(sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)));
+    }
+    let unused = ledger.checkpoints.keys().find(|state| !kept.contains(state));
+    Promise::Bounds.require(unused.is_none(), format_args!("nothing keeps {unused:?}"));
+}
 
 impl World {
     pub(crate) fn check_queues(&mut self, id: ProcessId) {

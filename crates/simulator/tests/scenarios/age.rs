@@ -1,7 +1,9 @@
 //! A cluster that has been running for a long time.
 
-use stratus_protocol::Request;
-use stratus_protocol::ledger::MAX_DEPARTED;
+use std::time::{Duration, Instant};
+
+use stratus_protocol::ledger::{Command, Entry, Fork, MAX_DEPARTED, Worklist};
+use stratus_protocol::{Ledger, Request, Response, SimId, Term};
 
 use crate::scene::Scene;
 
@@ -52,4 +54,57 @@ fn a_draining_node_that_is_forgotten_still_leaves() {
     forget_departures(&mut scene);
     scene.world.set_paused(host, false);
     scene.world.until("it has left", |world| !world.hosts().contains(&host));
+}
+
+fn fork(scene: &mut Scene, name: &str, iteration: u64) -> SimId {
+    let fork = Fork { name: name.into(), ..scene.fork(iteration) };
+    let Ok(Response::Simulation(id)) = scene.world.call(Request::Fork(fork)) else { panic!() };
+    id
+}
+
+/// The least of several tries, so that a busy processor does not count.
+fn time_to_apply_entries(ledger: &Ledger) -> Duration {
+    let mut ledger = ledger.clone();
+    let mut time = |_| {
+        let began = Instant::now();
+        for _ in 0..100 {
+            let (basis, commands) = (ledger.index, vec![Command::Sync]);
+            ledger.apply(Entry { mark: (Term(0), 0), basis, decisions: Vec::new(), commands });
+        }
+        began.elapsed()
+    };
+    (0..20).map(&mut time).min().unwrap()
+}
+
+#[test]
+fn idle_simulations_are_not_looked_at_while_another_runs() {
+    let mut scene = Scene::new(0, 4, |_| {});
+    let alone = time_to_apply_entries(scene.world.ledger());
+    for n in 0..200 {
+        fork(&mut scene, &format!("idle-{n}"), 0);
+    }
+    let beside_idle = time_to_apply_entries(scene.world.ledger());
+    assert!(beside_idle < alone * 10, "{alone:?} became {beside_idle:?}");
+    let mut worklist = Worklist::default();
+    assert_eq!(worklist.take(scene.world.ledger()).len(), 201);
+    scene.start_running(10);
+    assert_eq!(scene.world.ledger().active_runs().count(), 1);
+    scene.world.run(scene.sim, 10).unwrap();
+    assert_eq!(worklist.take(scene.world.ledger()).len(), 1);
+    assert_eq!(worklist.take(scene.world.ledger()).len(), 0);
+}
+
+#[test]
+fn an_idle_fork_outlives_its_parent_and_is_repaired() {
+    let mut scene = Scene::new(1, 6, |_| {});
+    scene.world.run(scene.sim, 3).unwrap();
+    let child = fork(&mut scene, "child", 3);
+    scene.world.call(Request::Delete { sim: scene.sim }).unwrap();
+    let base = scene.world.ledger().simulations[&child].base;
+    let holder = scene.world.ledger().checkpoints[&base].holders(0)[0];
+    scene.world.destroy(scene.host_of(holder));
+    scene.world.until("it is down", |it| !it.ledger().member(holder).is_alive());
+    scene.world.until("it is repaired", |it| it.ledger().has_copies(base, 3));
+    scene.world.run(child, 5).unwrap();
+    scene.world.recover();
 }

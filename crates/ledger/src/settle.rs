@@ -1,0 +1,74 @@
+//! The consequences of an entry: first commits, finished replays, expiry, and unused checkpoints.
+//!
+//! They are drawn only for the simulations that the entry changed, and for the active ones.
+
+use std::collections::BTreeSet;
+
+use crate::{Iteration, Ledger, Run, SimId, Simulation, StateId};
+
+impl Ledger {
+    pub(crate) fn settle(&mut self) {
+        let unsettled = self.unsettled();
+        let mut owners = unsettled.clone();
+        for &id in &unsettled {
+            self.runs.remove_if(id, |run| run.replay_to == Some(run.done));
+            if self.simulations.contains_key(&id) {
+                self.finish_loading(id);
+                self.expire(id);
+                owners.extend(self.update_fork_base(id));
+            }
+            let is_active = self.simulations.get(&id).is_some_and(|sim| self.has_work(sim));
+            self.simulations.mark_settled(id, self.index, is_active);
+        }
+        self.runs.mark_settled();
+        // This comes last: a new fork keeps a commit that its parent may have just let go.
+        owners.into_iter().for_each(|id| self.drop_unused_checkpoints(id));
+    }
+
+    /// The simulations that are active, or that the entry being applied has changed so far.
+    pub(crate) fn unsettled(&self) -> BTreeSet<SimId> {
+        &self.simulations.unsettled() | self.runs.touched()
+    }
+
+    /// Whether it has iterations to compute, or a later entry about copies could change it.
+    fn has_work(&self, sim: &Simulation) -> bool {
+        let is_due = |run: &Run| run.replay_to.is_some() || run.done < self.goal(run);
+        self.is_all_declared(sim)
+            || sim.oldest() < sim.oldest_due()
+            || self.runs_of(sim.id).any(|(_, run)| is_due(run) || !run.open.is_empty())
+    }
+
+    /// The commits that a simulation keeps on disk.
+    fn kept_states(&self, id: SimId) -> BTreeSet<StateId> {
+        let Some(sim) = self.simulations.get(&id) else { return BTreeSet::new() };
+        let passing = sim.pins.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
+        sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)).collect()
+    }
+
+    /// A fork's first commit is stored under the id of the simulation that computed it. Returns
+    /// that id if the fork has just stopped keeping the commit.
+    fn update_fork_base(&mut self, id: SimId) -> Option<SimId> {
+        let base = Some(self.simulations[&id].base).filter(|base| base.sim != id)?;
+        if self.kept_states(id).contains(&base) {
+            self.fork_bases.insert((base, id));
+            return None;
+        }
+        self.fork_bases.remove(&(base, id)).then_some(base.sim)
+    }
+
+    /// Has the checkpoint that a deleted fork started from dropped, unless another keeps it.
+    pub(crate) fn release_fork_base(&mut self, deleted: &Simulation) {
+        if self.fork_bases.remove(&(deleted.base, deleted.id)) {
+            self.simulations.touch(deleted.base.sim);
+        }
+    }
+
+    fn drop_unused_checkpoints(&mut self, sim: SimId) {
+        let (kept, state) = (self.kept_states(sim), |iteration| StateId { sim, iteration });
+        let is_unused = |&state: &StateId, _: &mut _| {
+            let mut forks = self.fork_bases.range((state, SimId(0))..=(state, SimId(u64::MAX)));
+            !kept.contains(&state) && forks.next().is_none()
+        };
+        self.checkpoints.extract_if(state(0)..=state(Iteration::MAX), is_unused).for_each(drop);
+    }
+}

@@ -1,0 +1,146 @@
+//! The table of simulations, which records which of them have changed.
+//!
+//! A cluster has many more idle simulations than active ones. Whatever runs for each entry or
+//! each tick looks only at those that are active or have changed, so idle ones cost it nothing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Index, Ledger, SimId, Simulation};
+
+/// The simulations, by id. It reads as a map; every way to change it records the change.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Simulations {
+    by_id: BTreeMap<SimId, Simulation>,
+    by_name: BTreeMap<String, SimId>,
+    /// Those that the entry being applied has changed. Empty between entries.
+    touched: BTreeSet<SimId>,
+    /// The last entry that changed each simulation, its runs or its checkpoints.
+    changed_at: BTreeMap<SimId, Index>,
+    by_change: BTreeSet<(Index, SimId)>,
+    active: BTreeSet<SimId>,
+    deletions: u64,
+    total_state_bytes: u64,
+    largest_state_bytes: u64,
+}
+
+impl Simulations {
+    /// Those with iterations to compute, or with an anchor or an initial state that waits for
+    /// its copies.
+    pub fn active(&self) -> impl Iterator<Item = &Simulation> + Clone {
+        self.active.iter().filter_map(|id| self.by_id.get(id))
+    }
+
+    /// Whether a simulation is among the [active](Self::active) ones.
+    pub fn is_active(&self, id: SimId) -> bool {
+        self.active.contains(&id)
+    }
+
+    /// How many have ever been deleted.
+    pub fn deletions(&self) -> u64 {
+        self.deletions
+    }
+
+    /// The size of one state of each simulation, summed.
+    pub fn total_state_bytes(&self) -> u64 {
+        self.total_state_bytes
+    }
+
+    /// The size of the largest simulation's state.
+    pub fn largest_state_bytes(&self) -> u64 {
+        self.largest_state_bytes
+    }
+
+    pub(crate) fn named(&self, name: &str) -> Option<&Simulation> {
+        self.by_id.get(self.by_name.get(name)?)
+    }
+
+    pub(crate) fn get_mut(&mut self, id: &SimId) -> Option<&mut Simulation> {
+        self.touch(*id);
+        self.by_id.get_mut(id)
+    }
+
+    pub(crate) fn insert(&mut self, id: SimId, sim: Simulation) {
+        let bytes = sim.definition.state_bytes();
+        self.total_state_bytes = self.total_state_bytes.saturating_add(bytes);
+        self.largest_state_bytes = self.largest_state_bytes.max(bytes);
+        self.by_name.insert(sim.name.clone(), id);
+        self.by_id.insert(id, sim);
+        self.touched.insert(id);
+    }
+
+    pub(crate) fn remove(&mut self, id: &SimId) -> Option<Simulation> {
+        let sim = self.by_id.remove(id)?;
+        self.by_name.remove(&sim.name);
+        self.touched.insert(*id);
+        self.deletions += 1;
+        let sizes = self.by_id.values().map(|sim| sim.definition.state_bytes());
+        self.total_state_bytes = sizes.clone().fold(0, u64::saturating_add);
+        self.largest_state_bytes = sizes.max().unwrap_or(0);
+        Some(sim)
+    }
+
+    /// Has the entry being applied settle this id, even if its simulation has been deleted.
+    pub(crate) fn touch(&mut self, id: SimId) {
+        self.touched.insert(id);
+    }
+
+    /// Those that the entry being applied has changed, and the active ones.
+    pub(crate) fn unsettled(&self) -> BTreeSet<SimId> {
+        &self.touched | &self.active
+    }
+
+    /// Records that the entry `index` has been applied to a simulation, which it may have deleted.
+    pub(crate) fn mark_settled(&mut self, id: SimId, index: Index, is_active: bool) {
+        self.touched.remove(&id);
+        if let Some(earlier) = self.changed_at.remove(&id) {
+            self.by_change.remove(&(earlier, id));
+        }
+        if self.by_id.contains_key(&id) {
+            self.changed_at.insert(id, index);
+            self.by_change.insert((index, id));
+        }
+        if is_active {
+            self.active.insert(id)
+        } else {
+            self.active.remove(&id)
+        };
+    }
+}
+
+impl Deref for Simulations {
+    type Target = BTreeMap<SimId, Simulation>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.by_id
+    }
+}
+
+/// The simulations that a periodic task has to look at.
+#[derive(Default)]
+pub struct Worklist {
+    seen: Index,
+    kept: BTreeSet<SimId>,
+}
+
+impl Worklist {
+    /// Those that are active, were kept, or have changed since the last call. A change to a member
+    /// can affect any checkpoint, so after one it gives them all.
+    pub fn take<'a>(&mut self, ledger: &'a Ledger) -> Vec<&'a Simulation> {
+        let (seen, all) = (std::mem::replace(&mut self.seen, ledger.index), &ledger.simulations);
+        let mut ids = std::mem::take(&mut self.kept);
+        if ledger.members_changed_at > seen {
+            return all.values().collect();
+        }
+        let changed = all.by_change.range((Index(seen.0 + 1), SimId(0))..).map(|&(_, id)| id);
+        ids.extend(changed.chain(all.active.iter().copied()));
+        ids.iter().filter_map(|id| all.get(id)).collect()
+    }
+
+    /// Has the next call give this simulation, even if it does not change.
+    pub fn keep(&mut self, sim: SimId) {
+        self.kept.insert(sim);
+    }
+}
