@@ -21,6 +21,7 @@ from stratus.errors import (
     LaunchError,
     ModelError,
     NotFoundError,
+    RoundingWarning,
     UnavailableError,
 )
 
@@ -54,6 +55,7 @@ __all__ = [
     "ModelError",
     "NotFoundError",
     "Ordered",
+    "RoundingWarning",
     "Simulation",
     "Sum",
     "UnavailableError",

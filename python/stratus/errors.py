@@ -12,6 +12,10 @@ class ModelError(Error):
     """A model is declared wrongly, does not compile, or failed while it ran."""
 
 
+class RoundingWarning(UserWarning):
+    """A `Sum` rounds away all that some cell receives, and that changes the cell."""
+
+
 class InvalidError(Error, ValueError):
     """An argument or a batch was refused whole. Nothing changed."""
 

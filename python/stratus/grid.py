@@ -250,6 +250,15 @@ class Grid:
         return pyproj.Transformer.from_crs("EPSG:4326", self.crs, always_xy=True)
 
 
+def for_kernel(grid: Grid) -> dict[str, Any]:
+    """The shape and the periodic axes as the kernel takes them, always with three axes."""
+    missing = 3 - len(grid.shape)
+    return {
+        "shape": [1] * missing + list(grid.shape),
+        "periodic": [False] * missing + list(grid.periodic),
+    }
+
+
 def _crs(projection: Any) -> "pyproj.CRS":
     import pyproj
 

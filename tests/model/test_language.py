@@ -328,7 +328,8 @@ def test_math_agrees_with_pythons_to_the_last_few_bits():
 
 
 def test_the_sign_of_a_nan_cannot_be_seen():
-    model = Model({"t": "f8"})
+    # Python's own answer depends on the processor.
+    model = Model({"t": "f8"}, cross_check=False)
 
     @model.aggregate
     def aggregate(cell, total):

@@ -6,6 +6,7 @@ mod cluster_folder;
 mod logs;
 mod reference;
 mod run;
+mod sample;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -31,6 +32,9 @@ enum Command {
     Decode,
     /// Run a model on the whole grid in this one process, as `stratus.reference` does.
     Reference,
+    /// Step small regions of a model, for the client's cross-check against plain Python.
+    #[command(hide = true)]
+    Sample,
 }
 
 fn main() -> ExitCode {
@@ -40,6 +44,7 @@ fn main() -> ExitCode {
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
+        Command::Sample => sample::run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,

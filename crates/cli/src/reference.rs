@@ -72,7 +72,8 @@ pub fn run() -> anyhow::Result<()> {
     Ok(output.flush()?)
 }
 
-fn take(input: &mut impl Read, length: usize) -> anyhow::Result<Bytes> {
+/// Exactly `length` bytes.
+pub fn take(input: &mut impl Read, length: usize) -> anyhow::Result<Bytes> {
     let mut bytes = Vec::new();
     bytes.try_reserve_exact(length)?;
     input.take(length as u64).read_to_end(&mut bytes)?;

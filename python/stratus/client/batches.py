@@ -3,6 +3,7 @@
 Values are checked by the node that takes a batch, so every client gets the same refusals.
 """
 
+import itertools
 import mmap
 import os
 from collections import Counter
@@ -38,6 +39,17 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> memoryview:
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return memoryview(sink.getvalue()).cast("B")
+
+
+def first_rows(body: memoryview, count: int) -> pa.Table:
+    """Up to `count` rows from the start of a body that a node has accepted."""
+    buffer = pa.py_buffer(body)
+    if body[:4] != b"PAR1":
+        return pa.ipc.open_stream(buffer).read_all().slice(0, count)
+    import pyarrow.parquet as pq
+
+    file = pq.ParquetFile(pa.BufferReader(buffer))
+    return pa.Table.from_batches(itertools.islice(file.iter_batches(count), 1), file.schema_arrow)
 
 
 def files(source: Any) -> list[Path] | None:

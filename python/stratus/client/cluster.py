@@ -174,6 +174,7 @@ class Cluster:
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, progress)
+        simulation._check_before_running(model)
         return simulation
 
     def open(self, name: str) -> "Simulation":

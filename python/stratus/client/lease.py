@@ -26,6 +26,12 @@ MOST_READERS = 1024
 RELEASE_TIMEOUT_S = 2.0
 
 
+def box_query(box: tuple[slice, ...]) -> str:
+    """A box of cells, as part of a URL's query."""
+    low, high = (",".join(str(getattr(side, end)) for side in box) for end in ("start", "stop"))
+    return f"low={low}&high={high}"
+
+
 class Lease:
     """Pins the commit `which` of the simulation at `path`, and reads its cells."""
 
@@ -45,8 +51,7 @@ class Lease:
 
     def cells(self, field: str, box: tuple[slice, ...], size_bytes: int) -> bytes:
         """One field's packed values in a box."""
-        low, high = (",".join(str(getattr(side, end)) for side in box) for end in ("start", "stop"))
-        path = f"{self._cells}?low={low}&high={high}&field={field}"
+        path = f"{self._cells}?{box_query(box)}&field={field}"
         if time.monotonic() < self._fresh_until:
             with contextlib.suppress(errors.ConflictError):
                 return self._get(f"{path}&if_stored=true", size_bytes)

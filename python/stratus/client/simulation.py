@@ -10,12 +10,14 @@ from html import escape
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from stratus import errors
 from stratus.client import batches
 from stratus.client.definition import compiled
 from stratus.client.history import Ack, History
 from stratus.client.initial import Initial
-from stratus.client.lease import Lease
+from stratus.client.lease import Lease, box_query
 from stratus.client.overlap import overlapped
 from stratus.client.transport import PATIENCE, Request, Transport, segment
 from stratus.client.waiting import Wait, committed
@@ -27,12 +29,15 @@ if TYPE_CHECKING:
     import xarray as xr
 
     from stratus.client.state import State
+    from stratus.crosscheck import CrossCheck
     from stratus.model import Model
 
 #: Each piece waits for the log twice, and a large cluster has thousands of small ones. So as many
 #: are sent at once as fit in `LOADING_BYTES`, within these bounds.
 LOADING_THREADS = (8, 128)
 LOADING_BYTES = 32 << 20
+#: How long the cross-check waits for an answer before it lets the run begin unchecked.
+CHECK_TIMEOUT_S = 2.0
 
 
 class Simulation:
@@ -49,6 +54,11 @@ class Simulation:
         self.id: int = description["id"]
         self.name: str = description["name"]
         self.shape: tuple[int, ...] = tuple(description["shape"])
+        self._check: CrossCheck | None = None
+
+    def __getstate__(self) -> dict[str, Any]:
+        # The check holds the user's functions, which may not pickle.
+        return self.__dict__ | {"_check": None}
 
     @cached_property
     def grid(self) -> Grid:
@@ -79,9 +89,12 @@ class Simulation:
         id = hashlib.sha256(body).hexdigest()[:32] if id is None else id
         request = Request("POST", f"{self._path}/batches/{segment(id)}", body, kind="batch")
         try:
-            return Ack.from_json(json.loads(self._transport.send(request)[1]))
+            ack = Ack.from_json(json.loads(self._transport.send(request)[1]))
         except errors.InvalidError as refusal:
             raise batches.explained(refusal, self.grid) from None
+        if (check := self._check) and (room := check.room()):
+            check.keep_table(ack.sequence, ack.first_iteration, batches.first_rows(body, room))
+        return ack
 
     def ingest(
         self,
@@ -132,8 +145,11 @@ class Simulation:
 
         Raises:
             ModelError: The model failed. The simulation stays at its last commit; `fork` it.
+                Or it is new, and differs from plain Python on a sample of its input.
         """
-        status = self._transport.json("POST", f"{self._path}/run", {"until": _whole(until)})
+        until = _whole(until)
+        self._cross_check()
+        status = self._transport.json("POST", f"{self._path}/run", {"until": until})
         if wait:
             Wait(self._transport, status, until, asked=True).finish(timeout_s, progress)
 
@@ -239,7 +255,10 @@ class Simulation:
         if model is not None:
             request["model"] = compiled(model, len(self.shape))
         answer = self._transport.json("POST", f"{self._path}/fork", request, kind="create")
-        return Simulation(self._transport, answer)
+        fork = Simulation(self._transport, answer)
+        if model is not None:
+            fork._check_before_running(model)
+        return fork
 
     def delete(self) -> None:
         """Deletes it for good, tags and all, and frees its name."""
@@ -272,6 +291,31 @@ class Simulation:
         if now["failure"]:
             facts["failure"] = now["failure"]["message"]
         return facts
+
+    def _check_before_running(self, model: "Model") -> None:
+        from stratus.crosscheck import CrossCheck
+
+        grid = Grid(self.shape, periodic=self._description["periodic"])
+        self._check = CrossCheck.pending(model, grid)
+
+    def _cross_check(self) -> None:
+        """Runs a pending check. If no commit can be read at once, it is left for the next `run`."""
+        if not (check := self._check) or not check.has_work():
+            return
+        dtype = check.cell_dtype
+
+        def get(path: str) -> bytes:
+            return self._transport.send(Request("GET", self._path + path), CHECK_TIMEOUT_S)[1]
+
+        def read(box: tuple[slice, ...]) -> np.ndarray:
+            cells = get(f"/iterations/{newest}/cells?{box_query(box)}&if_stored=true")
+            return np.frombuffer(cells, dtype).reshape([side.stop - side.start for side in box])
+
+        try:
+            if (newest := committed(json.loads(get("")))) >= 0:
+                check.run(newest, read, stacklevel=4)
+        except (errors.ConflictError, errors.ExpiredError, errors.UnavailableError):
+            return
 
     def _load(self, initial: Initial, part: tuple[int, int] | None, progress: bool | None) -> None:
         """Sends the pieces of iteration 0 that the cluster lacks."""

@@ -36,6 +36,8 @@ class CompiledModel:
     module: bytes = field(repr=False)
     #: What failures cite. It is no part of the model's identity.
     source: dict[str, Any] = field(repr=False, compare=False)
+    #: Its name in the cache: a hash of the Python that it came from, and of the compiler.
+    key: str = field(repr=False, compare=False)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
@@ -67,7 +69,8 @@ def _fold(fold: Fold) -> Any:
 
 def compile_model(layout: Layout, lifetime: int | None, **code: Any) -> CompiledModel:
     """Compiles a model's `code`, or raises a `ModelError` that cites the line at fault."""
-    answer = _answer(capture(layout, **code))
+    request = capture(layout, **code)
+    answer = _answer(request)
     if "error" in answer:
         place = f"\n{Site(*answer['site'])}" if answer["site"] else ""
         raise ModelError(f"The model does not compile: {answer['error']}{place}")
@@ -79,7 +82,14 @@ def compile_model(layout: Layout, lifetime: int | None, **code: Any) -> Compiled
         "missing_axes": 3 - layout.ndim,
     }
     module = base64.b64decode(answer["module"])
-    return CompiledModel(layout, lifetime, tuple(answer["read"]), module, source)
+    return CompiledModel(
+        layout, lifetime, tuple(answer["read"]), module, source, cache_key(request)
+    )
+
+
+def cache_key(request: bytes) -> str:
+    """The name of a captured model in the cache."""
+    return hashlib.sha256(_compiler_identity() + request).hexdigest()
 
 
 def cache_folder() -> Path:
@@ -91,7 +101,7 @@ def cache_folder() -> Path:
 
 @functools.lru_cache(maxsize=32)
 def _answer(request: bytes) -> dict[str, Any]:
-    path = cache_folder() / f"{hashlib.sha256(_compiler_identity() + request).hexdigest()}.json"
+    path = cache_folder() / f"{cache_key(request)}.json"
     with contextlib.suppress(OSError, ValueError):
         return json.loads(path.read_bytes())
     text = run_compiler(request)

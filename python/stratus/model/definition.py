@@ -12,8 +12,8 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES
-from stratus.model.capture import plain_function
-from stratus.model.compiled import CompiledModel, compile_model
+from stratus.model.capture import capture, plain_function
+from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.layout import Layout, Margin
 
@@ -43,6 +43,7 @@ class Model:
         statistics: Exact sums over each iteration's observations, which `emit.statistics` adds to.
         parameters: Numbers and arrays that the functions read as `state.parameters.name`.
         attributes: For each field of the state, what output says of it, such as its `units`.
+        cross_check: Whether to compare the compiled model with plain Python before its first run.
     """
 
     def __init__(
@@ -58,6 +59,7 @@ class Model:
         statistics: Mapping[str, Sum] | None = None,
         parameters: Mapping[str, Any] | None = None,
         attributes: Mapping[str, Mapping[str, Any]] | None = None,
+        cross_check: bool = True,
     ) -> None:
         self.state = _fields("state", state, reserved=(*AXES, "iteration"))
         self.observation = dict.fromkeys(AXES, "f4") | _fields("observation", observation or {})
@@ -69,6 +71,7 @@ class Model:
         self.lifetime = lifetime
         self.parameters = SimpleNamespace(**dict(parameters or {}))
         self.attributes = _attributes(attributes or {}, self.state)
+        self.cross_check = cross_check
         self.trigger_function: Callable[..., Any] | None = None
         self.aggregate_function: Callable[..., Any] | None = None
         if not self.state:
@@ -124,13 +127,18 @@ class Model:
         Whatever the functions take from outside, such as constants, tables and helper functions,
         is frozen as it is now.
         """
-        return compile_model(
-            self.layout(ndim),
-            self.lifetime,
-            trigger=self.trigger_function,
-            aggregate=self.aggregate_function,
-            parameters=self.parameters,
-        )
+        return compile_model(self.layout(ndim), self.lifetime, **self._code())
+
+    def cache_key(self, ndim: int = 3) -> str:
+        """The `key` that `compile` would give now. It changes with anything that the code uses."""
+        return cache_key(capture(self.layout(ndim), **self._code()))
+
+    def _code(self) -> dict[str, Any]:
+        return {
+            "trigger": self.trigger_function,
+            "aggregate": self.aggregate_function,
+            "parameters": self.parameters,
+        }
 
     def __repr__(self) -> str:
         own = {k: v for k, v in self.observation.items() if k not in AXES or v != "f4"}

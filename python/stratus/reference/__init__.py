@@ -11,11 +11,11 @@ import xarray as xr
 
 from stratus import binary
 from stratus.client.initial import InitialLike
+from stratus.crosscheck import CrossCheck
 from stratus.errors import Error, InvalidError, ModelError
-from stratus.grid import Grid
-from stratus.model import Model
+from stratus.grid import Grid, for_kernel
+from stratus.model import Model, plain
 from stratus.progress import bar
-from stratus.reference import plain
 from stratus.reference.problem import Problem
 
 
@@ -50,8 +50,15 @@ def reference(
         raise InvalidError(f"`until` is {until}, which is before the start, {start}.")
     problem = Problem.gather(model, initial, batches, shape, periodic, grid)
     if not compiled:
-        cells, statistics = plain.run(problem, start, until)
+        cells, statistics = plain.run(
+            model, problem.grid, problem.cells, problem.batches, start, until
+        )
         return problem.dataset(cells, until, statistics)
+    if start < until and (check := CrossCheck.pending(model, problem.grid)):
+        for sequence, (first_iteration, rows) in enumerate(problem.batches):
+            if first_iteration <= until:
+                check.keep(sequence, first_iteration, rows)
+        check.run(int(start), problem.cells.__getitem__)
     cells, steps = _run(problem, int(start), int(until), progress)
     dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
     return dataset.assign_attrs(digests=[step["digest"] for step in steps])
@@ -82,13 +89,9 @@ def _run(
 
 
 def _job(problem: Problem, start: int, until: int) -> dict[str, Any]:
-    grid, missing = problem.grid, 3 - problem.cells.ndim
     return {
         "model": problem.model.compile(problem.cells.ndim).to_json(),
-        "grid": {
-            "shape": [1] * missing + list(grid.shape),
-            "periodic": [False] * missing + list(grid.periodic),
-        },
+        "grid": for_kernel(problem.grid),
         "start": start,
         "until": until,
         "batches": [{"first_iteration": k, "rows": len(rows)} for k, rows in problem.batches],

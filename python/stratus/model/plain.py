@@ -14,19 +14,21 @@ from typing import Any
 import numpy as np
 
 from stratus.errors import ModelError
-from stratus.grid import AXES
+from stratus.grid import AXES, Grid
+from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
 from stratus.model.layout import ROW_BITS
-from stratus.reference.problem import Problem
 
 Index = tuple[int, ...]
+#: Each batch's first iteration, and its packed rows.
+Batches = Sequence[tuple[int, np.ndarray]]
 
 
 class _Surroundings:
     """The cells within some reach of a centre."""
 
-    def __init__(self, problem: Problem, centre: Index, reach: Sequence[int]) -> None:
-        self.grid, self.centre, self.reach = problem.grid, centre, tuple(reach[-len(centre) :])
+    def __init__(self, grid: Grid, centre: Index, reach: Sequence[int]) -> None:
+        self.grid, self.centre, self.reach = grid, centre, tuple(reach[-len(centre) :])
         sides = zip(self.grid.shape, self.grid.periodic, strict=True)
         self.edges = [(-math.inf, math.inf) if wraps else (0, n - 1) for n, wraps in sides]
 
@@ -52,7 +54,7 @@ class _Surroundings:
 
 
 class _State:
-    def __init__(self, step: "_Step", near: _Surroundings) -> None:
+    def __init__(self, step: "Step", near: _Surroundings) -> None:
         self._cells, self._near = step.cells, near
         self.iteration, self.shape = step.iteration, step.cells.shape
         self.parameters = step.model.parameters
@@ -85,14 +87,13 @@ class _State:
 
 
 class _Emit:
-    def __init__(self, step: "_Step", near: _Surroundings) -> None:
+    def __init__(self, step: "Step", near: _Surroundings) -> None:
         self._step, self._near = step, near
 
     def __call__(self, *index: Any, **values: float) -> None:
         cell = self._near.require(index, "emitted to")
         if self._near.clamp(cell) == cell:
-            checked = _checked(values, self._step.model.transition)
-            self._step.received[self._near.wrap(cell)].append(checked)
+            self._step.receive(self._near.wrap(cell), values)
 
     def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
         for cell in self._near.cells():
@@ -105,11 +106,11 @@ class _Emit:
             self._step.statistics[name] += quanta
 
 
-class _Step:
-    """One iteration."""
+class Step:
+    """One iteration. Of `cells` it needs only `shape`, `ndim` and single cells by index."""
 
-    def __init__(self, problem: Problem, cells: np.ndarray, iteration: int) -> None:
-        self.problem, self.model, self.cells = problem, problem.model, cells
+    def __init__(self, model: Model, grid: Grid, cells: Any, iteration: int) -> None:
+        self.model, self.grid, self.cells = model, grid, cells
         self.layout, self.iteration = self.model.layout(cells.ndim), iteration
         self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
         self.statistics = dict.fromkeys(self.model.statistics, 0)
@@ -118,26 +119,29 @@ class _Step:
         obs = SimpleNamespace(**_as_python(row))
         obs._position = tuple(float(getattr(obs, axis)) for axis in AXES[-self.cells.ndim :])
         centre = tuple(math.floor(p + 0.5) for p in obs._position)
-        obs._surroundings = _Surroundings(self.problem, centre, self.layout.emit)
-        state = _State(self, _Surroundings(self.problem, centre, self.layout.read))
+        obs._surroundings = _Surroundings(self.grid, centre, self.layout.emit)
+        state = _State(self, _Surroundings(self.grid, centre, self.layout.read))
         sequence, number = divmod(obs._origin, 1 << ROW_BITS)
         with self._blaming(f"the trigger of the observation in row {number} of batch {sequence}"):
             if self.model.trigger_function:
                 self.model.trigger_function(obs, state, _Emit(self, obs._surroundings))
 
-    def aggregate(self, index: Index, new: np.ndarray) -> None:
+    def receive(self, index: Index, values: dict[str, Any]) -> None:
+        self.received[index].append(_checked(values, self.model.transition))
+
+    def aggregate(self, index: Index, new: Any) -> None:
         place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
         cell = SimpleNamespace(**_as_python(self.cells[index]), **place, iteration=self.iteration)
-        state = _State(self, _Surroundings(self.problem, index, self.layout.neighbours))
+        state = _State(self, _Surroundings(self.grid, index, self.layout.neighbours))
         function: Any = self.model.aggregate_function
         where = ", ".join(f"{axis}={place[axis]}" for axis in AXES[-len(index) :])
         with self._blaming(f"the aggregate of cell ({where})"):
-            function(*[cell, self._total(index), state][: function.__code__.co_argcount])
+            function(*[cell, self.total(index), state][: function.__code__.co_argcount])
             with np.errstate(over="ignore"):
                 new[index] = tuple(getattr(cell, name) for name in self.model.state)
             _checked(_as_python(new[index]), dict.fromkeys(self.model.state))
 
-    def _total(self, index: Index) -> Any:
+    def total(self, index: Index) -> Any:
         received, folds = self.received[index], self.model.transition
         if self.layout.ordered:
             records = [tuple(values.get(name, 0) for name in folds) for values in received]
@@ -188,12 +192,14 @@ def _fold(name: str, fold: Any, values: list[Any]) -> float:
     return float(sum(values)) * fold.quantum
 
 
-def run(problem: Problem, start: int, until: int) -> tuple[np.ndarray, list[list[int]]]:
+def run(
+    model: Model, grid: Grid, cells: np.ndarray, batches: Batches, start: int, until: int
+) -> tuple[np.ndarray, list[list[int]]]:
     """The cells of iteration `until`, and each iteration's statistics in quanta."""
-    cells, statistics, lifetime = problem.cells, [], problem.model.lifetime or math.inf
+    statistics, lifetime = [], model.lifetime or math.inf
     for iteration in range(start + 1, until + 1):
-        step, cells = _Step(problem, cells, iteration), np.empty_like(cells)
-        for first_iteration, rows in problem.batches:
+        step, cells = Step(model, grid, cells, iteration), np.empty_like(cells)
+        for first_iteration, rows in batches:
             for row in rows if 0 <= iteration - first_iteration < lifetime else ():
                 step.trigger(row)
         for index in np.ndindex(cells.shape):

@@ -1,0 +1,120 @@
+"""A safety net for compiler bugs that nobody has found yet.
+
+Before a model's first run, a few small regions of its real state are stepped with a few of its real
+observations, both in plain Python and by the compiled module. The run is refused if they differ.
+A pass is recorded beside the compiled model in the cache, so each model is checked once.
+"""
+
+import contextlib
+import copy
+import os
+import threading
+import warnings
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from stratus.crosscheck import comparison, rounding
+from stratus.crosscheck.deadline import OutOfTime, time_limit
+from stratus.crosscheck.sample import Reader, Sample
+from stratus.crosscheck.trial import Trial
+from stratus.errors import ModelError, RoundingWarning
+from stratus.grid import Grid
+from stratus.model import Model
+from stratus.model.compiled import cache_folder
+from stratus.model.layout import ROW_BITS, record_dtype
+
+#: How much processor time plain Python has for the trials, and again for confirming a warning.
+PLAIN_LIMIT_S = 0.3
+#: How many observations are kept to choose from.
+MAX_ROWS = 1 << 18
+
+
+class CrossCheck:
+    """The check of one model on one grid, which collects observations until it is run."""
+
+    def __init__(self, model: Model, grid: Grid) -> None:
+        self._model, self._grid = copy.copy(model), grid
+        self._compiled = model.compile(len(grid.shape))
+        #: The form of the cells that `run` reads.
+        self.cell_dtype = record_dtype(model.state)
+        self._batches: dict[int, tuple[int, np.ndarray]] = {}
+        self._lock = threading.Lock()
+        #: The inputs with which the model has been checked: "state", then "observations".
+        self._done = {part for part in ("state", "observations") if self._record(part).exists()}
+
+    @classmethod
+    def pending(cls, model: Model, grid: Grid) -> "CrossCheck | None":
+        """The check, unless it is turned off."""
+        wanted = model.cross_check and os.environ.get("STRATUS_CROSS_CHECK") != "0"
+        return cls(model, grid) if wanted else None
+
+    def room(self) -> int:
+        """How many more observations it would keep."""
+        if self._model.trigger_function is None or "observations" in self._done:
+            return 0
+        return max(MAX_ROWS - sum(len(rows) for _, rows in list(self._batches.values())), 0)
+
+    def keep(self, sequence: int, first_iteration: int, rows: np.ndarray) -> None:
+        """Offers it a batch of packed rows."""
+        with self._lock:
+            if len(rows := rows[: self.room()]):
+                self._batches[sequence] = (first_iteration, rows)
+
+    def keep_table(self, sequence: int, first_iteration: int, table: Any) -> None:
+        """Offers it an Arrow table that a node has accepted."""
+        rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | self._model.observation))
+        rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
+        for name in self._model.observation.keys() & set(table.column_names):
+            # Arrow's own `to_numpy` would import pandas, which takes a second.
+            column = table[name].cast(rows.dtype[name].name, safe=False).combine_chunks()
+            rows[name] = np.from_dlpack(column)
+        self.keep(sequence, first_iteration, rows)
+
+    def has_work(self) -> bool:
+        """Whether `run` has any input with which the model is still unchecked."""
+        return bool(self._batches) or "state" not in self._done
+
+    def run(self, committed: int, read: Reader, stacklevel: int = 3) -> None:
+        """Raises a `ModelError` on a disagreement. `read` gives boxes of iteration `committed`."""
+        with self._lock:
+            if not self.has_work():
+                return
+            batches = [self._batches[sequence] for sequence in sorted(self._batches)]
+            sample = Sample(self._model, self._grid, self._compiled, committed, read, batches)
+            parts = {"state", "observations"} if len(sample.rows) else {"state"}
+            warning = None
+            if not parts <= self._done and self._is_as_compiled():
+                trials = _run_in_plain_python(sample)
+                comparison.require_agreement(sample, trials)
+                warning = rounding.find_loss(sample, trials, PLAIN_LIMIT_S)
+                # A model with a warning gets it again in each new simulation.
+                for part in () if warning else parts:
+                    with contextlib.suppress(OSError):
+                        self._record(part).touch()
+            if warning:
+                warnings.warn(warning, RoundingWarning, stacklevel=stacklevel)
+            self._done |= parts
+            self._batches.clear()
+
+    def _is_as_compiled(self) -> bool:
+        """Python would see a constant's new value, where the module has the old one."""
+        try:
+            return self._model.cache_key(len(self._grid.shape)) == self._compiled.key
+        except ModelError:
+            return False
+
+    def _record(self, part: str) -> Path:
+        return cache_folder() / f"{self._compiled.key}.checked-{part}"
+
+
+def _run_in_plain_python(sample: Sample) -> list[Trial]:
+    """As many trials as fit in the time. The last may have only some of its cells."""
+    trials: list[Trial] = []
+    limited = time_limit(sample.model, PLAIN_LIMIT_S)
+    with contextlib.suppress(OutOfTime):
+        for trial in sample.trials():
+            trials.append(trial)
+            limited(trial.run)
+    return trials

@@ -1,0 +1,52 @@
+"""A limit on the time of the user's code, which Python runs far more slowly than a node does."""
+
+import sys
+import sysconfig
+import time
+from collections.abc import Callable
+from types import FrameType
+from typing import Any
+
+from stratus.model import Model, plain
+
+_LIBRARIES = ("<frozen", *(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib")))
+
+
+class OutOfTime(BaseException):
+    """It is no `Exception`, so that it is not taken for a failure of the model."""
+
+
+def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
+    """Gives a function that calls another, and raises `OutOfTime` in it once the time is up.
+
+    The time is this thread's processor time, so a busy machine checks as much as an idle one.
+    A library's code is never interrupted, since it may hold a lock or be half imported.
+    """
+    end = time.thread_time() + limit_s
+    functions = filter(None, [model.trigger_function, model.aggregate_function])
+    own = {function.__code__.co_filename for function in functions}
+    events = 0
+
+    def tick(*_: Any) -> Any:
+        nonlocal events
+        events += 1
+        if events % 256 == 0 and time.thread_time() > end:
+            raise OutOfTime
+        return tick
+
+    def on_call(frame: FrameType, *_: Any) -> Any:
+        file = frame.f_code.co_filename
+        if file == plain.__file__:
+            tick()
+            return None
+        return tick if file in own or not file.startswith(_LIBRARIES) else None
+
+    def limited(work: Callable[..., Any], *arguments: Any) -> Any:
+        previous = sys.gettrace()
+        sys.settrace(on_call)
+        try:
+            return work(*arguments)
+        finally:
+            sys.settrace(previous)
+
+    return limited

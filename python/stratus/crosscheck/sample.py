@@ -1,0 +1,116 @@
+"""Chooses the regions, observations and cells that are checked. The choice is repeatable."""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from stratus.crosscheck.trial import Box, Trial, Window
+from stratus.grid import Grid
+from stratus.model import CompiledModel, Model
+from stratus.model.plain import Batches, Index
+
+#: Gives the packed cells of a box.
+Reader = Callable[[Box], np.ndarray]
+
+PLACES = 3
+ROWS_PER_TRIAL = 3
+CELLS_PER_TRIAL = 32
+#: A model whose reaches need a larger window than this is not checked.
+MAX_WINDOW_CELLS = 1 << 20
+
+
+class Sample:
+    """The input that a check can draw on: a commit, and some observations that follow it."""
+
+    def __init__(
+        self,
+        model: Model,
+        grid: Grid,
+        compiled: CompiledModel,
+        committed: int,
+        read: Reader,
+        batches: Batches,
+    ) -> None:
+        self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
+        self.random = np.random.default_rng(0)
+        layout, ndim, lifetime = compiled.layout, len(grid.shape), model.lifetime or math.inf
+        self.reach = np.array(layout.emit[-ndim:])
+        self._halo = np.maximum(np.add(layout.emit, layout.read), layout.neighbours)[-ndim:]
+
+        batches = [(first, rows) for first, rows in batches if committed + 1 - first < lifetime]
+        #: The next iteration that has observations, if any has.
+        self.iteration = max(committed + 1, min((first for first, _ in batches), default=0))
+        live = [rows for first, rows in batches if first <= self.iteration]
+        self.rows = np.concatenate(live or [np.zeros(0, [("x", "f4")])])
+        #: Each observation's nearest cell, by axis and then by row.
+        self.centres = np.zeros((ndim, len(self.rows)), np.int64)
+        for number, axis in enumerate(grid.axes if live else ()):
+            self.centres[number] = np.add(self.rows[axis], 0.5, dtype="f8")
+            self.centres[number][self.centres[number] == grid.shape[number]] = 0
+
+    def trials(self) -> Iterator[Trial]:
+        """Two at each place: one observation alone, and then several in the next iteration.
+
+        The second starts from the first's cells, since an initial state is often constant. So
+        each trial must be run before the next is asked for.
+        """
+        sides = np.minimum(2 * (np.maximum(self.reach, 2) + self._halo) + 1, self.grid.shape)
+        for number in range(PLACES if math.prod(sides.tolist()) <= MAX_WINDOW_CELLS else 0):
+            centre, alone = self._place(number)
+            region = self.box(centre, np.maximum(self.reach, 2))
+            chosen = self._cells(region, centre)
+            first = self.trial(self.window(region), region, alone, chosen)
+            yield first
+            several = sorted({*alone, *self._rows_in(region)[: ROWS_PER_TRIAL - 1]})
+            yield self.trial(first.cells.updated(first.new), region, several, chosen, later=1)
+
+    def trial(
+        self, window: Window, region: Box, rows: Sequence[int], chosen: list[Index], later: int = 0
+    ) -> Trial:
+        """A trial of the observations with these numbers."""
+        return Trial(
+            self.model,
+            self.grid,
+            window,
+            self.iteration + later,
+            region=region,
+            rows=self.rows[np.array(rows, np.int64)],
+            chosen=chosen,
+        )
+
+    def window(self, region: Box) -> Window:
+        """The state that a step of a region can read."""
+        return Window.around(self.grid, region, self._halo.tolist(), self._read)
+
+    def box(self, centre: Index, radius: np.ndarray) -> Box:
+        """The grid's cells around one, with no wrapping."""
+        axes = zip(centre, radius.tolist(), self.grid.shape, strict=True)
+        return tuple(slice(max(c - r, 0), min(c + r + 1, n)) for c, r, n in axes)
+
+    def _place(self, number: int) -> tuple[Index, list[int]]:
+        """An observation and its nearest cell; or else some cell, a corner the second time."""
+        if len(self.rows):
+            row = int(self.random.integers(len(self.rows)))
+            return tuple(self.centres[:, row].tolist()), [row]
+        anywhere = self.random.integers(self.grid.shape)
+        return tuple((anywhere * (number != 1)).tolist()), []
+
+    def _rows_in(self, region: Box) -> list[int]:
+        rows = np.arange(len(self.rows))
+        for along, side in zip(self.centres[::-1], region[::-1], strict=True):
+            at = along if len(rows) == len(along) else along[rows]
+            rows = rows[(side.start <= at) & (at < side.stop)]
+        return self.random.permutation(rows)[:ROWS_PER_TRIAL].tolist()
+
+    def _cells(self, region: Box, centre: Index) -> list[Index]:
+        extent = [side.stop - side.start for side in region]
+        volume = math.prod(extent)
+        drawn = self.random.choice(volume, min(volume, CELLS_PER_TRIAL), replace=False)
+        cells = np.transpose(np.unravel_index(drawn, extent)) + np.array([s.start for s in region])
+        return list(dict.fromkeys([centre, *map(tuple, cells.tolist())]))
+
+
+def describe(grid: Grid, index: Index) -> str:
+    """A cell, as errors name it."""
+    return f"cell ({', '.join(f'{axis}={n}' for axis, n in zip(grid.axes, index, strict=True))})"

@@ -1,0 +1,121 @@
+"""One step of one small region, in plain Python."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from stratus.errors import ModelError
+from stratus.grid import Grid
+from stratus.model import Model, plain
+from stratus.model.plain import Index
+
+Box = tuple[slice, ...]
+
+
+class Window:
+    """Some boxes of the state, indexed as if they were the whole grid."""
+
+    def __init__(self, shape: tuple[int, ...], parts: list[tuple[Box, np.ndarray]]) -> None:
+        self.shape, self.ndim, self.parts = shape, len(shape), parts
+
+    @classmethod
+    def around(
+        cls, grid: Grid, region: Box, halo: Sequence[int], read: Callable[[Box], np.ndarray]
+    ) -> "Window":
+        """Reads a region and its halo, in two parts along each axis where that wraps round."""
+        axes = zip(region, halo, grid.shape, grid.periodic, strict=True)
+        spans = [_spans(side.start - h, side.stop + h, n, wraps) for side, h, n, wraps in axes]
+        return cls(grid.shape, [(box, read(box)) for box in itertools.product(*spans)])
+
+    def __getitem__(self, index: Index) -> Any:
+        for box, cells in self.parts:
+            if (inside := within(box, index)) is not None:
+                return cells[inside]
+        raise KeyError(index)
+
+    def updated(self, new: dict[Index, Any]) -> "Window":
+        """A copy in which some cells have new values."""
+        parts = [(box, cells.copy()) for box, cells in self.parts]
+        for (box, cells), (index, cell) in itertools.product(parts, new.items()):
+            if (inside := within(box, index)) is not None:
+                cells[inside] = cell
+        return Window(self.shape, parts)
+
+
+def within(box: Box, index: Index) -> Index | None:
+    """A cell's index from the corner of a box, if it is in that box."""
+    for side, along in zip(box, index, strict=True):
+        if not side.start <= along < side.stop:
+            return None
+    return tuple([along - side.start for side, along in zip(box, index, strict=True)])
+
+
+def _spans(start: int, stop: int, length: int, wraps: bool) -> list[slice]:
+    if not wraps or (start >= 0 and stop <= length):
+        return [slice(max(start, 0), min(stop, length))]
+    if stop - start >= length:
+        return [slice(0, length)]
+    return [slice(start % length, length), slice(0, stop % length)]
+
+
+class Trial(plain.Step):
+    """Triggers `rows`, and aggregates the `chosen` cells of `region`."""
+
+    def __init__(
+        self,
+        model: Model,
+        grid: Grid,
+        window: Window,
+        iteration: int,
+        *,
+        region: Box,
+        rows: np.ndarray,
+        chosen: list[Index],
+    ) -> None:
+        super().__init__(model, grid, window, iteration)
+        self.region, self.rows, self.chosen = region, rows, chosen
+        #: What each cell received, before any rounding.
+        self.unrounded: dict[Index, list[dict[str, Any]]] = defaultdict(list)
+        #: The cells that were aggregated before the time was up or the model failed.
+        self.new: dict[Index, np.void] = {}
+        self.failure: ModelError | None = None
+
+    def receive(self, index: Index, values: dict[str, Any]) -> None:
+        super().receive(index, values)
+        self.unrounded[index].append(values)
+
+    def run(self) -> None:
+        try:
+            with np.errstate(all="ignore"):
+                for row in self.rows:
+                    self.trigger(row)
+                for index in self.chosen:
+                    self.new[index] = self.aggregated(index)
+        except ModelError as failure:
+            self.failure = failure
+
+    def covers(self, index: Index) -> bool:
+        """Whether a cell is in the region."""
+        return within(self.region, index) is not None
+
+    def aggregated(self, index: Index) -> np.void:
+        """A cell's new value."""
+        new = _OneCell(self.cells[index].dtype)
+        self.aggregate(index, new)
+        return new[index]
+
+
+class _OneCell:
+    """Stands in for the new grid, of which `aggregate` writes one cell and reads it back."""
+
+    def __init__(self, dtype: np.dtype) -> None:
+        self._cell = np.zeros(1, dtype)
+
+    def __getitem__(self, _: Index) -> Any:
+        return self._cell[0]
+
+    def __setitem__(self, _: Index, fields: Any) -> None:
+        self._cell[0] = fields

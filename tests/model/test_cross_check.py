@@ -1,0 +1,176 @@
+"""The comparison with plain Python that comes before a model's first run."""
+
+import dataclasses
+import math
+import warnings
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+import stratus
+from stratus import Sum, nearby
+from stratus.crosscheck import CrossCheck
+from stratus.crosscheck.trial import Trial
+
+pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")
+
+
+@pytest.fixture(autouse=True)
+def no_passes_on_record(tmp_path, monkeypatch):
+    monkeypatch.setattr("stratus.crosscheck.cache_folder", lambda: tmp_path)
+    monkeypatch.delenv("STRATUS_CROSS_CHECK", raising=False)
+
+
+@pytest.fixture
+def trials(monkeypatch):
+    """The trials that plain Python has begun."""
+    begun, run = [], Trial.run
+    monkeypatch.setattr(Trial, "run", lambda trial: (begun.append(trial), run(trial)))
+    return begun
+
+
+def nudging(gain=1.0, counted=1.0, limit=math.inf, **options):
+    model = stratus.Model(
+        state={"t": "f4"},
+        observation={"t": "f4"},
+        transition={"pull": Sum()},
+        statistics={"count": Sum(quantum=1)},
+        reach=1,
+        **options,
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        if obs.t > limit:
+            raise ValueError
+        emit.statistics(count=counted)
+        for j, i in nearby(obs):
+            emit(j, i, pull=gain * (obs.t - state[j, i].t) + j / state.shape[0])
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.pull
+
+    return model
+
+
+def miscompiled(**change):
+    """A model whose Python has this change, and whose module lacks it."""
+    model, module = nudging(**change), nudging().compile(2)
+    model.compile = lambda ndim: dataclasses.replace(module, key=model.cache_key(ndim))
+    return model
+
+
+def inputs(shape=(40, 50), rows=30, seed=0):
+    random = np.random.default_rng(seed)
+    batch = {axis: random.uniform(0, n - 1, rows) for axis, n in zip("yx", shape, strict=True)}
+    return {"t": random.normal(size=shape)}, batch | {"t": random.normal(size=rows)}
+
+
+def run(model, shape=(40, 50), rows=30, seed=0, **options):
+    initial, batch = inputs(shape, rows, seed)
+    return stratus.reference(model, initial, [(1, batch)], **options)
+
+
+@pytest.mark.parametrize(
+    ("change", "where"),
+    [
+        ({"gain": 1.001}, r"`t` of cell \(y=\d+, x=\d+\) is .* compiled(.|\n)*cell.t \+= total"),
+        ({"counted": 2.0}, r"statistic `count` is 1 compiled, but 2"),
+        ({"limit": -99.0}, r"Only Python fails(.|\n)*raise ValueError"),
+    ],
+)
+def test_a_disagreement_is_refused_and_says_where(change, where):
+    for _ in range(2):
+        with pytest.raises(stratus.ModelError, match=where) as refusal:
+            run(miscompiled(**change))
+        assert "iteration 1, with only the observations in row" in str(refusal.value)
+
+
+def test_it_can_be_turned_off(monkeypatch):
+    run(miscompiled(gain=2.0, cross_check=False))
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    run(miscompiled(gain=2.0))
+
+
+def test_a_model_is_checked_once_without_observations_and_once_with(trials):
+    for rows, checked in [(0, True), (0, False), (30, True), (31, False), (0, False)]:
+        trials.clear()
+        run(nudging(), rows=rows)
+        assert bool(trials) == checked
+
+
+@pytest.mark.parametrize("shape", [(2, 2), (3, 40), (9, 9)])
+def test_windows_wrap_round_a_periodic_grid(shape, trials):
+    run(nudging(), shape, periodic=True)
+    assert all(trial.new and not trial.failure for trial in trials)
+
+
+def test_a_constant_that_changed_after_compiling_is_no_disagreement():
+    model = nudging()
+    check = CrossCheck(model, stratus.Grid((40, 50)))
+    model.trigger_function.__closure__[1].cell_contents = 5.0
+    initial, batch = inputs()
+    check.keep_table(0, 1, pa.table(batch))
+    check.run(0, initial["t"].astype("f4").view([("t", "f4")]).__getitem__)
+
+
+def test_slow_python_is_stopped(trials):
+    model = stratus.Model(state={"t": "f8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        for _ in range(50_000_000):
+            cell.t = cell.t * 0.5 + 1
+
+    assert stratus.reference(model, {"t": [0.0]})["t"] == 2
+    assert [trial.new for trial in trials] == [{}]
+
+
+def barnes(gamma, quantum=2**-24):
+    model = stratus.Model(
+        state={"t": "f4"},
+        observation={"t": "f4"},
+        transition={"t": Sum(quantum), "weight": Sum(quantum)},
+        reach=6,
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for j, i in nearby(obs):
+            squared = (j - obs.y) ** 2 + (i - obs.x) ** 2
+            if squared < 36:
+                w = math.exp(-squared / (gamma * 4))
+                emit(j, i, t=w * obs.t, weight=w)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        if total.weight > 0:
+            cell.t = total.t / total.weight
+
+    return model
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_a_sum_that_rounds_away_a_cells_weights_gives_a_warning_each_time(seed):
+    for _ in range(2):
+        with pytest.warns(stratus.RoundingWarning, match="rounds away everything that cell") as got:
+            run(barnes(0.25), (100, 100), 500, seed)
+        assert got[0].filename == __file__
+
+
+@pytest.mark.parametrize(
+    ("model", "rows"), [(barnes(1.0), 30), (barnes(0.25, 2**-56), 30), (barnes(0.25), 600)]
+)
+def test_there_is_no_warning_if_every_cell_keeps_some_weight(model, rows, monkeypatch):
+    monkeypatch.setattr("stratus.crosscheck.PLAIN_LIMIT_S", 60)
+    run(model, rows=rows)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_weights_that_fall_to_nothing_harmlessly_give_no_warning(seed):
+    random, model = np.random.default_rng(seed), stratus.models.storm
+    batch = {name: random.uniform(0, 19, 3) for name in model.observation}
+    with warnings.catch_warnings(action="error", category=stratus.RoundingWarning):
+        stratus.reference(model, dict.fromkeys(model.state, 0), [(1, batch)], shape=(20, 20, 20))
