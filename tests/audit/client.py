@@ -39,13 +39,14 @@ class Client:
         route: str,
         body: bytes | dict[str, Any] | None = None,
         decode: Callable[[bytes], dict[str, Any]] = json.loads,
+        exchange: Callable[..., tuple[int, bytes]] | None = None,
         **sent: Any,
     ) -> Event:
         """`route` is a method and a path, in which `$` stands for the simulation."""
         method, path = route.replace("$", f"/v1/simulations/{self.simulation}").split()
         payload = json.dumps(body).encode() if isinstance(body, dict) else body
         start_s = self.recorder.now_s()
-        status, answer = self._exchange(node, method, path, payload)
+        status, answer = (exchange or self._exchange)(node, method, path, payload)
         end_s = self.recorder.now_s()
         got = decode(answer) if status == 200 else {"error": answer.decode(errors="replace")}
         if self.side:
@@ -112,7 +113,27 @@ class Client:
         return self.call("wait", node, route, decode=progress, until=until)
 
     def history(self, node: str) -> Event:
-        return self.call("history", node, "GET $/history")
+        return self.call("history", node, "GET $/history", exchange=self._exchange_pages)
+
+    def _exchange_pages(
+        self, node: str, method: str, path: str, body: bytes | None
+    ) -> tuple[int, bytes]:
+        """Joins the pages of a history into one answer."""
+        commits: list[dict[str, Any]] = []
+        batches: list[dict[str, Any]] = []
+        iteration = sequence = 0
+        while True:
+            query = f"?from_iteration={iteration}&from_sequence={sequence}"
+            status, answer = self._exchange(node, method, path + query, body)
+            if status != 200:
+                return status, answer
+            page = json.loads(answer)
+            commits += page["commits"]
+            batches += page["batches"]
+            if page["next_iteration"] is None and page["next_sequence"] is None:
+                return status, json.dumps({"commits": commits, "batches": batches}).encode()
+            iteration = commits[-1]["iteration"] + 1
+            sequence = page["next_sequence"] or (batches[-1]["sequence"] + 1 if batches else 0)
 
     def observe(self, node: str, id: str, content: int, spoiled: str | None = None) -> Event:
         route, body = f"POST $/batches/{id}", workload.arrow(self.shape, content, spoiled)

@@ -11,6 +11,7 @@ import xarray as xr
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
 from stratus import Sum, nearby
+from stratus.client import simulation as client
 from stratus.client import state as reading
 
 CASE = Case()
@@ -178,3 +179,42 @@ def test_ctrl_c_leaves_the_simulation_running(cluster, name):
     assert os.waitpid(child, 0)[1] == 0
     simulation.wait(simulation.committed + 3)
     simulation.delete()
+
+
+def test_history_is_listed_in_pages_and_outlasts_the_retention(cluster, name, monkeypatch):
+    simulation = cluster.simulation(name, nudging(), CASE.initial, retention=0)
+    early = [simulation.observe(CASE.batch(0), id=f"early-{n}") for n in range(40)]
+    simulation.run(3)
+    first = simulation.history().commits
+    simulation.run(260)
+    late = simulation.observe(CASE.batch(1), id="late")
+    simulation.run(262)
+
+    assert simulation.history(stop=4).commits == first
+    assert simulation.history(stop=4).batches == early
+    assert simulation.history(start=261).batches == [late]
+    assert list(simulation.batches()) == [*early, late]
+    assert list(simulation.batches(7, 9)) == early[7:9]
+    monkeypatch.setattr(client, "DEFAULT_COMMITS", 5)
+    assert [commit.iteration for commit in simulation.history().commits] == [*range(258, 263)]
+    assert list(simulation.statistics(start=0).iteration) == [*range(1, 263)]
+
+    page = simulation._history_page("from_iteration=2&commits=3&from_sequence=38&batches=2")
+    assert [commit["iteration"] for commit in page["commits"]] == [2, 3, 4]
+    assert [batch["id"] for batch in page["batches"]] == ["early-38", "early-39"]
+    assert (page["next_iteration"], page["next_sequence"]) == (5, 40)
+
+
+def test_an_old_id_counts_once_in_a_simulation_and_in_a_fork_that_outlives_it(cluster, name):
+    simulation = cluster.simulation(name, nudging(), CASE.initial, retention=0)
+    acks = [simulation.observe(CASE.batch(0), id=f"old-{n}") for n in range(40)]
+    simulation.run(120)
+    fork = simulation.fork(f"{name}-fork", without=["old-7"])
+    assert simulation.observe(CASE.batch(0), id="old-7") == acks[7]
+    simulation.delete()
+    assert fork.observe(CASE.batch(0), id="old-8") == acks[8]
+    with pytest.raises(stratus.ConflictError):
+        fork.observe(CASE.batch(1), id="old-9")
+    again = fork.observe(CASE.batch(1), id="old-7")
+    assert again.first_iteration == 121
+    assert list(fork.batches()) == [*acks[:7], *acks[8:], again]

@@ -82,7 +82,7 @@ class Clients:
         self.progress()
         with self.recorder.call("audit") as call:
             self.patient.wait(self.patient.status()["until"], timeout_s=PATIENCE_S)
-            history = self.patient.history()
+            history = self.patient.history(start=0)
             call.answer["commits"] = [
                 [commit.iteration, commit.digest, commit.statistics] for commit in history.commits
             ]

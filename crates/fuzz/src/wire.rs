@@ -34,6 +34,7 @@ pub(crate) fn messages(input: &[u8]) {
     describe_entry(input);
     let _ = Log::restore(input);
     let config = Config {
+        archive: Default::default(),
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),
         machine: String::new(),

@@ -8,7 +8,8 @@ use stratus_grid::Digest;
 use stratus_planner::{NodeId, Plan};
 
 use super::{
-    Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome, Presence, Token, Witness,
+    Ack, ArchiveChange, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome,
+    Presence, Token, Witness,
 };
 use crate::{Applied, Error, Index, Iteration, Reader, SimId};
 
@@ -67,7 +68,10 @@ pub enum Command {
         sim: SimId,
         tag: String,
     },
-    Fork(Box<Fork>),
+    /// With the acknowledgments of the batches that the fork leaves out.
+    Fork(Box<Fork>, Vec<Ack>),
+    /// Records new segments of a simulation's archive.
+    Archive(SimId, Box<ArchiveChange>),
     Delete(SimId),
     Grant {
         name: String,
@@ -114,7 +118,8 @@ impl Ledger {
             Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
             Command::Untag { sim, tag } => drop(self.simulation_mut(sim)?.tags.remove(&tag)),
-            Command::Fork(fork) => return self.fork(*fork),
+            Command::Fork(fork, without) => return self.fork(*fork, &without),
+            Command::Archive(sim, change) => self.change_archive(sim, *change)?,
             Command::Delete(sim) => self.delete(sim),
             Command::Grant { name, token } => return self.grant(name, token),
             Command::Revoke(name) => return self.revoke(&name),

@@ -24,6 +24,7 @@ impl Ledger {
                 .get(&id.state())
                 .is_some_and(|kept| kept.position(id.block).is_some()),
             Name::Parcel(id) => self.parcels.contains_key(&id),
+            Name::Page(id, _) => self.files.contains_key(&id),
         }
     }
 
@@ -35,6 +36,7 @@ impl Ledger {
                 Some(checkpoint.holders(checkpoint.position(id.block)?))
             }
             Name::Parcel(id) => Some(self.parcels.get(&id)?.holders.clone()),
+            Name::Page(id, _) => Some(self.files.get(&id)?.holders.clone()),
         };
         holders().unwrap_or_default()
     }
@@ -59,7 +61,10 @@ impl Ledger {
         let parcels = self.parcels.iter().filter_map(move |(&id, parcel)| {
             self.need(Name::Parcel(id), parcel.holders.clone(), wanted)
         });
-        parcels.chain(simulations.into_iter().flat_map(|sim| self.commit_needs(sim)))
+        let files = self.files.iter().filter_map(move |(&id, file)| {
+            self.need(Name::Page(id, 0), file.holders.clone(), wanted)
+        });
+        parcels.chain(files).chain(simulations.into_iter().flat_map(|sim| self.commit_needs(sim)))
     }
 
     /// The blocks of a simulation's commits that have too few copies. A commit that the next is

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratus_planner::{NodeId, Plan};
 
-use super::{ANCHOR_INTERVAL, Checkpoint, Halt, Holders, Ledger, Presence, Run, Summary};
+use super::{
+    ANCHOR_INTERVAL, Checkpoint, CommitRecord, Halt, Holders, Ledger, Presence, Run, Summary,
+};
 use crate::{Iteration, RunId, SimId};
 
 /// A change that the leader makes.
@@ -97,7 +99,7 @@ impl Ledger {
     fn commit(&mut self, id: RunId, Commit { summary, exceptions }: Commit) {
         let (sim, iteration) = (self.runs[&id].sim, self.runs[&id].done + 1);
         let recorded = self.simulations[&sim].history.get(&iteration);
-        if let Some(recorded) = recorded.filter(|&recorded| *recorded != summary) {
+        if let Some(recorded) = recorded.map(|it| &it.summary).filter(|&it| *it != summary) {
             let message = format!(
                 "computing it again gave the digest {}, but it was committed as {}; \
                  a machine's processor or memory is faulty",
@@ -113,7 +115,8 @@ impl Ledger {
         let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
         if sim.committed < Some(iteration) {
             sim.committed = Some(iteration);
-            sim.history.insert(iteration, summary);
+            let sequences = sim.sequences_at(iteration);
+            sim.history.insert(iteration, CommitRecord { summary, sequences });
             sim.anchors.extend(iteration.is_multiple_of(ANCHOR_INTERVAL).then_some(iteration));
         }
         let checkpoint = Checkpoint::new(placement, exceptions, self.index);

@@ -100,6 +100,10 @@ pub struct ParcelId {
     pub serial: u64,
 }
 
+/// A file. It is uploaded as a parcel is, and takes its id from the same series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(pub ParcelId);
+
 /// Anything that is kept on a disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Name {
@@ -107,6 +111,8 @@ pub enum Name {
     Block(BlockId),
     /// Observations.
     Parcel(ParcelId),
+    /// A page of a file. In lists of values to copy or to claim, page 0 stands for the file.
+    Page(FileId, u32),
 }
 
 impl Name {
@@ -115,7 +121,7 @@ impl Name {
     pub fn scatter(self) -> f64 {
         let (family, member) = match self {
             Name::Block(id) => (id.sim.0 + u64::from(id.block.depth()), id.block.index()),
-            Name::Parcel(id) => (id.origin.0, id.serial),
+            Name::Parcel(id) | Name::Page(FileId(id), _) => (id.origin.0, id.serial),
         };
         let turns = member.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let start = family.wrapping_mul(0x6a09_e667_f3bc_c909);

@@ -4,11 +4,15 @@
 //! the same entries to a replica of its own, from which it derives its work. A replica can be
 //! behind, but it is never wrong.
 
+mod archive;
+mod archive_config;
 mod checkpoint;
 mod command;
 mod copies;
 mod decision;
+mod file;
 mod ids;
+mod inheritance;
 mod lease;
 mod log;
 mod member;
@@ -29,25 +33,29 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+pub use archive::{Archive, ArchiveChange, NewSegment, Segment, Segments, Table};
+pub use archive_config::ArchiveConfig;
 pub use checkpoint::{Checkpoint, Holders};
 pub use command::Command;
 pub use copies::Need;
 pub use decision::{Commit, Decision};
+pub use file::{File, NewFile};
 pub use ids::{
-    BlockId, DiskId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId, StateId,
-    Term,
+    BlockId, DiskId, FileId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId,
+    StateId, Term,
 };
+pub use inheritance::Exclusions;
 pub use lease::Lease;
 pub use log::{Entry, Feed, Log};
 pub use member::{Cause, Holdings, Join, Member, Presence, Witness};
 pub use members::{MAX_DEPARTED, Members};
 pub use news::News;
 pub use outcome::{Applied, Error, Outcome};
-pub use parcel::{Ack, Manifest, Parcel, Portion};
+pub use parcel::{Ack, Manifest, NewBatch, Parcel, Portion};
 pub use retention::{ANCHOR_INTERVAL, FOR_EVER};
 pub use run::{Placement, Run};
 pub use runs::Runs;
-pub use simulation::{Definition, Fork, Halt, Simulation, Summary};
+pub use simulation::{CommitRecord, Definition, Fork, Halt, Simulation, Summary};
 pub use simulations::{Simulations, Worklist};
 pub use token::{Role, Token};
 
@@ -74,6 +82,8 @@ pub struct Ledger {
     pub checkpoints: BTreeMap<StateId, Checkpoint>,
     /// The observations that are kept on disk, and where.
     pub parcels: BTreeMap<ParcelId, Parcel>,
+    /// The files that simulations refer to, and where they are.
+    pub files: BTreeMap<FileId, File>,
     /// The tokens that clients may use, by name.
     pub tokens: BTreeMap<String, Token>,
     last_incarnation: Incarnation,

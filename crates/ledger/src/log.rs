@@ -42,6 +42,7 @@ impl Entry {
                     | Command::Declare { .. }
                     | Command::Load { .. }
                     | Command::Record(_)
+                    | Command::Archive(..)
                     | Command::CloseUploads(..)
                     | Command::Claim(..)
             )

@@ -8,7 +8,7 @@ use stratus_grid::Block;
 use stratus_planner::{MachineId, NodeId};
 
 use super::{Holders, Ledger};
-use crate::{DiskId, Error, Incarnation, Index, ParcelId, StateId};
+use crate::{DiskId, Error, FileId, Incarnation, Index, ParcelId, StateId};
 
 /// A node, as it last joined.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +89,8 @@ pub struct Holdings {
     pub blocks: Vec<(StateId, Vec<Block>)>,
     /// The parcels.
     pub parcels: Vec<ParcelId>,
+    /// The files of which it has every page.
+    pub files: Vec<FileId>,
 }
 
 /// Begins an incarnation: voids all that the disk promised before, and says what it holds.
@@ -317,10 +319,16 @@ impl Ledger {
                 parcel.holders.push(node);
             }
         }
+        for id in holdings.files {
+            if let Some(file) = self.files.get_mut(&id).filter(|f| !f.holders.contains(&node)) {
+                file.holders.push(node);
+            }
+        }
     }
 
     fn void(&mut self, node: NodeId) {
         self.checkpoints.values_mut().for_each(|checkpoint| checkpoint.void(node));
         self.parcels.values_mut().for_each(|parcel| parcel.holders.retain(|&mut n| n != node));
+        self.files.values_mut().for_each(|file| file.holders.retain(|&mut n| n != node));
     }
 }

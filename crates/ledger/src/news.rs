@@ -35,8 +35,12 @@ impl Ledger {
             }
             _ => false,
         };
-        let command_is_routine =
-            |it: &Command| matches!(it, Command::Sync | Command::Pin { .. } | Command::Release(..));
+        let command_is_routine = |it: &Command| {
+            matches!(
+                it,
+                Command::Sync | Command::Pin { .. } | Command::Release(..) | Command::Archive(..)
+            )
+        };
         match entry.decisions.iter().all(decision_is_routine)
             && entry.commands.iter().all(command_is_routine)
         {

@@ -1,11 +1,14 @@
 //! Batches, and the parcels that hold them.
 
-use std::collections::BTreeSet;
+use std::ops::{Range, RangeBounds};
 
 use serde::{Deserialize, Serialize};
 
 use super::{Holders, Ledger, Outcome, Simulation, Witness};
 use crate::{Applied, Error, Iteration, ParcelId, SimId};
+
+/// A simulation refuses batches while this many of its ids are not yet sealed.
+const MAX_RECENT_BATCHES: usize = 1 << 16;
 
 /// A batch's acknowledgment, which never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,10 +50,26 @@ pub struct Manifest {
     pub sim: SimId,
     /// The parcel.
     pub parcel: ParcelId,
-    /// Each batch's id, number of rows and fingerprint.
-    pub batches: Vec<(String, u32, u64)>,
+    /// Its batches.
+    pub batches: Vec<NewBatch>,
+    /// The sender compared the ids with those of all batches with lower sequences than this. The
+    /// ledger compares them with the rest, which it can only do until those are sealed.
+    pub checked_below: u64,
     /// The nodes that have flushed it.
     pub witnesses: Vec<Witness>,
+}
+
+/// A batch in a [`Manifest`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NewBatch {
+    /// Its id.
+    pub id: String,
+    /// Its number of observations.
+    pub rows: u32,
+    /// A hash of its values.
+    pub fingerprint: u64,
+    /// Whether the sender found that the simulation has a batch with this id.
+    pub is_resent: bool,
 }
 
 impl Ledger {
@@ -70,17 +89,33 @@ impl Ledger {
         }
     }
 
+    /// The holders of a parcel or file that was uploaded, if there are still enough.
+    pub(super) fn upload_holders(
+        &self,
+        id: ParcelId,
+        witnesses: &[Witness],
+    ) -> Result<Holders, Error> {
+        let holders = if self.is_uploading(id) { self.vouch(witnesses) } else { Holders::new() };
+        self.check_copies(&holders).map(|()| holders)
+    }
+
     pub(super) fn record(&mut self, manifest: Manifest) -> Outcome {
-        let Manifest { sim, parcel, batches, witnesses } = manifest;
+        let Manifest { sim, parcel, batches, checked_below, witnesses } = manifest;
         let simulation = self.simulation(sim)?;
-        if batches.iter().all(|(id, ..)| simulation.batches.contains_key(id)) {
+        if !batches.iter().any(|batch| simulation.is_new(batch)) {
             return Ok(Applied::Done);
         }
         simulation.check_running()?;
-        let holders =
-            if self.is_uploading(parcel) { self.vouch(&witnesses) } else { Holders::new() };
-        self.check_copies(&holders)?;
-        let rows = batches.iter().map(|&(_, rows, _)| u64::from(rows)).sum();
+        if simulation.archive.batches_end > checked_below {
+            let message = "batches were archived after this id was checked; resend";
+            return Err(Error::Unavailable(message.into()));
+        }
+        if simulation.recent_batches.len() >= MAX_RECENT_BATCHES {
+            let message = "batches are arriving faster than their ids are archived; try again";
+            return Err(Error::Busy(message.into()));
+        }
+        let holders = self.upload_holders(parcel, &witnesses)?;
+        let rows = batches.iter().map(|batch| u64::from(batch.rows)).sum();
         self.parcels.insert(parcel, Parcel { holders, rows });
         let simulation = self.simulation_mut(sim)?;
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
@@ -91,11 +126,14 @@ impl Ledger {
 }
 
 impl Simulation {
+    fn is_new(&self, batch: &NewBatch) -> bool {
+        !batch.is_resent && !self.recent_batches.contains_key(&batch.id)
+    }
+
     /// Gives a batch its sequence, unless its id is known.
-    fn admit(&mut self, (id, rows, fingerprint): (String, u32, u64)) -> Option<u64> {
-        if self.batches.contains_key(&id) {
-            return None;
-        }
+    fn admit(&mut self, batch: NewBatch) -> Option<u64> {
+        self.is_new(&batch).then_some(())?;
+        let NewBatch { id, rows, fingerprint, .. } = batch;
         let ack = Ack {
             sequence: self.next_sequence,
             first_iteration: self.started + 1,
@@ -103,28 +141,29 @@ impl Simulation {
             fingerprint,
         };
         self.next_sequence += 1;
-        self.batches.insert(id, ack);
+        self.recent_batches.insert(id, ack);
         Some(ack.sequence)
     }
 
-    /// Takes over the batches that the parent had at the fork's first commit, but for those in
-    /// `without`. Which ones the parent has got since depends on the time, so they are optional.
-    pub(crate) fn inherit(&mut self, parent: &Simulation, without: &[String], later: bool) {
-        let left_out: BTreeSet<u64> =
-            without.iter().map(|id| parent.batches[id].sequence).collect();
-        let from = self.base.iteration;
-        let is_inherited = |first: Iteration| later || first <= from;
-        self.next_sequence = parent.next_sequence;
-        self.batches = parent.batches.clone();
-        self.batches.retain(|_, ack| {
-            is_inherited(ack.first_iteration) && !left_out.contains(&ack.sequence)
-        });
-        self.cohorts = parent.cohorts.clone();
-        self.cohorts.retain(|&first, _| {
-            is_inherited(first) && parent.definition.last_iteration(first) > from
-        });
-        for sequence in self.cohorts.values_mut().flatten().flat_map(|p| &mut p.sequences) {
-            sequence.take_if(|sequence| left_out.contains(sequence));
-        }
+    /// For each cohort with one of these first iterations, the range that its sequences lie in.
+    fn cohort_sequences(
+        &self,
+        first_iterations: impl RangeBounds<Iteration>,
+    ) -> impl Iterator<Item = Range<u64>> {
+        self.cohorts.range(first_iterations).filter_map(|(_, portions)| {
+            let mut sequences = portions.iter().flat_map(|it| &it.sequences).flatten();
+            let first = *sequences.next()?;
+            Some(first..sequences.next_back().unwrap_or(&first) + 1)
+        })
+    }
+
+    /// [`CommitRecord::sequences`](crate::CommitRecord::sequences) of the next commit.
+    pub(super) fn sequences_at(&self, iteration: Iteration) -> Range<u64> {
+        let before = self.history[&(iteration - 1)].sequences.end;
+        let beginning = self.cohort_sequences(iteration..=iteration);
+        let end = beginning.map(|it| it.end).fold(before, u64::max);
+        let life = self.definition.model.lifetime.unwrap_or(Iteration::MAX);
+        let live = self.cohort_sequences(iteration.saturating_sub(life) + 1..);
+        live.map(|it| it.start).fold(end, u64::min)..end
     }
 }

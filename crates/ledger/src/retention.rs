@@ -16,9 +16,6 @@ pub const ANCHOR_INTERVAL: Iteration = 50;
 /// The retention of a simulation whose commits never expire.
 pub const FOR_EVER: u64 = u64::MAX;
 
-/// The digests of this many expired commits stay in a simulation's history.
-const EXPIRED_HISTORY: Iteration = 10_000;
-
 /// The least that a simulation needs, in copies of its state: on disk, three of an anchor and two
 /// each of the newest commit and the next; in memory, the old state and the new, with slack.
 const LEAST_DISK_STATES: u64 = 7;
@@ -183,6 +180,7 @@ impl Ledger {
         self.runs.remove_if(sim, |_| true);
         self.release_fork_base(&deleted);
         self.drop_unused_parcels(deleted.cohorts.values().flatten().map(|it| it.parcel).collect());
+        self.drop_unused_files();
     }
 
     /// A delayed repeat of an earlier change must not undo a later one: commits would expire that
@@ -225,7 +223,6 @@ impl Ledger {
             released.extend(portions.iter().filter(|_| !is_kept).map(|portion| portion.parcel));
             is_kept
         });
-        sim.history.retain(|k, _| k + EXPIRED_HISTORY >= next || tags.contains(k));
         self.drop_unused_parcels(released);
     }
 

@@ -1,6 +1,7 @@
 //! Simulations: how they are defined, loaded and forked.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use stratus_grid::{Digest, Grid, Region, RowFormat};
 use stratus_kernel::Model;
 use stratus_planner::{Capacity, Plan, Problem};
 
-use super::{Ack, Checkpoint, Lease, Ledger, Outcome, Portion, Witness};
+use super::{Ack, Archive, Checkpoint, Exclusions, Lease, Ledger, Outcome, Portion, Witness};
 use crate::{Applied, Error, Index, Iteration, SimId, StateId};
 
 /// What a simulation is, for all its life.
@@ -55,6 +56,16 @@ pub struct Summary {
     pub statistics: Vec<i128>,
 }
 
+/// What is recorded of a commit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRecord {
+    /// Its digest and statistics.
+    pub summary: Summary,
+    /// Every batch that has begun by this commit has a sequence below the end of this range, and
+    /// every batch with a sequence below its start has ended.
+    pub sequences: Range<u64>,
+}
+
 /// Why a simulation goes no further.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Halt {
@@ -84,10 +95,16 @@ pub struct Simulation {
     pub until: Iteration,
     /// Why it goes no further, if its model failed.
     pub halt: Option<Halt>,
-    /// Its commits. Those long expired are left out.
-    pub history: BTreeMap<Iteration, Summary>,
-    /// Every batch that it ever took, by id.
-    pub batches: BTreeMap<String, Ack>,
+    /// Its commits that can be read, and the expired ones that are not yet in `archive`.
+    pub history: BTreeMap<Iteration, CommitRecord>,
+    /// Its batches that are not yet in `archive`, by id.
+    pub recent_batches: BTreeMap<String, Ack>,
+    /// The records of its other batches and commits.
+    pub archive: Archive,
+    /// The batches in `archive` that only its ancestors have.
+    pub exclusions: Exclusions,
+    /// Whether it is a fork that was made with `later_batches`.
+    pub(crate) has_later_batches: bool,
     /// Commits with a third copy, from which those that follow can be recomputed.
     pub anchors: BTreeSet<Iteration>,
     /// Commits that are kept by name.
@@ -164,7 +181,10 @@ impl Simulation {
             until: base.iteration,
             halt: None,
             history: BTreeMap::new(),
-            batches: BTreeMap::new(),
+            recent_batches: BTreeMap::new(),
+            archive: Archive::starting_at(base.iteration),
+            exclusions: Exclusions::default(),
+            has_later_batches: false,
             anchors: BTreeSet::from([base.iteration]),
             tags: BTreeMap::new(),
             pins: BTreeMap::new(),
@@ -306,18 +326,20 @@ impl Ledger {
         if self.is_all_declared(sim) && self.has_copies(sim.base, self.copies_wanted()) {
             let sim = self.simulations.get_mut(&id).expect("it was just read");
             let digest = std::mem::take(&mut sim.declared).into_values().sum();
-            sim.history.insert(0, Summary { digest, statistics: Vec::new() });
+            let summary = Summary { digest, statistics: Vec::new() };
+            sim.history.insert(0, CommitRecord { summary, sequences: 0..0 });
             sim.committed = Some(0);
             self.start_run(id, 0, None);
         }
     }
 
-    pub(super) fn fork(&mut self, fork: Fork) -> Outcome {
+    /// `without` has the acknowledgments of the batches in `fork.without`.
+    pub(super) fn fork(&mut self, fork: Fork, without: &[Ack]) -> Outcome {
         let parent = self.simulation(fork.parent)?;
         let (base, from) = (parent.state(fork.iteration), fork.iteration);
         if let Some(existing) = self.named(&fork.name) {
-            let kept = |id: &String| existing.batches.contains_key(id);
-            return match existing.base == base && !fork.without.iter().any(kept) {
+            let is_excluded = |ack| existing.exclusions.contain(ack);
+            return match existing.base == base && without.iter().all(is_excluded) {
                 true => existing.resume(&fork.definition),
                 false => Err(taken(&fork.name, "starting point")),
             };
@@ -332,8 +354,10 @@ impl Ledger {
         let id = SimId(self.last_sim.0 + 1);
         let mut child = Simulation::new(id, fork.name, fork.definition, base);
         child.committed = Some(from);
-        child.history.insert(from, Summary { statistics: Vec::new(), ..parent.history[&from] });
-        child.inherit(parent, &fork.without, fork.later_batches);
+        let mut first_commit = parent.history[&from].clone();
+        first_commit.summary.statistics.clear();
+        child.history.insert(from, first_commit);
+        child.inherit(parent, without, fork.later_batches)?;
         self.last_sim = id;
         self.simulations.insert(id, child);
         self.start_run(id, from, None);
@@ -348,9 +372,6 @@ impl Ledger {
         {
             let message = "a fork's model must have the same state and observation fields";
             return Err(Error::Invalid(message.into()));
-        }
-        if let Some(id) = fork.without.iter().find(|&id| !parent.batches.contains_key(id)) {
-            return Err(Error::NotFound(format!("{:?} has no batch {id:?}", parent.name)));
         }
         if fork.later_batches && fork.iteration < parent.oldest() {
             return Err(Error::Expired(format!(

@@ -120,6 +120,7 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let seeds = Seeds::load(&config.dir);
 
     let protocol = stratus_protocol::Config {
+        archive: stratus_protocol::ArchiveConfig::default(),
         address,
         url: config.url,
         machine: config.machine.unwrap_or_else(machine::host_name),

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use stratus_kernel::{Failure, Kernel, Model};
 
 use crate::ledger::Definition;
-use crate::{DiskId, Error, Request, Response, SimId, Term};
+use crate::{ArchiveConfig, DiskId, Error, Request, Response, SimId, Term};
 
 /// Time since the node started, by a clock that never goes back. Only speed depends on it.
 pub type Time = Duration;
@@ -40,6 +40,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// How much of the disk it may use.
     pub disk_bytes: u64,
+    /// When it seals and merges simulations' records.
+    pub archive: ArchiveConfig,
     /// Refuses a model that `loader` could never run. It is only called inside a [`Job`].
     pub checker: fn(&Model) -> Result<(), Failure>,
     /// Makes models ready to run.

@@ -18,15 +18,18 @@
 //! | `member` | follows the leader, joins, reports, repairs and leaves |
 //! | `client` | takes in batches and initial states, and reads commits |
 //! | `worker` | takes the steps and holds the copies that the ledger gives this node |
+//! | `archive` | seals batch ids and old commits into `files`, merges them, and reads them |
 //! | `fetch` | asks other nodes for values, and answers them |
 //! | `shelf` | the values that this node holds, on disk and in memory |
 //! | `runtime` | lets all of these be written as `async` functions over events and effects |
 
+mod archive;
 mod client;
 mod context;
 mod coordinator;
 mod event;
 mod fetch;
+mod files;
 pub mod inspect;
 mod member;
 mod message;
@@ -44,11 +47,11 @@ pub use event::{
     Priority, Quit, Record, Ticket, Time,
 };
 pub use node::Node;
-pub use request::{Request, Response};
+pub use request::{Page, Request, Response};
 pub use status::{Activity, BlockStatus, Counters, Holdup, NodeStatus, Progress, Status};
 pub use stratus_ledger as ledger;
 pub use stratus_ledger::{
-    BlockId, DiskId, Error, Incarnation, Index, Iteration, Ledger, Log, Name, ParcelId, Reader,
-    RunId, SimId, StateId, Term,
+    ArchiveConfig, BlockId, DiskId, Error, FileId, Incarnation, Index, Iteration, Ledger, Log,
+    Name, ParcelId, Reader, RunId, SimId, StateId, Term,
 };
 pub use stratus_planner::NodeId;

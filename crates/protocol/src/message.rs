@@ -3,6 +3,7 @@
 //! On the wire a message is its head, encoded by postcard, and then a body of raw bytes, which is
 //! never copied here.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -13,12 +14,13 @@ use stratus_grid::{Block, Key, Region};
 use stratus_kernel::{Failure, Totals};
 use stratus_planner::NodeId;
 
+use crate::archive::Row;
 use crate::ledger::{Command, Feed, Outcome, Summary, Witness};
 use crate::meter::Usage;
 use crate::shelf::Label;
 use crate::{
-    Activity, BlockId, Counters, Index, Iteration, Lane, Name, ParcelId, RunId, SimId, StateId,
-    Status, Term,
+    Activity, BlockId, Counters, FileId, Index, Iteration, Lane, Name, ParcelId, RunId, SimId,
+    StateId, Status, Term,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -67,6 +69,8 @@ pub(crate) enum Want {
         parcel: ParcelId,
         count: usize,
     },
+    /// The rows of a segment that have these keys, by page.
+    Lookup(FileId, BTreeMap<u32, Vec<u64>>),
     /// Flush the body as this record.
     Keep(Name, Label),
 }
@@ -100,6 +104,7 @@ pub(crate) enum Answer {
     /// The body is the areas' rows, of these sizes in bytes.
     Rows(Vec<usize>),
     Outline(Vec<Key>),
+    Found(Vec<Row>),
     Kept(Witness),
     /// The model failed when computing the value.
     Failed(Failure),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::ledger::{Ack, Applied, Definition, Fork, Token};
+use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Token};
 use crate::{Error, Iteration, Reader, SimId, Status};
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
@@ -38,6 +38,10 @@ pub enum Request {
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
     /// waits for as long as it takes to recompute the commit; or with `if_stored` does neither.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
+    /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
+    Commits { sim: SimId, from: Iteration, limit: u64 },
+    /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
+    Batches { sim: SimId, from: u64, limit: u64 },
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.
@@ -75,6 +79,19 @@ pub enum Response {
     Cells(Bytes),
     /// The coordinator's view.
     Status(Box<Status>),
+    /// Commits, with their iterations.
+    Commits(Page<(Iteration, CommitRecord)>),
+    /// Batches, with their ids.
+    Batches(Page<(String, Ack)>),
+}
+
+/// A part of a list. It can be shorter than was asked for, or empty, and still not be the last.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Page<T> {
+    /// In order.
+    pub items: Vec<T>,
+    /// Where the next page begins, if there is one.
+    pub next: Option<u64>,
 }
 
 impl From<Applied> for Response {

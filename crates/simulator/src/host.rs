@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use stratus_protocol::ledger::Presence;
-use stratus_protocol::{Config, DiskId, Effect, Event, Found, Node, Quit, inspect};
+use stratus_protocol::{ArchiveConfig, Config, DiskId, Effect, Event, Found, Node, Quit, inspect};
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
@@ -135,6 +135,14 @@ impl World {
             threads: processor.threads,
             memory_bytes: self.pace.memory_bytes,
             disk_bytes: self.pace.disk_bytes,
+            // Small enough that a few batches are sealed and merged, in files of several pages.
+            archive: ArchiveConfig {
+                seal_batches: 5,
+                seal_begun_batches: 2,
+                seal_commits: 20,
+                page_bytes: 64,
+                max_segments: 2,
+            },
             checker: |_| Ok(()),
             loader: kernel::loader(processor.gauge.clone()),
         };

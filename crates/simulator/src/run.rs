@@ -232,6 +232,13 @@ impl World {
         for iteration in [newest, any].into_iter().chain(sim.lasting()) {
             drop(self.read(id, iteration));
         }
+        self.call(Request::Commits { sim: id, from: 0, limit: u64::MAX })?;
+        self.call(Request::Batches { sim: id, from: 0, limit: u64::MAX })?;
+        // The simulation's first batch is the most likely to have been sealed.
+        let first = self.oracle.batches(id).iter().min_by_key(|(_, ack)| ack.sequence);
+        if let Some(batch) = first.map(|(batch, _)| batch.clone()) {
+            self.observe(id, &batch, self.oracle.rows[&batch].to_vec())?;
+        }
         Ok(())
     }
 }

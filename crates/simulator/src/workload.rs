@@ -87,7 +87,7 @@ impl World {
         else {
             return;
         };
-        for _ in 0..if sim.batches.len() < MOST_BATCHES { 40 } else { 0 } {
+        for _ in 0..if self.oracle.batches(sim.id).len() < MOST_BATCHES { 40 } else { 0 } {
             let batch = self.new_batch(&sim, 4);
             self.persist(batch, 2, Box::new(|_, _| {}));
         }
@@ -112,7 +112,7 @@ impl World {
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
         let is_spent = sim.halt.is_some() || newest >= MOST_ITERATIONS;
         match self.rng.u32(..100) {
-            0..20 if sim.batches.len() < MOST_BATCHES => self.new_batch(&sim, 40),
+            0..20 if self.oracle.batches(id).len() < MOST_BATCHES => self.new_batch(&sim, 40),
             20..24 => self.repeated_batch(&sim),
             24..44 => {
                 let until = MOST_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
@@ -134,6 +134,11 @@ impl World {
             73..75 => Request::Sync,
             75..77 => Request::Release { sim: id, readers: [1, 3, newest % 8].map(Reader).into() },
             77..79 => Request::Status,
+            79..81 => self.repeated_batch(&sim),
+            81..83 => Request::Commits { sim: id, from: self.rng.u64(..=newest), limit: 40 },
+            83..85 => {
+                Request::Batches { sim: id, from: self.rng.u64(..=sim.next_sequence), limit: 9 }
+            }
             _ => self.random_read(&sim, iteration),
         }
     }
@@ -162,9 +167,11 @@ impl World {
         Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into() }
     }
 
-    /// Under its own id it counts once. Under another it counts again.
+    /// Under its own id it counts once. Under another it counts again, as does one that a fork left out.
     fn repeated_batch(&mut self, sim: &Simulation) -> Request {
-        let Some(id) = self.pick(sim.batches.keys().cloned()) else { return Request::Sync };
+        let left_out = self.oracle.forks.get(&sim.name).into_iter().flat_map(|fork| &fork.without);
+        let ids = Vec::from_iter(self.oracle.batches(sim.id).keys().chain(left_out).cloned());
+        let Some(id) = self.pick(ids) else { return Request::Sync };
         let rows = self.oracle.rows[&id].clone();
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
         Request::Observe { sim: sim.id, id, rows }
@@ -173,7 +180,8 @@ impl World {
     fn random_fork(&mut self, parent: &Simulation, iteration: Iteration) -> Request {
         let mut definition = (*parent.definition).clone();
         definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
-        let without = parent.batches.keys().filter(|_| self.one_in(5)).cloned().collect();
+        let mut without = Vec::from_iter(self.oracle.batches(parent.id).keys().cloned());
+        without.retain(|_| self.one_in(5));
         let (name, later_batches) = (self.new_name("fork"), self.one_in(3));
         let parent = parent.id;
         Request::Fork(Fork { parent, iteration, name, without, later_batches, definition })

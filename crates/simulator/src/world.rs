@@ -210,6 +210,8 @@ impl World {
             format!("{state:?}: {:?}", Vec::from_iter(checkpoint.all_holders()))
         });
         let parcels = ledger.parcels.iter().map(|(id, kept)| format!("{id:?}: {:?}", kept.holders));
+        let parcels =
+            parcels.chain(ledger.files.iter().map(|(id, file)| format!("{id:?}: {file:?}")));
         let lines = members.chain(simulations).chain(runs).chain(checkpoints).chain(parcels);
         lines.fold(format!("ledger {}, {}", ledger.index, self.consensus), |all, line| {
             all + "\n  " + &line

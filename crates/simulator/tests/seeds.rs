@@ -102,6 +102,8 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a simulation was forked",
         "a write failed",
         "an anchor expired",
+        "batch ids were sealed",
+        "commits were sealed",
         "more was damaged than is survived",
         "observations were divided",
         "scrubbing found rot",

@@ -24,10 +24,12 @@ def list_(cluster: Cluster, as_json: bool) -> None:
 
 @click.command()
 @click.argument("name")
+@click.option("--start", type=click.IntRange(0), help="The first iteration. [default: 10,000 back]")
+@click.option("--stop", type=click.IntRange(0), help="The iteration after the last.")
 @login.connected()
-def history(cluster: Cluster, name: str) -> None:
+def history(cluster: Cluster, name: str, start: int | None, stop: int | None) -> None:
     """List a simulation's commits, with their digests and statistics."""
-    click.echo(cluster.open(name).history().to_pandas().to_string())
+    click.echo(cluster.open(name).history(start, stop).to_pandas().to_string())
 
 
 @click.command()

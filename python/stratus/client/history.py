@@ -1,10 +1,31 @@
 """What a simulation has committed, and what went into it."""
 
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from functools import cache
 from typing import TYPE_CHECKING, Any, Self
 
 if TYPE_CHECKING:
     import pandas as pd
+
+#: Unless a first iteration is given, a history has this many of the newest commits.
+DEFAULT_COMMITS = 10_000
+#: The keys of the history route that belong to each of its two lists.
+_LISTS = {"commits": "iteration", "batches": "sequence"}
+
+
+def listed(
+    get: Callable[[str], dict[str, Any]], what: str, start: int, stop: int | None
+) -> Iterator[dict[str, Any]]:
+    """Commits by iteration, or batches by sequence, fetched a page at a time by `get(query)`."""
+    key, (other,) = _LISTS[what], _LISTS.keys() - {what}
+    position: int | None = start
+    while position is not None and (stop is None or position < stop):
+        limit = "" if stop is None else f"&{what}={stop - position}"
+        page = get(f"from_{key}={position}&{other}=0{limit}")
+        yield from (item for item in page[what] if stop is None or item[key] < stop)
+        position = page[f"next_{key}"]
 
 
 @dataclass(frozen=True)
@@ -39,18 +60,30 @@ class Commit:
 
 @dataclass(frozen=True, repr=False)
 class History:
-    """A simulation's commits and batches, oldest first."""
+    """Some of a simulation's commits, and their batches, oldest first."""
 
     commits: list[Commit]
     batches: list[Ack]
 
     @classmethod
-    def from_json(cls, answer: dict[str, Any], lifetime: int | None, tags: dict[str, int]) -> Self:
-        batches = sorted(map(Ack.from_json, answer["batches"]), key=lambda ack: ack.sequence)
+    def of(
+        cls,
+        listed: list[dict[str, Any]],
+        batches: list[Ack],
+        lifetime: int | None,
+        tags: dict[str, int],
+    ) -> Self:
+        in_order = sorted(batches, key=lambda ack: ack.first_iteration)
+        firsts = [ack.first_iteration for ack in in_order]
+
+        # The commits of a cycle share one tuple.
+        @cache
+        def ids(start: int, stop: int) -> tuple[str, ...]:
+            return tuple(ack.id for ack in sorted(in_order[start:stop], key=lambda a: a.sequence))
 
         def inputs(iteration: int) -> tuple[str, ...]:
             oldest = 0 if lifetime is None else iteration - lifetime + 1
-            return tuple(ack.id for ack in batches if oldest <= ack.first_iteration <= iteration)
+            return ids(bisect_left(firsts, oldest), bisect_right(firsts, iteration))
 
         commits = [
             Commit(
@@ -60,7 +93,7 @@ class History:
                 inputs(commit["iteration"]),
                 tuple(tag for tag, at in tags.items() if at == commit["iteration"]),
             )
-            for commit in answer["commits"]
+            for commit in listed
         ]
         return cls(commits, batches)
 

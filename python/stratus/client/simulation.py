@@ -4,7 +4,7 @@ import contextlib
 import hashlib
 import json
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from html import escape
 from pathlib import Path
@@ -15,7 +15,7 @@ import numpy as np
 from stratus import errors
 from stratus.client import batches
 from stratus.client.definition import compiled
-from stratus.client.history import Ack, History
+from stratus.client.history import DEFAULT_COMMITS, Ack, History, listed
 from stratus.client.initial import Initial
 from stratus.client.lease import Lease, box_query
 from stratus.client.overlap import overlapped
@@ -189,17 +189,42 @@ class Simulation:
         self._state(iteration).export(Path(path), overwrite, progress)
         return Path(path)
 
-    def history(self) -> History:
-        """Its commits, with their digests, statistics and inputs, and its batches."""
-        answer = self._transport.json("GET", f"{self._path}/history", kind="history")
-        lifetime = self._description["model"]["lifetime"]
-        return History.from_json(answer, lifetime, self.status()["tags"])
+    def history(self, start: int | None = None, stop: int | None = None) -> History:
+        """Its commits from `start` to before `stop`, with their digests, statistics and inputs.
 
-    def statistics(self) -> "xr.Dataset":
-        """The exact sums that the model declares, for each iteration."""
+        Without `start`, the last 10,000 of them. `batches` has those that took part in these
+        commits, and without `stop` also those that have yet to.
+        """
+        commits = list(self._commits(start, stop))
+        first = min((commit["sequences"][0] for commit in commits), default=None)
+        end = None if stop is None or not commits else commits[-1]["sequences"][1]
+        acks = [] if first is None else list(self.batches(first, end))
+        lifetime = self._description["model"]["lifetime"]
+        return History.of(commits, acks, lifetime, self.status()["tags"])
+
+    def statistics(self, start: int | None = None, stop: int | None = None) -> "xr.Dataset":
+        """The exact sums that the model declares, for the iterations that `history` would list."""
+        import pandas as pd
+
         names = [statistic["name"] for statistic in self._description["model"]["statistics"]]
-        table = self.history().to_pandas().reindex(columns=names)
-        return table[table.index > 0].to_xarray()
+        sums = {
+            c["iteration"]: c["statistics"] for c in self._commits(start, stop) if c["iteration"]
+        }
+        iterations = pd.Index(list(sums), dtype="int64", name="iteration")
+        return pd.DataFrame(list(sums.values()), iterations, names, dtype="float64").to_xarray()
+
+    def batches(self, start: int = 0, stop: int | None = None) -> Iterator[Ack]:
+        """Its batches with sequences from `start` to before `stop`, fetched as they are used."""
+        return map(Ack.from_json, listed(self._history_page, "batches", start, stop))
+
+    def _commits(self, start: int | None, stop: int | None) -> Iterator[dict[str, Any]]:
+        if start is None:
+            end = (self.status()["committed"] or 0) + 1
+            start = max(0, (end if stop is None else min(end, stop)) - DEFAULT_COMMITS)
+        return listed(self._history_page, "commits", start, stop)
+
+    def _history_page(self, query: str) -> dict[str, Any]:
+        return self._transport.json("GET", f"{self._path}/history?{query}", kind="history")
 
     def blocks(self) -> list[dict[str, Any]]:
         """The present plan: each block's `low`, `high`, `node` and `cost`."""

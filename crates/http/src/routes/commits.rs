@@ -203,7 +203,7 @@ async fn digest(server: &Shared, caller: &Caller, id: SimId, iteration: u64) -> 
     let found = server.cluster.find(caller.arrived, move |ledger| {
         let sim = ledger.simulation(id)?;
         ledger.check_kept(sim, iteration)?;
-        Ok(sim.history[&iteration].digest)
+        Ok(sim.history[&iteration].summary.digest)
     });
     found.await
 }

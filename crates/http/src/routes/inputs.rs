@@ -7,7 +7,8 @@ use serde_json::json;
 use stratus_grid::{Region, Schema};
 use stratus_protocol::{Request, Response};
 
-use super::{Answer, brief, done, simulations};
+use super::history::Acknowledgment;
+use super::{Answer, brief, done};
 use crate::Shared;
 use crate::access::Caller;
 use crate::aside::{aside, render};
@@ -100,5 +101,5 @@ pub(super) async fn observe(
     let Response::Ack(ack) = server.cluster.ask(request).await? else {
         unreachable!("a batch gets an acknowledgment")
     };
-    brief(simulations::acknowledgment(&id, &ack))
+    brief(json!(Acknowledgment::of(id, ack)))
 }

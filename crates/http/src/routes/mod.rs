@@ -4,6 +4,7 @@
 mod commits;
 mod dashboard;
 mod definitions;
+mod history;
 mod inputs;
 mod metrics;
 mod nodes;
@@ -63,7 +64,7 @@ fn reading() -> Router<Shared> {
     Router::new()
         .route("/v1/simulations", get(simulations::list))
         .route("/v1/simulations/{sim}", get(simulations::describe))
-        .route("/v1/simulations/{sim}/history", get(simulations::history))
+        .route("/v1/simulations/{sim}/history", get(history::page))
         .route("/v1/simulations/{sim}/iterations/{k}/pin", post(commits::pin))
         .route("/v1/simulations/{sim}/release", post(commits::release))
         .route("/v1/simulations/{sim}/pieces", get(inputs::pieces))

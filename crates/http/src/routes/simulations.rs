@@ -6,14 +6,13 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
-use stratus_kernel::Model;
-use stratus_protocol::ledger::{Ack, Halt, Simulation, Summary};
+use serde_json::{Value, json};
+use stratus_protocol::ledger::{Halt, Simulation};
 use stratus_protocol::{Iteration, Request, SimId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::retention::Retention;
-use super::{Answer, done};
+use super::{Answer, done, history};
 use crate::Shared;
 use crate::access::Caller;
 use crate::aside::render;
@@ -25,6 +24,8 @@ const DEFAULT_WAIT_S: f64 = 20.0;
 const LONGEST_WAIT_S: f64 = 60.0;
 /// How often a wait looks for a cancel. A commit or a failure ends it at once.
 const CANCEL_CHECK: Duration = Duration::from_millis(500);
+/// A failure names its batch by sequence if the id cannot be read within this time.
+const NAMING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How far a simulation has got.
 #[derive(Debug, Serialize)]
@@ -72,27 +73,33 @@ impl Standing {
         Standing {
             status,
             committed: sim.committed,
-            digest: newest.map(|summary| summary.digest.to_string()),
+            digest: newest.map(|commit| commit.summary.digest.to_string()),
             until: sim.until,
             oldest: sim.oldest(),
             tags: sim.tags.clone(),
-            failure: sim.halt.as_ref().map(|halt| Failure::of(sim, halt)),
+            failure: sim.halt.clone().map(Failure::from),
         }
+    }
+}
+
+impl From<Halt> for Failure {
+    fn from(Halt { iteration, message }: Halt) -> Failure {
+        Failure { iteration, message, batch: None, row: None }
     }
 }
 
 impl Failure {
     /// A kernel knows a batch only by its sequence, and says "row R of batch S". Users know ids.
-    fn of(sim: &Simulation, Halt { iteration, message }: &Halt) -> Failure {
-        let culprit = message.split_once(" of batch ").and_then(|(before, after)| {
-            let row = before.rsplit_once("row ")?.1.parse().ok()?;
-            let rest = after.trim_start_matches(|letter: char| letter.is_ascii_digit());
-            let sequence: u64 = after.strip_suffix(rest)?.parse().ok()?;
-            let (id, _) = sim.batches.iter().find(|(_, ack)| ack.sequence == sequence)?;
-            Some((format!("{before} of batch {id:?}{rest}"), Some(id.clone()), Some(row)))
-        });
-        let (message, batch, row) = culprit.unwrap_or_else(|| (message.clone(), None, None));
-        Failure { iteration: *iteration, message, batch, row }
+    async fn name_batch(&mut self, server: &Shared, sim: SimId) -> Option<()> {
+        let (before, after) = self.message.split_once(" of batch ")?;
+        let row = before.rsplit_once("row ")?.1.parse().ok()?;
+        let rest = after.trim_start_matches(|letter: char| letter.is_ascii_digit());
+        let sequence = after.strip_suffix(rest)?.parse().ok()?;
+        let page = timeout(NAMING_TIMEOUT, history::batches(server, sim, sequence, 1)).await;
+        let (id, _) = page.ok()?.ok()?.items.pop()?;
+        self.message = format!("{before} of batch {id:?}{rest}");
+        (self.batch, self.row) = (Some(id), Some(row));
+        Some(())
     }
 }
 
@@ -131,7 +138,10 @@ pub(super) async fn show(server: &Shared, id: SimId) -> Answer {
     let found = server.cluster.look(move |ledger| {
         Ok(ledger.simulation(id).map(|sim| (Subject::of(sim), Standing::of(sim)))?)
     });
-    let (sim, standing) = found.await.map_err(|e| e.recast(Kind::NotFound, Kind::Expired))?;
+    let (sim, mut standing) = found.await.map_err(|e| e.recast(Kind::NotFound, Kind::Expired))?;
+    if let Some(failure) = &mut standing.failure {
+        failure.name_batch(server, id).await;
+    }
     let description = move || {
         let mut description = outline(&sim, &standing);
         description["metadata"] = json!(sim.metadata());
@@ -207,39 +217,4 @@ async fn cancelled(server: &Shared, id: SimId) -> Result<()> {
         highest = until;
         sleep(CANCEL_CHECK).await;
     }
-}
-
-pub(super) async fn history(
-    State(server): State<Shared>,
-    Extension(caller): Extension<Caller>,
-    Readable(sim): Readable,
-) -> Answer {
-    server.cluster.sync(caller.arrived).await?;
-    let record = server.cluster.look(move |ledger| {
-        Ok(ledger.simulation(sim.id).map(|sim| (sim.history.clone(), sim.batches.clone()))?)
-    });
-    let (commits, batches) = record.await?;
-    render(move || chronicle(&sim.definition.model, commits, batches)).await
-}
-
-fn chronicle(
-    model: &Model,
-    commits: BTreeMap<Iteration, Summary>,
-    batches: BTreeMap<String, Ack>,
-) -> Value {
-    let commits = commits.into_iter().map(|(iteration, Summary { digest, statistics })| {
-        let statistics: Map<_, _> = (model.statistics.iter().zip(statistics))
-            .map(|(each, quanta)| (each.name.clone(), json!(quanta as f64 * each.quantum)))
-            .collect();
-        json!({"iteration": iteration, "digest": digest.to_string(), "statistics": statistics})
-    });
-    let mut batches: Vec<_> = batches.into_iter().collect();
-    batches.sort_by_key(|(_, ack)| ack.sequence);
-    let batches = batches.iter().map(|(id, ack)| acknowledgment(id, ack));
-    json!({"commits": commits.collect::<Value>(), "batches": batches.collect::<Value>()})
-}
-
-pub(super) fn acknowledgment(id: &str, ack: &Ack) -> Value {
-    let Ack { sequence, first_iteration, rows, .. } = ack;
-    json!({"id": id, "sequence": sequence, "first_iteration": first_iteration, "rows": rows})
 }

@@ -1,6 +1,7 @@
 //! Takes in batches: sorts them into a parcel, stores it, has it recorded, and only then says so.
 //!
-//! Small batches that arrive while a parcel is on its way share the next one.
+//! Small batches that arrive while a parcel is on its way share the next one. While a parcel is
+//! being stored, its ids are looked up in the archive, so that a resent batch is not taken again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -8,13 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
+use futures_util::future::join;
 use stratus_grid::{Origin, RowFormat};
 use twox_hash::XxHash3_64;
 
 use super::upload::upload;
 use super::{check_name, log, look};
+use crate::archive::{Checked, check_ids};
 use crate::context::Cx;
-use crate::ledger::{Ack, Command, Manifest, Witness};
+use crate::ledger::{Ack, Command, Manifest, NewBatch, Witness};
 use crate::member::propose;
 use crate::request::Outcome;
 use crate::runtime::{OnDrop, Signal};
@@ -23,7 +26,7 @@ use crate::{Error, Ledger, Name, NodeId, ParcelId, Response, SimId};
 
 /// A parcel takes no more batches once it has this much.
 const PARCEL_BYTES: usize = 1 << 20;
-const PARCEL_BATCHES: usize = 1024;
+pub(super) const PARCEL_BATCHES: usize = 1024;
 /// Parcels of small batches that one simulation may have on their way from this node.
 const PARCELS_AT_ONCE: usize = 2;
 /// What a request is taken to cost in memory, however small it is.
@@ -51,7 +54,29 @@ struct Batch {
     id: String,
     rows: Bytes,
     fingerprint: u64,
-    sent: oneshot::Sender<Result<(), Error>>,
+    sent: oneshot::Sender<Result<Ack, Error>>,
+}
+
+/// The id of a parcel or file that is being uploaded. Until this is dropped, it may be recorded.
+pub(crate) struct UploadId {
+    cx: Cx,
+    pub id: ParcelId,
+}
+
+impl UploadId {
+    pub async fn new(cx: &Cx) -> UploadId {
+        let (intake, (_, origin)) = (&cx.intake, cx.joined().await);
+        let serial = intake.next_serial.replace(intake.next_serial.get() + 1);
+        intake.uploading.borrow_mut().insert(serial);
+        UploadId { cx: cx.clone(), id: ParcelId { origin, serial } }
+    }
+}
+
+impl Drop for UploadId {
+    fn drop(&mut self) {
+        self.cx.intake.uploading.borrow_mut().remove(&self.id.serial);
+        self.cx.intake.uploaded.notify();
+    }
 }
 
 impl Intake {
@@ -73,15 +98,21 @@ impl Intake {
 
 pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Outcome {
     check_name("batch id", &id)?;
-    let find = |ledger: &Ledger| {
+    let format = look(cx, |ledger| Ok(ledger.simulation(sim)?.definition.row_format())).await?;
+    let is_open = |ledger: &Ledger| {
         let sim = ledger.simulation(sim)?;
-        let ack = sim.batches.get(&id).copied();
-        if ack.is_none() {
-            sim.check_running().and(ledger.check_durability())?;
+        match sim.recent_batches.get(&id) {
+            None => sim.check_running().and(ledger.check_durability()).map(|()| None),
+            known => Ok(known.copied()),
         }
-        Ok((ack, sim.definition.row_format()))
     };
-    let (known, format) = look(cx, find).await?;
+    let known = match look(cx, is_open).await {
+        // A batch that was taken keeps its acknowledgment, though no new one could get one.
+        Err(refusal @ (Error::Failed(_) | Error::Unavailable(_))) => {
+            Some(check_ids(cx, sim, std::slice::from_ref(&id)).await?.acks[0].ok_or(refusal)?)
+        }
+        known => known?,
+    };
     let size = format.field_bytes();
     if !rows.len().is_multiple_of(size) || rows.len() / size > Origin::MOST_ROWS {
         let most = Origin::MOST_ROWS;
@@ -94,12 +125,8 @@ pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Out
     }
     let (sent, outcome) = oneshot::channel();
     enqueue(cx, sim, format, Batch { id: id.clone(), rows, fingerprint, sent });
-    let outcome = outcome.await.expect("every batch that is taken from the queue is answered");
-    // An acknowledgment is a fact of the ledger, whichever attempt put it there.
-    match cx.ledger().simulation(sim)?.batches.get(&id) {
-        Some(&ack) => acknowledge(&id, ack, fingerprint),
-        None => Err(outcome.expect_err("a recorded batch is in the ledger")),
-    }
+    let ack = outcome.await.expect("every batch that is taken from the queue is answered")?;
+    acknowledge(&id, ack, fingerprint)
 }
 
 async fn fingerprint(cx: &Cx, rows: Bytes) -> u64 {
@@ -169,32 +196,61 @@ async fn send(cx: &Cx, sim: SimId, format: RowFormat, mut batches: Vec<Batch>) {
             }
         }
     };
-    let count = |batch: &Batch| {
-        (batch.id.clone(), (batch.rows.len() / format.field_bytes()) as u32, batch.fingerprint)
+    if batches.is_empty() {
+        return;
+    }
+    let describe = |batch: &Batch| NewBatch {
+        id: batch.id.clone(),
+        rows: (batch.rows.len() / format.field_bytes()) as u32,
+        fingerprint: batch.fingerprint,
+        is_resent: false,
     };
-    if !batches.is_empty() {
-        let outcome = record(cx, sim, batches.iter().map(count).collect(), payload).await;
-        batches.into_iter().for_each(|batch| drop(batch.sent.send(outcome.clone())));
+    let mut acks = vec![None; batches.len()];
+    let outcome = record(cx, sim, batches.iter().map(describe).collect(), payload, &mut acks).await;
+    for (batch, ack) in batches.into_iter().zip(acks) {
+        let failure = || outcome.clone().expect_err("a recorded batch has an acknowledgment");
+        batch.sent.send(ack.ok_or_else(failure)).ok();
     }
 }
 
+/// Stores a parcel and has it recorded. Fills in the acknowledgment of each batch that has one,
+/// whichever attempt gave it, and fails unless they all do.
 async fn record(
     cx: &Cx,
     sim: SimId,
-    batches: Vec<(String, u32, u64)>,
+    mut batches: Vec<NewBatch>,
     payload: Bytes,
+    acks: &mut Vec<Option<Ack>>,
 ) -> Result<(), Error> {
-    let (intake, (me, origin)) = (&cx.intake, cx.joined().await);
-    let parcel =
-        ParcelId { origin, serial: intake.next_serial.replace(intake.next_serial.get() + 1) };
-    intake.uploading.borrow_mut().insert(parcel.serial);
-    let _closed = OnDrop(|| {
-        intake.uploading.borrow_mut().remove(&parcel.serial);
-        intake.uploaded.notify();
-    });
+    let ids = Vec::from_iter(batches.iter().map(|batch| batch.id.clone()));
+    let ((me, _), upload_id) = (cx.joined().await, UploadId::new(cx).await);
+    let parcel = upload_id.id;
     let nodes = homes(&cx.ledger(), me, parcel, payload.len());
-    let witnesses = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes).await?;
-    log(cx, Command::Record(Manifest { sim, parcel, batches, witnesses })).await.map(drop)
+    let storing = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes);
+    let (stored, mut checked) = join(storing, check_ids(cx, sim, &ids)).await;
+    loop {
+        let Checked { acks: found, below: checked_below } = checked?;
+        *acks = found;
+        if acks.iter().all(Option::is_some) {
+            return Ok(());
+        }
+        batches.iter_mut().zip(&*acks).for_each(|(batch, ack)| batch.is_resent = ack.is_some());
+        let (batches, witnesses) = (batches.clone(), stored.clone()?);
+        let manifest = Manifest { sim, parcel, batches, checked_below, witnesses };
+        let outcome = log(cx, Command::Record(manifest)).await;
+        {
+            let ledger = cx.ledger();
+            let sim = ledger.simulation(sim)?;
+            for (id, ack) in ids.iter().zip(&mut *acks) {
+                *ack = ack.or(sim.recent_batches.get(id).copied());
+            }
+            if acks.iter().all(Option::is_some) || sim.archive.batches_end <= checked_below {
+                return outcome.map(drop);
+            }
+        }
+        // Batches have been sealed since the check, and these may be among them.
+        checked = check_ids(cx, sim, &ids).await;
+    }
 }
 
 /// The nodes to offer a parcel to. A copy here costs no traffic, so this node comes first unless

@@ -1,5 +1,6 @@
 //! Serves clients' requests. Any node serves any of them.
 
+mod history;
 mod ingest;
 mod load;
 mod read;
@@ -7,15 +8,16 @@ mod upload;
 
 use std::time::Duration;
 
-pub(crate) use ingest::{Intake, close_uploads};
+pub(crate) use ingest::{Intake, UploadId, close_uploads};
 pub(crate) use read::Leases;
+pub(crate) use upload::upload;
 
 use crate::context::Cx;
-use crate::ledger::{Command, Definition, Fork};
+use crate::ledger::{Ack, Command, Definition, Fork};
 use crate::member::{petition, propose};
 use crate::message::{Answer, Petition};
 use crate::request::Outcome;
-use crate::{Error, Iteration, Ledger, Priority, Request, Response, SimId};
+use crate::{Error, Iteration, Ledger, Priority, Request, Response, SimId, archive};
 
 /// How long a request waits for a leader, before the client had better try another node.
 const LEADER_PATIENCE: Duration = Duration::from_secs(10);
@@ -30,6 +32,12 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
             return read::read(cx, sim, iteration, region, field, if_stored).await;
         }
         Request::Wait { sim, iteration } => return wait(cx, sim, iteration).await,
+        Request::Commits { sim, from, limit } => {
+            return history::commits(cx, sim, from, limit).await;
+        }
+        Request::Batches { sim, from, limit } => {
+            return history::batches(cx, sim, from, limit).await;
+        }
         Request::Fork(request) => return fork(cx, request).await,
         Request::Tag { sim, tag, iteration } => {
             check_name("tag", &tag)?;
@@ -81,7 +89,8 @@ async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
     check_name("simulation's name", &fork.name)?;
     fork.definition = checked(cx, fork.definition).await?;
     let (parent, iteration) = (fork.parent, fork.iteration);
-    let command = Command::Fork(Box::new(fork));
+    let without = find_batches(cx, parent, &std::mem::take(&mut fork.without)).await?;
+    let command = Command::Fork(Box::new(fork), without);
     match log(cx, command.clone()).await {
         // The ledger has ordered the copies that the commit lacks.
         Err(Error::Unavailable(_))
@@ -96,6 +105,22 @@ async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
         }
         outcome => outcome,
     }
+}
+
+/// The batches with these ids, which must all exist.
+async fn find_batches(cx: &Cx, sim: SimId, ids: &[String]) -> Result<Vec<Ack>, Error> {
+    if ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    log(cx, Command::Sync).await?;
+    let mut acks = Vec::new();
+    for ids in ids.chunks(ingest::PARCEL_BATCHES) {
+        for (id, ack) in ids.iter().zip(archive::check_ids(cx, sim, ids).await?.acks) {
+            let unknown = || Error::NotFound(format!("the simulation has no batch {id:?}"));
+            acks.push(ack.ok_or_else(unknown)?);
+        }
+    }
+    Ok(acks)
 }
 
 /// Refuses a model that no node could run, before it is in the log.

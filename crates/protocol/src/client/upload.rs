@@ -30,7 +30,7 @@ enum Outcome {
 }
 
 /// Flushes a record on as many machines as the ledger wants, trying `nodes` in their order.
-pub(super) async fn upload(
+pub(crate) async fn upload(
     cx: &Cx,
     name: Name,
     label: Label,

@@ -11,7 +11,7 @@ use crate::ledger::Definition;
 use crate::message::{Answer, Area, Share, Want};
 use crate::runtime::unless;
 use crate::shelf::{self, Label};
-use crate::{BlockId, Index, Iteration, Name, ParcelId, SimId, StateId};
+use crate::{BlockId, Index, Iteration, Name, ParcelId, SimId, StateId, archive};
 
 /// A question is sent back after this long, so that none is held for a node that has vanished.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -33,6 +33,9 @@ pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (An
                 rows(cx, sim, first, &parcels, areas).await
             }
             Want::Outline { sim, parcel, count } => outline(cx, index, sim, parcel, count).await,
+            Want::Lookup(file, pages) => {
+                Some((Answer::Found(archive::serve_lookup(cx, file, pages).await?), Bytes::new()))
+            }
             Want::Keep(name, label) => keep(cx, index, name, label, body).await,
         }
     };
@@ -124,7 +127,7 @@ async fn copy(cx: &Cx, index: Index, name: Name, most_history: u8) -> Served {
         match (shelf::copy(cx, name, most_history).await, name) {
             (Some((label, payload)), _) => Some((Answer::Copy(label), payload)),
             (None, Name::Block(id)) => attempt(cx, id, Share::ALL),
-            (None, Name::Parcel(_)) => None,
+            (None, Name::Parcel(_) | Name::Page(..)) => None,
         }
     };
     await_value(cx, index, name, look).await

@@ -8,7 +8,7 @@ mod report;
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use futures_util::future::{join3, join4};
+use futures_util::future::{join3, join4, join5};
 
 pub(crate) use leader::{Leadership, feed_gap, petition, propose};
 pub(crate) use leave::start_draining;
@@ -17,7 +17,7 @@ pub(crate) use report::Outbox;
 use crate::context::Cx;
 use crate::ledger::{Command, Join, Witness};
 use crate::runtime::{beside, unless};
-use crate::{Effect, Quit, client, shelf, worker};
+use crate::{Effect, Quit, archive, client, shelf, worker};
 
 /// All that a node does of its own accord.
 pub(crate) async fn live(cx: Cx) {
@@ -48,7 +48,8 @@ async fn incarnations(cx: &Cx) {
             let broken = cx.shelf.trouble.until(|| cx.shelf.broken_promise.get().then_some(()));
             let (work, report) = (worker::work(cx, me.0), report::report(cx, me));
             let (repair, close) = (repair::repair(cx, me), client::close_uploads(cx, me));
-            beside(join4(work, report, repair, close).map(|_| ()), broken).await;
+            let archive = archive::maintain(cx, me.0);
+            beside(join5(work, report, repair, close, archive).map(|_| ()), broken).await;
         };
         unless(cx.when(|ledger| !ledger.stands(me)), duties).await;
         if leave::has_left(cx, me) {

@@ -41,14 +41,15 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
             // A round starts nothing after its time, so that what it has made is soon claimed.
             let end = cx.rt.now() + ROUND;
             let in_time = |names| stream::iter(names).take_while(|_| ready(cx.rt.now() < end));
-            let (small, large): (Vec<Name>, _) = mine.iter().partition(|&&name| is_small(cx, name));
+            let (small, large): (Vec<Name>, _) =
+                lacking_records(cx, &mine).into_iter().partition(|&name| is_small(cx, name));
             let round = join(
                 in_time(small).for_each_concurrent(SMALL_AT_ONCE, |name| copy(cx, name)),
                 in_time(large).for_each_concurrent(AT_ONCE, |name| gently(cx, name)),
             );
             cx.rt.within(ROUND * 12, round).await;
             let holdings = cx.shelf.catalog.borrow().holdings(&cx.ledger(), mine.into_iter());
-            if !holdings.blocks.is_empty() || !holdings.parcels.is_empty() {
+            if holdings.blocks.len() + holdings.parcels.len() + holdings.files.len() > 0 {
                 propose(cx, Command::Claim(me, holdings)).await.ok();
             }
         }
@@ -65,7 +66,7 @@ fn my_part(cx: &Cx, (me, _): Witness, worklist: &mut Worklist) -> Vec<Name> {
     let is_mine = |need: &Need| {
         let has_source = need.holders.iter().any(|&node| ledger.member(node).responds());
         !need.holders.contains(&me)
-            && (catalog.is_flushed(need.name)
+            && (catalog.holds(&ledger, need.name)
                 || can_write && has_source && ledger.repairers(need).contains(&me))
     };
     let mut lacking = worklist.take(&ledger);
@@ -74,9 +75,19 @@ fn my_part(cx: &Cx, (me, _): Witness, worklist: &mut Worklist) -> Vec<Name> {
     ledger.needs_among(lacking).filter(is_mine).map(|need| need.name).take(IN_A_ROUND).collect()
 }
 
+/// The records of `values` that this node has to copy. A large file takes several rounds.
+fn lacking_records(cx: &Cx, values: &[Name]) -> Vec<Name> {
+    let (ledger, catalog) = (cx.ledger(), cx.shelf.catalog.borrow());
+    let records = values.iter().flat_map(|&name| ledger.records_of(name));
+    records.filter(|&record| !catalog.is_flushed(record)).take(IN_A_ROUND).collect()
+}
+
 fn is_small(cx: &Cx, name: Name) -> bool {
-    let Name::Parcel(id) = name else { return false };
-    cx.ledger().parcels.get(&id).is_some_and(|parcel| parcel.rows < FEW_ROWS)
+    match name {
+        Name::Block(_) => false,
+        Name::Parcel(id) => cx.ledger().parcels.get(&id).is_some_and(|it| it.rows < FEW_ROWS),
+        Name::Page(..) => true,
+    }
 }
 
 /// While iterations are under way, rests for longer than it works, to leave them the link.

@@ -8,7 +8,7 @@ use super::Label;
 use crate::context::Cx;
 use crate::ledger::Holdings;
 use crate::message::encode;
-use crate::{BlockId, Effect, Found, Ledger, Name, Record, StateId};
+use crate::{BlockId, Effect, FileId, Found, Ledger, Name, Record, StateId};
 
 /// Every record in it has its whole chain in it too.
 #[derive(Default)]
@@ -59,16 +59,24 @@ impl Catalog {
         self.entries.get(&name).is_some_and(|entry| entry.flushed)
     }
 
+    /// Whether all the records of a value are flushed.
+    pub fn holds(&self, ledger: &Ledger, name: Name) -> bool {
+        ledger.records_of(name).all(|record| self.is_flushed(record))
+    }
+
     /// Those of `names` that are flushed and that the ledger keeps.
     pub fn holdings(&self, ledger: &Ledger, names: impl Iterator<Item = Name>) -> Holdings {
         let (mut blocks, mut parcels) = (BTreeMap::<StateId, Vec<_>>::new(), Vec::new());
-        for name in names.filter(|&name| self.is_flushed(name) && ledger.keeps(name)) {
+        let mut files = Vec::new();
+        let values = names.filter(|name| !matches!(name, Name::Page(_, 1..)));
+        for name in values.filter(|&name| ledger.keeps(name) && self.holds(ledger, name)) {
             match name {
                 Name::Block(id) => blocks.entry(id.state()).or_default().push(id.block),
                 Name::Parcel(id) => parcels.push(id),
+                Name::Page(id, _) => files.push(id),
             }
         }
-        Holdings { as_of: ledger.index, blocks: blocks.into_iter().collect(), parcels }
+        Holdings { as_of: ledger.index, blocks: blocks.into_iter().collect(), parcels, files }
     }
 
     pub fn names(&self) -> impl Iterator<Item = Name> {
@@ -243,7 +251,9 @@ pub(crate) fn release_unwanted(cx: &Cx, may_have_promised: bool) {
     for (&name, entry) in catalog.entries.iter_mut().rev() {
         let in_flight = match name {
             Name::Block(id) => may_have_promised && ledger.is_open(id.sim, id.iteration),
-            Name::Parcel(id) => !ledger.keeps(name) && ledger.is_uploading(id),
+            Name::Parcel(id) | Name::Page(FileId(id), _) => {
+                !ledger.keeps(name) && ledger.is_uploading(id)
+            }
         };
         if entry.flushed && !in_flight {
             entry.payload = None;
@@ -260,6 +270,6 @@ pub(crate) fn release_unwanted(cx: &Cx, may_have_promised: bool) {
 pub(super) fn predecessor(name: Name) -> Option<Name> {
     match name {
         Name::Block(id) => id.earlier(1).map(Name::Block),
-        Name::Parcel(_) => None,
+        Name::Parcel(_) | Name::Page(..) => None,
     }
 }

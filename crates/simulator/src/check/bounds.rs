@@ -42,7 +42,10 @@ impl World {
     /// Requires that nothing is left of simulations, once all have been deleted for a while.
     pub(crate) fn check_nothing_is_left(&self) {
         let ledger = self.ledger();
-        let listed = ledger.checkpoints.len() + ledger.parcels.len() + ledger.runs.len();
+        let listed = ledger.checkpoints.len()
+            + ledger.parcels.len()
+            + ledger.files.len()
+            + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
         let down = ledger.members.iter().filter(|it| it.presence == Presence::Down).count();
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {

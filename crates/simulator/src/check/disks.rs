@@ -248,6 +248,11 @@ impl World {
         let parcels = ledger.parcels.iter().flat_map(|(&id, parcel)| {
             parcel.holders.iter().map(move |&node| (ledger.member(node), Name::Parcel(id)))
         });
+        let pages = ledger.files.iter().flat_map(|(&id, file)| {
+            let pages =
+                move |&node| (0..file.pages).map(move |n| (ledger.member(node), Name::Page(id, n)));
+            file.holders.iter().flat_map(pages)
+        });
         let blocks = ledger.checkpoints.iter().flat_map(|(state, checkpoint)| {
             let names =
                 checkpoint.plan().assignments.iter().map(|it| Name::Block(state.block(it.block)));
@@ -256,7 +261,7 @@ impl World {
                 holders.into_iter().map(move |node| (ledger.member(node), name))
             })
         });
-        parcels.chain(blocks).find(|&(member, name)| {
+        parcels.chain(pages).chain(blocks).find(|&(member, name)| {
             let records = self.oracle.disks.of(member);
             let Name::Block(id) = name else {
                 return !records.iter().any(|records| records.contains_key(&(name, 0)));
@@ -284,6 +289,7 @@ impl World {
         };
         let is_listed = ledger.simulations.values().all(is_copied)
             && ledger.parcels.values().all(|parcel| machines(&parcel.holders) >= wanted)
+            && ledger.files.values().all(|file| machines(&file.holders) >= wanted)
             && self.oracle.disks.rotting.iter().all(|&host| self[host].retired);
         if !is_listed {
             return false;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Fork, Member, Presence, Run, Simulation};
+use stratus_protocol::ledger::{Ack, Cause, Fork, Member, Presence, Run, Simulation, Table};
 use stratus_protocol::{Iteration, Log, SimId};
 
-use super::{Promise, Seen, reference};
+use super::{Batches, Promise, Seen, reference};
 use crate::{World, model};
 
 /// For data that cannot be recomputed: three where more than three are staying, and otherwise two.
@@ -31,11 +31,13 @@ impl World {
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();
             let seen = seen.unwrap_or_else(|| self.check_origin(sim));
-            self.check_batches(sim, &seen, owed);
-            self.check_commits(sim, &seen, owed);
+            let batches = self.check_batches(sim, &seen, owed);
+            self.check_commits(sim, &seen, &batches, owed);
             let (committed, started) = (sim.committed, sim.started);
-            let (halted, batches) = (sim.halt.is_some(), sim.batches.clone());
-            self.oracle.simulations.insert(sim.id, Seen { committed, started, halted, batches });
+            let (halted, next_sequence) = (sim.halt.is_some(), sim.next_sequence);
+            self.oracle
+                .simulations
+                .insert(sim.id, Seen { committed, started, halted, batches, next_sequence });
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
         for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
@@ -61,26 +63,41 @@ impl World {
         self.marks.insert("a simulation was forked");
         let (from, name) = (sim.base.iteration, &sim.name);
         let parent = &self.oracle.simulations[parent];
+        // Only the parent's recent batches can have been recorded by this same entry.
+        let mut batches = parent.batches.clone();
+        batches.retain(|_, ack| !sim.exclusions.contain(ack));
+        batches.extend(sim.recent_batches.clone());
         for (id, ack) in &parent.batches {
             let is_due = (*later_batches || ack.first_iteration <= from) && !without.contains(id);
-            let fits = sim.batches.get(id) == is_due.then_some(ack);
+            let fits = batches.get(id) == is_due.then_some(ack);
             Promise::ExactlyOnce.require(fits, format_args!("{name} inherits {id} wrongly"));
         }
         Seen {
             committed: Some(from),
             started: from,
-            batches: sim.batches.clone(),
+            batches,
+            next_sequence: sim.next_sequence,
             ..Seen::default()
         }
     }
 
-    fn check_batches(&mut self, sim: &Simulation, seen: &Seen, owed: usize) {
-        let unchanged = seen.batches.iter().all(|(id, ack)| sim.batches.get(id) == Some(ack));
-        Promise::Acknowledged.require(unchanged, format_args!("a batch of {} changed", sim.name));
-        let sequences: BTreeSet<_> = sim.batches.values().map(|ack| ack.sequence).collect();
-        let distinct = sequences.len() == sim.batches.len();
+    /// Gives all the simulation's batches. No entry can both record a batch and seal it.
+    fn check_batches(&mut self, sim: &Simulation, seen: &Seen, owed: usize) -> Batches {
+        let (new, old): (Batches, Batches) = sim
+            .recent_batches
+            .clone()
+            .into_iter()
+            .partition(|it| it.1.sequence >= seen.next_sequence);
+        let unsealed = seen.batches.iter().filter(|it| it.1.sequence >= sim.archive.batches_end);
+        Promise::Acknowledged
+            .require(unsealed.eq(&old), format_args!("a batch of {} changed", sim.name));
+        let sequences: BTreeSet<_> = new.values().map(|ack| ack.sequence).collect();
+        let distinct = sequences.len() == new.len()
+            && sequences.into_iter().eq(seen.next_sequence..sim.next_sequence);
         Promise::ExactlyOnce.require(distinct, format_args!("two batches share a sequence"));
-        for (id, ack) in sim.batches.iter().filter(|(id, _)| !seen.batches.contains_key(*id)) {
+        for (id, ack) in &new {
+            let is_new = !seen.batches.contains_key(id);
+            Promise::ExactlyOnce.require(is_new, format_args!("{id} was taken twice"));
             let is_next = (seen.started + 1..=sim.started + 1).contains(&ack.first_iteration);
             Promise::Acknowledged.require(is_next, format_args!("{id} is not next: {ack:?}"));
             let rows = self.oracle.rows[id].clone();
@@ -90,9 +107,10 @@ impl World {
             let how = format_args!("{id} was recorded while flushed on {machines} machines");
             Promise::Acknowledged.require(machines >= owed, how);
         }
+        seen.batches.clone().into_iter().chain(new).collect()
     }
 
-    fn check_commits(&mut self, sim: &Simulation, seen: &Seen, owed: usize) {
+    fn check_commits(&mut self, sim: &Simulation, seen: &Seen, batches: &Batches, owed: usize) {
         let name = &sim.name;
         Promise::Durable.require(sim.committed >= seen.committed, format_args!("{name} went back"));
         let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(sim.base.iteration);
@@ -103,7 +121,7 @@ impl World {
         Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
             if iteration > 0 {
-                self.check_result(sim, iteration);
+                self.check_result(sim, batches, iteration);
             }
             let machines = self.machines_holding_state(sim, iteration);
             let how =
@@ -113,14 +131,14 @@ impl World {
         if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
             self.marks.insert("a model failed");
             let is_right =
-                halt.iteration == newest + 1 && self.reference(sim, newest + 1).is_none();
+                halt.iteration == newest + 1 && self.reference(sim, batches, newest + 1).is_none();
             Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));
         }
     }
 
-    fn check_result(&mut self, sim: &Simulation, iteration: Iteration) {
-        let (name, summary) = (&sim.name, &sim.history[&iteration]);
-        let Some((cells, statistic)) = self.reference(sim, iteration) else {
+    fn check_result(&mut self, sim: &Simulation, batches: &Batches, iteration: Iteration) {
+        let (name, summary) = (&sim.name, &sim.history[&iteration].summary);
+        let Some((cells, statistic)) = self.reference(sim, batches, iteration) else {
             Promise::ExactlyOnce.broken(format_args!("{iteration} of {name} should have failed"));
         };
         let agrees = summary.digest == Digest::of(&sim.definition.grid, &cells)
@@ -130,10 +148,15 @@ impl World {
         self.oracle.states.insert(sim.state(iteration), cells);
     }
 
-    fn reference(&self, sim: &Simulation, iteration: Iteration) -> Option<(Cells, i128)> {
+    fn reference(
+        &self,
+        sim: &Simulation,
+        batches: &Batches,
+        iteration: Iteration,
+    ) -> Option<(Cells, i128)> {
         let with_rows = |(id, &ack): (&String, &Ack)| (ack, self.oracle.rows[id].clone());
         let before = &self.oracle.states[&sim.state(iteration - 1)];
-        let batches = sim.batches.iter().map(with_rows).collect();
+        let batches = batches.iter().map(with_rows).collect();
         reference::iterate(&sim.definition, before, iteration, batches)
     }
 
@@ -145,6 +168,8 @@ impl World {
         let is_lost = |run: &Run| {
             run.replay_to.is_none() && Some(run.done) < ledger.simulations[&run.sim].committed
         };
+        let is_sealed =
+            |table| ledger.simulations.values().any(|sim| !sim.archive[table].all.is_empty());
         let marks = [
             ("observations were divided", assignments.any(|it| it.shards.len() > 1)),
             ("a commit was recomputed", ledger.runs.values().any(|run| run.replay_to.is_some())),
@@ -153,6 +178,8 @@ impl World {
                 "an anchor expired",
                 ledger.simulations.values().any(|it| it.oldest() > it.base.iteration),
             ),
+            ("batch ids were sealed", is_sealed(Table::Ids)),
+            ("commits were sealed", is_sealed(Table::Commits)),
             ("a node was given up for dead", has(Presence::Down)),
             ("a node was slow", has(Presence::Late(Cause::Slow))),
             ("a node was cut off", has(Presence::Late(Cause::Cut))),

@@ -5,10 +5,12 @@
 //! | `log.rs` | every entry: commits against the reference and the disks, batches, retention |
 //! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
+//! | `history.rs` | pages of commits and batches, against all that the log has recorded |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
 mod bounds;
 mod disks;
+mod history;
 mod log;
 mod reference;
 mod replies;
@@ -57,7 +59,7 @@ pub(crate) struct Oracle {
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
     /// The forks that clients have asked for, by name.
-    forks: BTreeMap<String, Fork>,
+    pub forks: BTreeMap<String, Fork>,
     /// The members that the entry being checked has added.
     joined: Vec<Member>,
     /// The members and simulations as of the entry before.
@@ -71,7 +73,18 @@ struct Seen {
     committed: Option<Iteration>,
     started: Iteration,
     halted: bool,
-    batches: BTreeMap<String, Ack>,
+    batches: Batches,
+    next_sequence: u64,
+}
+
+/// All of a simulation's batches, by id.
+type Batches = BTreeMap<String, Ack>;
+
+impl Oracle {
+    /// Every batch of a simulation that is in the ledger, sealed or not.
+    pub fn batches(&self, sim: SimId) -> &Batches {
+        &self.simulations[&sim].batches
+    }
 }
 
 impl Promise {

@@ -29,6 +29,8 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         | Request::Cancel { sim }
         | Request::Release { sim, .. }
         | Request::Wait { sim, .. }
+        | Request::Commits { sim, .. }
+        | Request::Batches { sim, .. }
         | Request::Untag { sim, .. }
         | Request::Delete { sim } => (Some(sim), None),
         _ => (None, None),
@@ -88,8 +90,15 @@ impl World {
         let newest = now.map_or(Some(Iteration::MAX), |sim| sim.committed);
         let (promise, kept) = match (request, response) {
             (Request::Sync, _) => (Promise::CaughtUp, known >= Some(then.index)),
-            (Request::Observe { id, .. }, Response::Ack(ack)) => {
-                (Promise::Acknowledged, now.is_none_or(|sim| sim.batches.get(id) == Some(ack)))
+            (Request::Observe { id, .. }, Response::Ack(ack)) => (
+                Promise::Acknowledged,
+                now.is_none_or(|sim| self.oracle.batches(sim.id).get(id) == Some(ack)),
+            ),
+            (&Request::Batches { from, .. }, Response::Batches(page)) => {
+                (Promise::Acknowledged, now.is_none_or(|sim| self.lists_batches(sim, from, page)))
+            }
+            (&Request::Commits { from, .. }, Response::Commits(page)) => {
+                (Promise::Durable, now.is_none_or(|sim| self.lists_commits(sim, from, page)))
             }
             (&Request::Wait { iteration, .. }, &Response::Iteration(got)) => {
                 (Promise::Durable, iteration <= got && Some(got) <= newest)

@@ -13,8 +13,56 @@ fn make(scene: &mut Scene, fork: Fork) -> Result<SimId, Error> {
     }
 }
 
-fn batches(scene: &Scene, sim: SimId) -> Vec<String> {
-    scene.world.ledger().simulations[&sim].batches.keys().cloned().collect()
+fn batches(scene: &mut Scene, sim: SimId) -> Vec<String> {
+    match scene.world.call(Request::Batches { sim, from: 0, limit: u64::MAX }) {
+        Ok(Response::Batches(page)) => page.items.into_iter().map(|(id, _)| id).collect(),
+        other => panic!("a list of batches was {other:?}"),
+    }
+}
+
+#[test]
+fn a_fork_shares_its_parents_archive_and_can_take_again_what_it_left_out() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, rows) = (scene.sim, scene.rows(3));
+        let [kept, left_out] =
+            ["kept", "left out"].map(|id| scene.world.observe(sim, id, rows.clone()).unwrap());
+        scene.world.run(sim, 2).unwrap();
+        scene.await_sealing();
+        let files = scene.world.ledger().files.len();
+        let fork = Fork { without: vec!["left out".into()], ..scene.fork(2) };
+        let child = make(&mut scene, fork).unwrap();
+        assert!(scene.world.ledger().simulations[&child].recent_batches.is_empty());
+        assert_eq!(scene.world.ledger().files.len(), files);
+
+        scene.world.call(Request::Delete { sim }).unwrap();
+        assert_eq!(scene.world.observe(child, "kept", rows.clone()), Ok(kept));
+        let again = scene.world.observe(child, "left out", rows.clone()).unwrap();
+        assert!(again.sequence > left_out.sequence);
+        (0..5).for_each(|n| _ = scene.world.observe(child, &n.to_string(), rows.clone()));
+        scene.sim = child;
+        scene.world.run(child, 3).unwrap();
+        scene.world.until("it is sealed", |it| {
+            it.ledger().simulations[&child].archive.batches_end > again.sequence
+        });
+        assert_eq!(scene.world.observe(child, "left out", rows), Ok(again));
+    });
+}
+
+#[test]
+fn a_fork_of_a_fork_leaves_out_a_later_batch_with_an_earlier_sequence() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.run(scene.sim, 5).unwrap();
+        scene.observe("begins at 6");
+        let fork = Fork { later_batches: true, ..scene.fork(0) };
+        scene.sim = make(&mut scene, fork).unwrap();
+        scene.observe("begins at 1");
+        scene.world.run(scene.sim, 2).unwrap();
+        let fork = Fork { name: "second".into(), ..scene.fork(2) };
+        let second = make(&mut scene, fork).unwrap();
+        assert_eq!(batches(&mut scene, second), ["begins at 1"]);
+    });
 }
 
 #[test]
@@ -32,8 +80,8 @@ fn a_fork_takes_later_batches_only_if_it_asks_and_they_have_not_expired() {
 
         let plain = make(&mut scene, named("plain", false)).unwrap();
         let with_later = make(&mut scene, named("with later", true)).unwrap();
-        assert_eq!(batches(&scene, plain), ["before"]);
-        assert_eq!(batches(&scene, with_later), ["after", "before"]);
+        assert_eq!(batches(&mut scene, plain), ["before"]);
+        assert_eq!(batches(&mut scene, with_later), ["before", "after"]);
 
         scene.world.run(sim, 50).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
@@ -41,7 +89,7 @@ fn a_fork_takes_later_batches_only_if_it_asks_and_they_have_not_expired() {
         let late = make(&mut scene, named("late", false)).unwrap();
         let digests = [plain, late].map(|child| {
             scene.world.run(child, 12).unwrap();
-            scene.world.ledger().simulations[&child].history[&12].digest
+            scene.world.ledger().simulations[&child].history[&12].summary.digest
         });
         assert_eq!(digests[0], digests[1]);
     });

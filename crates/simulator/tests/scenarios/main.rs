@@ -4,6 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+mod archive;
 mod faults;
 mod forks;
 mod large;

@@ -93,6 +93,12 @@ impl Scene {
         self.world.observe(self.sim, id, rows).unwrap()
     }
 
+    /// Waits until the ledger has none of the simulation's batch ids.
+    pub fn await_sealing(&mut self) {
+        let sim = self.sim;
+        self.world.until("it seals", |it| it.ledger().simulations[&sim].recent_batches.is_empty());
+    }
+
     /// So many observations at one point that the planner divides them among nodes.
     pub fn observe_a_crowd(&mut self) {
         let rows = self.rows(1).repeat(20_000);

@@ -1,0 +1,118 @@
+//! A simulation's commits and batches, a page at a time.
+
+use std::collections::BTreeMap;
+
+use axum::Extension;
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use serde::{Deserialize, Serialize};
+use stratus_kernel::Model;
+use stratus_protocol::ledger::{Ack, CommitRecord};
+use stratus_protocol::{Iteration, Page, Request, Response, SimId};
+
+use super::Answer;
+use crate::Shared;
+use crate::access::Caller;
+use crate::aside::aside;
+use crate::error::Result;
+use crate::extract::Query;
+use crate::subject::Readable;
+
+/// About the most memory that a page takes while it is read and written out.
+const PAGE_BYTES: usize = 8 << 20;
+
+/// Where each list begins, and the most items to give of it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Selection {
+    #[serde(default)]
+    from_iteration: Iteration,
+    #[serde(default)]
+    from_sequence: u64,
+    commits: Option<u64>,
+    batches: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct History<'a> {
+    commits: Vec<Commit<'a>>,
+    batches: Vec<Acknowledgment>,
+    next_iteration: Option<Iteration>,
+    next_sequence: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Commit<'a> {
+    iteration: Iteration,
+    digest: String,
+    statistics: BTreeMap<&'a str, f64>,
+    sequences: [u64; 2],
+}
+
+#[derive(Serialize)]
+pub(super) struct Acknowledgment {
+    id: String,
+    sequence: u64,
+    first_iteration: Iteration,
+    rows: u32,
+}
+
+impl Commit<'_> {
+    fn of(model: &Model, iteration: Iteration, record: CommitRecord) -> Commit<'_> {
+        let CommitRecord { summary, sequences } = record;
+        let statistics = (model.statistics.iter().zip(summary.statistics))
+            .map(|(each, quanta)| (each.name.as_str(), quanta as f64 * each.quantum))
+            .collect();
+        let (digest, sequences) = (summary.digest.to_string(), [sequences.start, sequences.end]);
+        Commit { iteration, digest, statistics, sequences }
+    }
+}
+
+impl Acknowledgment {
+    pub fn of(id: String, Ack { sequence, first_iteration, rows, .. }: Ack) -> Acknowledgment {
+        Acknowledgment { id, sequence, first_iteration, rows }
+    }
+}
+
+pub(super) async fn page(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+    Query(selection): Query<Selection>,
+) -> Answer {
+    server.cluster.sync(caller.arrived).await?;
+    let share = server.answers.reserve(PAGE_BYTES).await?;
+    // Commits come first, so that no batch of theirs is newer than the list of batches.
+    let (from, limit) = (selection.from_iteration, selection.commits.unwrap_or(u64::MAX));
+    let request = Request::Commits { sim: sim.id, from, limit };
+    let Response::Commits(commits) = server.cluster.ask(request).await? else {
+        unreachable!("a page of commits was asked for")
+    };
+    let limit = selection.batches.unwrap_or(u64::MAX);
+    let batches = batches(&server, sim.id, selection.from_sequence, limit).await?;
+    let json = aside(move || {
+        let commit = |(iteration, record)| Commit::of(&sim.definition.model, iteration, record);
+        let history = History {
+            commits: commits.items.into_iter().map(commit).collect(),
+            batches: batches.items.into_iter().map(|(id, it)| Acknowledgment::of(id, it)).collect(),
+            next_iteration: commits.next,
+            next_sequence: batches.next,
+        };
+        Ok(Bytes::from(serde_json::to_vec(&history).expect("its keys are strings")))
+    });
+    Ok(([(CONTENT_TYPE, "application/json")], share.attach(json.await?)).into_response())
+}
+
+pub(super) async fn batches(
+    server: &Shared,
+    sim: SimId,
+    from: u64,
+    limit: u64,
+) -> Result<Page<(String, Ack)>> {
+    match server.cluster.ask(Request::Batches { sim, from, limit }).await? {
+        Response::Batches(page) => Ok(page),
+        _ => unreachable!("a page of batches was asked for"),
+    }
+}

@@ -1,0 +1,60 @@
+//! When a simulation's records are due to be sealed, and its segments merged.
+
+use std::ops::Range;
+
+use crate::{Iteration, Segment, Simulation, Table};
+
+/// The most commits in a new segment. A shorter retention can make millions expire at once.
+const MAX_SEALED_COMMITS: u64 = 4096;
+
+/// When records are sealed and merged. Nodes need not agree on these.
+#[derive(Clone, Copy, Debug)]
+pub struct ArchiveConfig {
+    /// A simulation's batches are sealed when the ledger has this many.
+    pub seal_batches: usize,
+    /// They are also sealed when this many have begun to take part, which leaves few in an idle
+    /// simulation, and few for a fork to copy.
+    pub seal_begun_batches: usize,
+    /// Expired commits are sealed when the ledger has this many.
+    pub seal_commits: u64,
+    /// The size of a page of ids, which is read to check one id. Other pages are larger.
+    pub page_bytes: u64,
+    /// Segments are merged when a table has more than this many. Checking an id reads one page of
+    /// each; with fewer segments, each record is rewritten more often.
+    pub max_segments: usize,
+}
+
+impl Default for ArchiveConfig {
+    fn default() -> ArchiveConfig {
+        ArchiveConfig {
+            seal_batches: 4096,
+            seal_begun_batches: 32,
+            seal_commits: 100,
+            page_bytes: 64 << 10,
+            max_segments: 6,
+        }
+    }
+}
+
+impl ArchiveConfig {
+    /// The sequences of the batches to seal, which are all that the ledger has.
+    pub fn due_batches(&self, sim: &Simulation) -> Option<Range<u64>> {
+        let recent = &sim.recent_batches;
+        let begun = || recent.values().filter(|ack| ack.first_iteration <= sim.started).count();
+        let is_due = recent.len() >= self.seal_batches || begun() >= self.seal_begun_batches;
+        is_due.then_some(sim.archive.batches_end..sim.next_sequence)
+    }
+
+    /// The commits to seal.
+    pub fn due_commits(&self, sim: &Simulation) -> Option<Range<Iteration>> {
+        let start = sim.archive.commits_end;
+        let end = sim.oldest().min(start + MAX_SEALED_COMMITS);
+        (end - start >= self.seal_commits).then_some(start..end)
+    }
+
+    /// The segments to merge.
+    pub fn due_merge(&self, sim: &Simulation) -> Option<(Table, [Segment; 2])> {
+        let of = |table| Some((table, sim.archive[table].next_merge(self.max_segments)?));
+        Table::ALL.into_iter().find_map(of).map(|(table, inputs)| (table, inputs.map(Clone::clone)))
+    }
+}
