@@ -40,6 +40,7 @@ ROUTES = {
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
+    ("DELETE", SIM + "/failure"): ("admin", None),
     ("GET", "/v1/tokens"): ("admin", None),
     ("POST", "/v1/tokens"): ("admin", lambda: {"name": "mine", "role": "admin"}),
     ("DELETE", "/v1/tokens/{name}"): ("admin", None),

@@ -29,5 +29,5 @@ pub fn load(model: &Model) -> Result<std::sync::Arc<dyn Kernel>, Failure> {
     check_declaration(model)?;
     let code = compile(&model.module)?;
     // SAFETY: `compile` has just returned it.
-    unsafe { Compiled::from_native(&code) }?.kernel(model, |_| Ok(()))
+    unsafe { Compiled::from_native(&code) }?.kernel(model, |_, _| Ok(()))
 }

@@ -8,7 +8,7 @@ use stratus_grid::Digest;
 use stratus_planner::{NodeId, Plan};
 
 use super::{
-    Ack, ArchiveChange, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome,
+    Ack, ArchiveChange, Crash, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome,
     Presence, Token, Witness,
 };
 use crate::{Applied, Error, Index, Iteration, Reader, SimId};
@@ -73,6 +73,8 @@ pub enum Command {
     /// Records new segments of a simulation's archive.
     Archive(SimId, Box<ArchiveChange>),
     Delete(SimId),
+    Crashed(Crash),
+    ClearFailure(SimId),
     Grant {
         name: String,
         token: Token,
@@ -121,8 +123,10 @@ impl Ledger {
             Command::Fork(fork, without) => return self.fork(*fork, &without),
             Command::Archive(sim, change) => self.change_archive(sim, *change)?,
             Command::Delete(sim) => self.delete(sim),
+            Command::Crashed(crash) => self.count_crash(crash)?,
+            Command::ClearFailure(sim) => self.clear_failure(sim)?,
             Command::Grant { name, token } => return self.grant(name, token),
-            Command::Revoke(name) => return self.revoke(&name),
+            Command::Revoke(name) => return self.revoke_and_cancel(&name),
         }
         Ok(Applied::Done)
     }
@@ -139,15 +143,6 @@ impl Ledger {
             return Err(Error::Conflict(format!("{node} is running; drain it instead")));
         }
         self.set_presence(node, Presence::Gone);
-        Ok(())
-    }
-
-    fn cancel(&mut self, id: SimId) -> Result<(), Error> {
-        let sim = self.simulation_mut(id)?;
-        sim.until = sim.started;
-        // An iteration that has not started has no results, so it can be closed.
-        let last = sim.until;
-        self.runs.update(id, |run| run.open.truncate(last.saturating_sub(run.done) as usize));
         Ok(())
     }
 

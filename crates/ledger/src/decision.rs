@@ -125,11 +125,6 @@ impl Ledger {
 
     fn halt(&mut self, id: RunId, message: String) {
         let (sim, iteration) = (self.runs[&id].sim, self.runs[&id].done + 1);
-        let halt = &mut self.simulations.get_mut(&sim).expect("a run has a simulation").halt;
-        if halt.as_ref().is_none_or(|earlier| iteration < earlier.iteration) {
-            *halt = Some(Halt { iteration, message });
-        }
-        let last = iteration - 1;
-        self.runs.update(sim, |run| run.open.truncate(last.saturating_sub(run.done) as usize));
+        self.fail(sim, Halt { iteration, message });
     }
 }

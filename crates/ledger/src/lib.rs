@@ -26,6 +26,7 @@ mod runs;
 mod settle;
 mod simulation;
 mod simulations;
+mod stop;
 mod token;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -57,6 +58,7 @@ pub use run::{Placement, Run};
 pub use runs::Runs;
 pub use simulation::{CommitRecord, Definition, Fork, Halt, Simulation, Summary};
 pub use simulations::{Simulations, Worklist};
+pub use stop::Crash;
 pub use token::{Role, Token};
 
 /// The cluster's metadata. Only entries of the log change it.

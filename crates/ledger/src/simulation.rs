@@ -9,7 +9,9 @@ use stratus_grid::{Digest, Grid, Region, RowFormat};
 use stratus_kernel::Model;
 use stratus_planner::{Capacity, Plan, Problem};
 
-use super::{Ack, Archive, Checkpoint, Exclusions, Lease, Ledger, Outcome, Portion, Witness};
+use super::{
+    Ack, Archive, Checkpoint, Crash, Exclusions, Lease, Ledger, Outcome, Portion, Witness,
+};
 use crate::{Applied, Error, Index, Iteration, SimId, StateId};
 
 /// What a simulation is, for all its life.
@@ -91,10 +93,12 @@ pub struct Simulation {
     /// The newest iteration that has started. Its batches, and all earlier ones', are fixed. In
     /// an open iteration after it, nodes gather halos but compute nothing.
     pub started: Iteration,
-    /// How far it has been asked to run. Never below `started`.
+    /// How far it has been asked to run.
     pub until: Iteration,
-    /// Why it goes no further, if its model failed.
+    /// Why it goes no further, if its model failed or its work kept crashing nodes.
     pub halt: Option<Halt>,
+    /// The crashes that its work has caused lately, each with the newest commit at the time.
+    pub(crate) crashes: Vec<(Iteration, Crash)>,
     /// Its commits that can be read, and the expired ones that are not yet in `archive`.
     pub history: BTreeMap<Iteration, CommitRecord>,
     /// Its batches that are not yet in `archive`, by id.
@@ -180,6 +184,7 @@ impl Simulation {
             started: base.iteration,
             until: base.iteration,
             halt: None,
+            crashes: Vec::new(),
             history: BTreeMap::new(),
             recent_batches: BTreeMap::new(),
             archive: Archive::starting_at(base.iteration),

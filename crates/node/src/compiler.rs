@@ -122,7 +122,7 @@ impl Compiler {
         {
             if scheduler::must_yield() {
                 signal(Signal::STOP);
-                scheduler::safepoint(false)?;
+                scheduler::safepoint(false, 0)?;
                 signal(Signal::CONT);
             }
         }

@@ -26,12 +26,12 @@ pub(crate) struct Compute {
 }
 
 impl Compute {
-    pub fn new(threads: usize, inbox: Inbox) -> Self {
+    pub fn new(threads: usize, memory_bytes: u64, inbox: Inbox) -> Self {
         Self {
             // With a second thread, a read need not wait for a batch to be sorted.
             urgent: Pool::new("urgent", threads.max(2), 0),
-            compiles: Scheduler::new("compile", 1, USER_NICENESS),
-            steps: Scheduler::new("step", threads, USER_NICENESS),
+            compiles: Scheduler::new("compile", 1, memory_bytes, USER_NICENESS),
+            steps: Scheduler::new("step", threads, memory_bytes, USER_NICENESS),
             open: HashMap::new(),
             held: Vec::new(),
             has_cancelled: false,

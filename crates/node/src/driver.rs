@@ -12,6 +12,7 @@ use tokio::task::{unconstrained, yield_now};
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::compute::Compute;
+use crate::crash_record;
 use crate::disk::{Disk, SCRUB_EVERY};
 use crate::handle::Handle;
 use crate::inbox::{Client, Mail, View};
@@ -184,7 +185,10 @@ impl Driver {
             Effect::HandOver => consensus.hand_over(),
             Effect::LeaderIsGone(address) => consensus.leader_is_gone(address),
             Effect::Remember(addresses) => seeds.remember(addresses),
-            Effect::Ready => handle.set_ready(),
+            Effect::Ready => {
+                crash_record::clear();
+                handle.set_ready();
+            }
             Effect::Stop(outcome) => return Some(outcome),
         }
         None

@@ -19,6 +19,7 @@
 mod binding;
 mod compiler;
 mod compute;
+mod crash_record;
 mod disk;
 mod driver;
 mod handle;

@@ -22,7 +22,7 @@ use crate::inbox::Inbox;
 use crate::peers::Peers;
 use crate::seeds::Seeds;
 use crate::voting::Chamber;
-use crate::{Driver, Handle, compiler, machine};
+use crate::{Driver, Handle, compiler, crash_record, machine};
 
 /// The version of the messages between nodes. Raise it with any change to their format.
 const WIRE_VERSION: u32 = 5;
@@ -119,13 +119,16 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let address = advertised(config.advertise.as_deref(), link.address())?;
     let seeds = Seeds::load(&config.dir);
 
+    let machine = config.machine.unwrap_or_else(machine::host_name);
+    let process = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
     let protocol = stratus_protocol::Config {
         archive: stratus_protocol::ArchiveConfig::default(),
+        last_crash: crash_record::open(&config.dir, process, &machine),
         address,
         url: config.url,
-        machine: config.machine.unwrap_or_else(machine::host_name),
+        machine,
         disk: DiskId(store.disk_id()),
-        process: getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?,
+        process,
         seeds: all_seeds(&config.join, seeds.known(), address)?,
         threads: threads_or_cores(config.threads),
         memory_bytes: config.memory_bytes.unwrap_or_else(machine::memory_bytes),
@@ -150,7 +153,7 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let handle = Handle::new(inbox.clone(), link.clone(), binding.clone(), consensus.clone());
     let parts = Parts {
         peers: Peers::new(link, binding, arrivals),
-        compute: Compute::new(protocol.threads, inbox.clone()),
+        compute: Compute::new(protocol.threads, protocol.memory_bytes, inbox.clone()),
         disk: Disk::new(store, inbox)?,
         consensus,
         news,

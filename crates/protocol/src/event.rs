@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratus_kernel::{Failure, Kernel, Model};
 
-use crate::ledger::Definition;
+use crate::ledger::{Crash, Definition};
 use crate::{ArchiveConfig, DiskId, Error, Request, Response, SimId, Term};
 
 /// Time since the node started, by a clock that never goes back. Only speed depends on it.
@@ -32,6 +32,9 @@ pub struct Config {
     pub disk: DiskId,
     /// A random number, new for each process.
     pub process: u64,
+    /// How an earlier process with this folder ended, if a simulation's work crashed it. It has been
+    /// reported by the time of [`Effect::Ready`].
+    pub last_crash: Option<Crash>,
     /// Nodes that may know who leads.
     pub seeds: Vec<SocketAddr>,
     /// How many jobs can run at once.

@@ -24,6 +24,7 @@
 //! | `runtime` | lets all of these be written as `async` functions over events and effects |
 
 mod archive;
+mod attribution;
 mod client;
 mod context;
 mod coordinator;
@@ -42,6 +43,7 @@ mod shelf;
 mod status;
 mod worker;
 
+pub use attribution::working_for;
 pub use event::{
     Account, Config, DiskError, Effect, Event, Found, Job, Lane, LinkError, Loader, Op, Output,
     Priority, Quit, Record, Ticket, Time,

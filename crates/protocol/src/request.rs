@@ -24,8 +24,10 @@ pub enum Request {
     Observe { sim: SimId, id: String, rows: Bytes },
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
-    /// Start no more iterations.
+    /// Stop at the newest commit, and give up the iterations that are being computed.
     Cancel { sim: SimId },
+    /// Let a simulation that failed try again.
+    ClearFailure { sim: SimId },
     /// Change how many iterations before the newest stay readable.
     SetRetention { sim: SimId, retention: u64 },
     /// Wait, for as long as it takes, until this iteration is committed: [`Response::Iteration`]

@@ -19,6 +19,7 @@ use futures_util::FutureExt;
 use futures_util::future::{AbortHandle, abortable};
 use futures_util::task::LocalSpawnExt;
 
+use crate::attribution::{attribute, inherit, working_for};
 use crate::{DiskError, Effect, Event, Job, Lane, LinkError, Op, Output, Priority, Record, Time};
 
 const DISK_PATIENCE: Duration = Duration::from_secs(20);
@@ -86,7 +87,7 @@ impl Runtime {
 
     /// Starts a task that runs to its end.
     pub fn detach(&self, future: impl Future<Output = ()> + 'static) {
-        self.spawner.spawn_local(future).expect("the node outlives its tasks");
+        self.spawner.spawn_local(inherit(future)).expect("the node outlives its tasks");
     }
 
     pub async fn sleep(&self, duration: Duration) {
@@ -122,7 +123,8 @@ impl Runtime {
         priority: Priority,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Timed<T> {
-        let job = Job(Box::new(|| Output(Box::new(work()))));
+        let sim = working_for();
+        let job = Job(Box::new(move || Output(Box::new(attribute(sim, work)))));
         match self.perform(|op| Effect::Compute { op, priority, job }).await {
             Event::Computed { output, cpu, wall, .. } => {
                 Timed { value: *output.0.downcast().expect("this job made it"), cpu, wall }

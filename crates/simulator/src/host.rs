@@ -4,8 +4,11 @@ use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
+use stratus_protocol::ledger::Crash;
 use stratus_protocol::ledger::Presence;
-use stratus_protocol::{ArchiveConfig, Config, DiskId, Effect, Event, Found, Node, Quit, inspect};
+use stratus_protocol::{
+    ArchiveConfig, Config, DiskId, Effect, Event, Found, Node, Quit, SimId, inspect,
+};
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
@@ -31,6 +34,8 @@ pub struct Host {
     pub(crate) slowness: Slowness,
     /// While this is set, no read or write ends.
     pub(crate) disk_hangs: bool,
+    /// The note of a crash. It is never cleared, so every later start reports it again.
+    last_crash: Option<Crash>,
 }
 
 /// How many times longer than usual each part takes.
@@ -87,6 +92,7 @@ impl World {
             leaving: false,
             slowness: Slowness::NONE,
             disk_hangs: false,
+            last_crash: None,
         });
         HostId(self.hosts.len() - 1)
     }
@@ -143,6 +149,7 @@ impl World {
                 page_bytes: 64,
                 max_segments: 2,
             },
+            last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(()),
             loader: kernel::loader(processor.gauge.clone()),
         };
@@ -192,6 +199,14 @@ impl World {
             self.close_connections(process.id);
             self.hang_up_on_clients(process.id);
         }
+    }
+
+    /// Ends the process on `host` with a crash in a thread that was working for `sim`.
+    pub fn crash(&mut self, host: HostId, sim: SimId) {
+        let machine = format!("m{}", self[host].machine);
+        self[host].last_crash = Some(Crash { sim, process: self.rng.u64(..), machine });
+        self.oracle.crashing.insert(sim);
+        self.kill(host);
     }
 
     pub(crate) fn process(&mut self, id: ProcessId) -> Option<&mut Process> {

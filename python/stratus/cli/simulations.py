@@ -106,7 +106,16 @@ def export(cluster: Cluster, name: str, path: str, iteration: str | None, overwr
 def cancel(cluster: Cluster, name: str) -> None:
     """Stop a run. The simulation keeps its commits, and can be run again."""
     cluster.open(name).cancel()
-    click.echo(f"{name} starts no more iterations.")
+    click.echo(f"{name} has stopped.")
+
+
+@click.command()
+@click.argument("name")
+@login.connected()
+def clear_failure(cluster: Cluster, name: str) -> None:
+    """Let a failed simulation try again. For administrators."""
+    cluster.open(name).clear_failure()
+    click.echo(f"{name} is no longer marked failed.")
 
 
 @click.command()
@@ -122,4 +131,4 @@ def delete(cluster: Cluster, name: str, yes: bool) -> None:
     click.echo(f"{name} is deleted.")
 
 
-COMMANDS = (list_, history, tag, retention, fork, export, cancel, delete)
+COMMANDS = (list_, history, tag, retention, fork, export, cancel, clear_failure, delete)

@@ -161,8 +161,12 @@ class Simulation:
         return waiting.finish(timeout_s, progress)
 
     def cancel(self) -> None:
-        """Starts no more iterations until the next `run`. Those that have started still commit."""
+        """Stops at the newest commit, and frees the nodes at once. The next `run` carries on."""
         self._transport.json("POST", f"{self._path}/cancel")
+
+    def clear_failure(self) -> None:
+        """Lets a failed simulation try the iteration again. Only an administrator may."""
+        self._transport.json("DELETE", f"{self._path}/failure")
 
     def read(self, iteration: int | str | None = None) -> "xr.Dataset":
         """A commit, by number or tag or else the newest, as a lazy Dataset.

@@ -183,6 +183,11 @@ pub(super) async fn cancel(State(server): State<Shared>, Owned(sim): Owned) -> A
     show(&server, sim.id).await
 }
 
+pub(super) async fn clear_failure(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
+    server.cluster.ask(Request::ClearFailure { sim: sim.id }).await?;
+    show(&server, sim.id).await
+}
+
 pub(super) async fn delete(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
     done(&server, Request::Delete { sim: sim.id }).await
 }

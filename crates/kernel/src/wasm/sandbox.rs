@@ -75,7 +75,7 @@ impl Sandbox {
         let pages = MemoryType::new((allowed_bytes / PAGE_BYTES) as u32, None);
         let memory = Memory::new(&mut store, pages).map_err(no_memory)?;
         store.epoch_deadline_callback(move |mut store| {
-            safepoint(true)?;
+            safepoint(true, memory.data_size(&store) - free + store.data().collector.bytes())?;
             let item = memory.data(&store)[frame + 8 * slot::PROGRESS];
             match store.data_mut().stopwatch.is_overdue(item) {
                 true => Err(Interruption::Overdue.into()),
@@ -99,6 +99,7 @@ impl Sandbox {
             return Err(no_memory("a model has at most 2 GiB"));
         }
         if wanted > had {
+            (self.safepoint)(false, self.bytes() + wanted - had)?;
             self.store.data_mut().allowed_bytes = wanted;
             let pages = ((wanted - had) / PAGE_BYTES) as u64;
             self.memory.grow(&mut self.store, pages).map_err(no_memory)?;
@@ -144,7 +145,7 @@ impl Sandbox {
         self.store.data_mut().stopwatch = Stopwatch::default();
         self.store.set_epoch_deadline(1);
         // The new deadline hides any interruption that came while the host was running.
-        (self.safepoint)(false).map_err(Stop::Refused)
+        (self.safepoint)(false, self.bytes()).map_err(Stop::Refused)
     }
 
     fn explain(&self, error: wasmtime::Error) -> Stop {

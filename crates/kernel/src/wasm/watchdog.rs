@@ -16,9 +16,10 @@ use crate::Failure;
 /// Called on a step's thread wherever the step can stop. It blocks to pause the step, and returns
 /// an error to end it.
 ///
-/// The argument is false before each call of the module, where this must be quick. It is true
-/// within the module: about four times a second, and after each [`interrupt`].
-pub type Safepoint = fn(was_interrupted: bool) -> Result<(), Failure>;
+/// `was_interrupted` is false before each call of the module, where this must be quick. It is true
+/// within the module: about four times a second, and after each [`interrupt`]. `memory_bytes` is
+/// what the step has taken, or is about to.
+pub type Safepoint = fn(was_interrupted: bool, memory_bytes: usize) -> Result<(), Failure>;
 
 /// For one observation or cell, so that the limit does not depend on the layout.
 pub(super) const MOST_ITEM_TIME: Duration = Duration::from_secs(5);

@@ -5,6 +5,7 @@
 //! job that takes the core starts at once, and does not wait for that.
 
 mod fair_share;
+mod memory;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -18,6 +19,7 @@ use stratus_protocol::{Op, Priority};
 
 use crate::pool::{Pool, Task, task};
 use fair_share::{Action, FairShare};
+use memory::{Budget, Reservation};
 
 thread_local!(static CURRENT: RefCell<Option<Current>> = const { RefCell::new(None) });
 
@@ -26,6 +28,7 @@ pub(crate) struct Scheduler(Arc<Shared>);
 struct Shared {
     cores: usize,
     threads: Pool<Op>,
+    memory: Arc<Budget>,
     state: Mutex<State>,
 }
 
@@ -49,13 +52,16 @@ struct Current {
     scheduler: Arc<Shared>,
     permit: Arc<Permit>,
     paused: Duration,
+    /// `None` for a priority above 0, which other users' steps must not be able to fail.
+    memory: Option<Reservation>,
 }
 
 impl Scheduler {
-    pub fn new(name: &'static str, cores: usize, niceness: i32) -> Scheduler {
+    pub fn new(name: &'static str, cores: usize, memory_bytes: u64, niceness: i32) -> Scheduler {
         let policy = FairShare::new(cores, Instant::now());
         let state = Mutex::new(State { policy, queued: HashMap::new(), started: HashMap::new() });
-        Scheduler(Arc::new(Shared { cores, threads: Pool::new(name, cores, niceness), state }))
+        let (threads, memory) = (Pool::new(name, cores, niceness), Budget::new(memory_bytes));
+        Scheduler(Arc::new(Shared { cores, threads, memory, state }))
     }
 
     /// Queues jobs together, so that the policy chooses among all of them.
@@ -114,7 +120,14 @@ impl Shared {
     }
 
     fn execute(self: Arc<Self>, priority: Priority, op: Op, permit: Arc<Permit>, job: Task) {
-        CURRENT.set(Some(Current { scheduler: self.clone(), permit, paused: Duration::ZERO }));
+        let memory =
+            matches!(priority, Priority::Step { rank: 0.., .. }).then(|| self.memory.reservation());
+        CURRENT.set(Some(Current {
+            scheduler: self.clone(),
+            permit,
+            paused: Duration::ZERO,
+            memory,
+        }));
         job();
         CURRENT.set(None);
         let mut state = self.state.lock();
@@ -142,14 +155,15 @@ pub(crate) fn must_yield() -> bool {
     })
 }
 
-/// Blocks while this thread's job is paused, and fails if it is cancelled. It is a
-/// [`stratus_kernel::Safepoint`].
-pub(crate) fn safepoint(was_interrupted: bool) -> Result<(), Failure> {
-    if was_interrupted && !must_yield() {
-        return Ok(());
+/// Blocks while this thread's job is paused, and fails if it is cancelled or takes too much memory.
+/// It is a [`stratus_kernel::Safepoint`].
+pub(crate) fn safepoint(was_interrupted: bool, memory_bytes: usize) -> Result<(), Failure> {
+    if was_interrupted {
+        must_yield();
     }
     CURRENT.with_borrow_mut(|current| {
-        let Some(Current { scheduler, permit, paused }) = current else { return Ok(()) };
+        let Some(Current { scheduler, permit, paused, memory }) = current else { return Ok(()) };
+        memory.iter_mut().try_for_each(|memory| memory.grow_to(memory_bytes))?;
         while permit.is_withdrawn.load(Ordering::SeqCst) {
             let (since, mut state) = (Instant::now(), scheduler.state.lock());
             if permit.is_cancelled.load(Ordering::SeqCst) {
@@ -181,7 +195,7 @@ mod tests {
         let (sender, receiver) = mpsc::channel();
         scheduler.run([task((priority, op), move || {
             sender.send(Duration::ZERO).unwrap();
-            while safepoint(true).is_ok() {
+            while safepoint(true, 0).is_ok() {
                 std::thread::yield_now();
             }
             sender.send(time_paused()).unwrap();
@@ -192,7 +206,7 @@ mod tests {
 
     #[test]
     fn endless_jobs_yield_their_core_and_end_when_cancelled_whether_running_or_paused() {
-        let scheduler = Scheduler::new("test", 1, 0);
+        let scheduler = Scheduler::new("test", 1, 0, 0);
         let jobs = [(step(0, 1, 1), Op(1)), (step(0, 2, 2), Op(2)), (step(-1, 3, 3), Op(3))];
         let ends = jobs.map(|(priority, op)| spin(&scheduler, priority, op));
         for ((priority, op), end) in jobs.into_iter().zip(ends) {

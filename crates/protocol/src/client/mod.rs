@@ -58,6 +58,7 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
         Request::Release { sim, readers } => Command::Release(sim, readers),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
+        Request::ClearFailure { sim } => Command::ClearFailure(sim),
         Request::Drain { node } => Command::Drain(node),
         Request::Remove { node } => Command::Remove(node),
         Request::Grant { name, token } => Command::Grant { name, token },

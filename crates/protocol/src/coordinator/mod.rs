@@ -32,6 +32,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 
+use crate::attribution::attribute;
 use crate::context::Cx;
 use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
 use crate::member::feed_gap;
@@ -292,7 +293,8 @@ impl Coordinator {
             };
             let allowance = precedence.allowance(ledger, run);
             let view = track::View { cx, coordinator: self, ledger, id, run, allowance };
-            tracks.entry(id).or_default().advance(&view, is_tick, &mut decisions);
+            let track = tracks.entry(id).or_default();
+            attribute(Some(run.sim), || track.advance(&view, is_tick, &mut decisions));
         }
         self.outlines.review(cx, self, ledger);
         if is_tick {
@@ -300,7 +302,7 @@ impl Coordinator {
             let tracks = active.iter().map(|id| &tracks[id]);
             let tallies = tracks.clone().flat_map(|track| track.tallies.values());
             let outdone: Vec<_> = tallies.flat_map(tally::Tally::outdone).collect();
-            let iteration = tracks.filter_map(track::Track::usual_iteration).max();
+            let iteration = precedence::usual_iteration(ledger, active.iter().zip(tracks));
             decisions.extend(watch.judge(ledger, &outdone, iteration, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
             decisions.extend(self.course.borrow_mut().steer(ledger, watch.iteration(), now));

@@ -7,8 +7,9 @@
 use std::time::Duration;
 
 use super::budget::WIDEST_WINDOW;
-use crate::Ledger;
+use super::track::Track;
 use crate::ledger::Run;
+use crate::{Ledger, RunId};
 
 /// The runs that make way get one iteration between them in this time, for each working node.
 const GAP_PER_NODE: Duration = Duration::from_millis(1000);
@@ -53,6 +54,18 @@ impl Precedence {
             rest: GAP_PER_NODE * yielding as u32 / self.working_nodes.max(1) as u32,
         }
     }
+}
+
+/// The time of an iteration by which nodes are judged: the longest among the runs of the highest
+/// priority. A slow experiment would otherwise delay the forecast's recovery from a silent node.
+pub(super) fn usual_iteration<'a>(
+    ledger: &Ledger,
+    tracks: impl Iterator<Item = (&'a RunId, &'a Track)>,
+) -> Option<Duration> {
+    let ranked = |(id, track): (&RunId, &Track)| {
+        Some((priority(ledger, ledger.runs.get(id)?), track.usual_iteration()?))
+    };
+    tracks.filter_map(ranked).max().map(|(_, iteration)| iteration)
 }
 
 fn priority(ledger: &Ledger, run: &Run) -> i32 {

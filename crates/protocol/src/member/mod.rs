@@ -32,6 +32,10 @@ pub(crate) async fn live(cx: Cx) {
 
 /// Joins, and joins again whenever this node's promises have been voided or broken.
 async fn incarnations(cx: &Cx) {
+    // Before joining, so that this node is not given the work that crashed it once more.
+    if let Some(crash) = cx.config.last_crash.clone() {
+        propose(cx, Command::Crashed(crash)).await.ok();
+    }
     let mut attempts = 0;
     loop {
         let Some(me) = join(cx, &mut attempts).await else {

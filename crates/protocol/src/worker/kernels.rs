@@ -7,6 +7,7 @@ use std::sync::Arc;
 use stratus_kernel::{Failure, Kernel};
 use stratus_planner::NodeId;
 
+use crate::attribution::attribute;
 use crate::context::Cx;
 use crate::ledger::{Definition, Simulation, Worklist};
 use crate::runtime::{Signal, Task};
@@ -68,7 +69,7 @@ impl Kernels {
             let is_large =
                 sim.definition.grid.whole().volume() >= CELLS_PER_NODE * ledger.members.alive();
             if is_large && ledger.member(me).works() {
-                self.prepare(cx, sim.id, &sim.definition);
+                attribute(Some(sim.id), || self.prepare(cx, sim.id, &sim.definition));
             }
         }
     }

@@ -21,6 +21,7 @@ use stratus_planner::{Assignment, NodeId, Plan};
 pub(crate) use kernels::Kernels;
 pub(crate) use observations::Observations;
 
+use crate::attribution::attribute;
 use crate::context::Cx;
 use crate::ledger::{Definition, Placement};
 use crate::message::{Area, BlockResult, Share};
@@ -115,7 +116,7 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
                         tasks: Vec::new(),
                     }
                 });
-            shift.take_on(placement, me);
+            attribute(Some(sim.id), || shift.take_on(placement, me));
             shifts.insert((id, iteration), shift);
         }
     }

@@ -130,8 +130,9 @@ impl World {
         }
         if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
             self.marks.insert("a model failed");
-            let is_right =
-                halt.iteration == newest + 1 && self.reference(sim, batches, newest + 1).is_none();
+            let is_right = self.oracle.crashing.contains(&sim.id)
+                || halt.iteration == newest + 1
+                    && self.reference(sim, batches, newest + 1).is_none();
             Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));
         }
     }

@@ -15,7 +15,7 @@ mod log;
 mod reference;
 mod replies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -58,6 +58,8 @@ pub(crate) struct Oracle {
     asked_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
+    /// The simulations whose work has crashed a node, which may therefore be marked failed.
+    pub crashing: BTreeSet<SimId>,
     /// The forks that clients have asked for, by name.
     pub forks: BTreeMap<String, Fork>,
     /// The members that the entry being checked has added.

@@ -14,5 +14,6 @@ mod rules;
 mod scene;
 mod sharing;
 mod starting;
+mod stopping;
 mod stragglers;
 mod voters;

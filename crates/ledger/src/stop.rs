@@ -1,0 +1,121 @@
+//! Stops a simulation's work before it has finished: on request, or because it crashes nodes.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Halt, Ledger, Outcome, Role};
+use crate::{Applied, Error, Iteration, RunId, SimId};
+
+/// A simulation is marked failed at this many recent crashes.
+const MAX_CRASHES: usize = 3;
+/// One machine's crashes are never enough, since its hardware may be the cause.
+const MAX_CRASHES_PER_MACHINE: usize = MAX_CRASHES - 1;
+/// A crash is recent until the simulation has made this many more commits.
+const CRASH_WINDOW: Iteration = 10;
+
+/// A node's process aborted or faulted, in a thread that was working for a simulation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crash {
+    /// The simulation.
+    pub sim: SimId,
+    /// The process's random number, so that a crash that is reported twice counts once.
+    pub process: u64,
+    /// The label of the node's machine.
+    pub machine: String,
+}
+
+impl Ledger {
+    /// Gives up the iterations after the newest commit. Those whose batches were fixed keep them.
+    pub(super) fn cancel(&mut self, id: SimId) -> Result<(), Error> {
+        let sim = self.simulation_mut(id)?;
+        sim.until = sim.committed.unwrap_or(sim.base.iteration);
+        let until = sim.until;
+        let ahead = self.runs_of(id).filter(|(_, run)| run.opened() > until);
+        self.restart_runs(ahead.map(|(run, _)| run).collect());
+        Ok(())
+    }
+
+    /// Revokes a token. If its user can then no longer cancel their own runs, it cancels them,
+    /// except those that an administrator gave a priority above 0.
+    pub(super) fn revoke_and_cancel(&mut self, token: &str) -> Outcome {
+        let user = user_of(token);
+        let could_write = self.may_write(user);
+        self.revoke(token)?;
+        if could_write && !self.may_write(user) {
+            let owned = self.simulations.values().filter(|sim| sim.definition.owner == user);
+            let ordinary = owned.filter(|sim| sim.definition.priority <= 0);
+            for sim in Vec::from_iter(ordinary.map(|sim| sim.id)) {
+                self.cancel(sim)?;
+            }
+        }
+        Ok(Applied::Done)
+    }
+
+    /// Counts a crash, and marks its simulation failed if it keeps causing them.
+    pub(super) fn count_crash(&mut self, crash: Crash) -> Result<(), Error> {
+        let id = crash.sim;
+        let working = self.runs_of(id).filter(|(_, run)| !run.open.is_empty());
+        let oldest_done = working.map(|(_, run)| run.done).min();
+        let sim = self.simulation_mut(id)?;
+        let committed = sim.committed.unwrap_or(sim.base.iteration);
+        sim.crashes.retain(|&(at, _)| committed < at + CRASH_WINDOW);
+        let same_machine = sim.crashes.iter().filter(|(_, old)| old.machine == crash.machine);
+        if same_machine.count() >= MAX_CRASHES_PER_MACHINE
+            || sim.crashes.iter().any(|(_, old)| *old == crash)
+        {
+            return Ok(());
+        }
+        sim.crashes.push((committed, crash));
+        if sim.crashes.len() >= MAX_CRASHES {
+            let machines = Vec::from_iter(sim.crashes.drain(..).map(|(_, crash)| crash.machine));
+            let message = format!(
+                "its work crashed nodes {MAX_CRASHES} times (on {}). Their logs say why. An \
+                 administrator can let it try again with `stratus clear-failure`",
+                machines.join(", ")
+            );
+            self.fail(id, Halt { iteration: oldest_done.unwrap_or(committed) + 1, message });
+        }
+        Ok(())
+    }
+
+    /// Closes every iteration from the one that failed.
+    pub(super) fn fail(&mut self, sim: SimId, halt: Halt) {
+        let last_good = halt.iteration - 1;
+        let recorded = &mut self.simulations.get_mut(&sim).expect("the caller found it").halt;
+        if recorded.as_ref().is_none_or(|earlier| halt.iteration < earlier.iteration) {
+            *recorded = Some(halt);
+        }
+        self.runs.update(sim, |run| run.open.truncate(last_good.saturating_sub(run.done) as usize));
+    }
+
+    /// Lets a simulation that failed try again.
+    pub(super) fn clear_failure(&mut self, id: SimId) -> Result<(), Error> {
+        let sim = self.simulation_mut(id)?;
+        if sim.halt.take().is_some() {
+            sim.crashes.clear();
+            self.restart_runs(self.runs_of(id).map(|(run, _)| run).collect());
+        }
+        Ok(())
+    }
+
+    /// Replaces each run with a new one that has nothing open. Nodes then drop the old run's
+    /// steps and blocks, and the leader drops its receipts, so none can count towards a commit.
+    fn restart_runs(&mut self, runs: Vec<RunId>) {
+        for id in runs {
+            let run = self.runs.remove(&id).expect("the caller listed it");
+            self.start_run(run.sim, run.done, run.replay_to);
+        }
+    }
+
+    fn may_write(&self, user: &str) -> bool {
+        let mut tokens = self.tokens.iter().filter(|(name, _)| user_of(name) == user);
+        user == BUILT_IN_USER || tokens.any(|(_, it)| !it.revoked && it.role >= Role::Write)
+    }
+}
+
+/// The user of the token in the cluster folder, which cannot be revoked.
+const BUILT_IN_USER: &str = "admin";
+
+/// A token is named `USER` or `USER:PURPOSE`.
+fn user_of(token: &str) -> &str {
+    token.split_once(':').map_or(token, |(user, _)| user)
+}
