@@ -1,0 +1,185 @@
+"""Models that would take a node's threads, memory or life, and the forecast beside them.
+
+The slow steps here would take hours, so a wait that ends shows that they were stopped.
+"""
+
+import contextlib
+import ctypes
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stratus
+from bench import costly_models
+from bench.costly_models import SLOW_TURNS, spinning, spinning_state
+from serving.client import Client
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with stratus.LocalCluster(nodes=3, threads=1, memory="1GiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture(autouse=True)
+def clean(cluster, monkeypatch):
+    # Plain Python would take minutes over one cell of a slow model.
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    yield
+    for described in cluster.simulations():
+        cluster.open(described["name"]).delete()
+
+
+def until(condition):
+    while not (found := condition()):
+        time.sleep(0.02)
+    return found
+
+
+def running_steps(node) -> list[int]:
+    """The ids of the node's step threads that want a processor."""
+    found = []
+    for stat in Path(f"/proc/{node.pid}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            if stat.read_text().split()[1:3] == ["(step)", "R"]:
+                found.append(int(stat.parent.name))
+    return found
+
+
+def compilers(node) -> list[str]:
+    found = []
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        with contextlib.suppress(OSError):
+            is_child = int(stat.read_text().rpartition(")")[2].split()[1]) == node.pid
+            if is_child and "compile-model" in stat.with_name("cmdline").read_text():
+                found.append(stat.parent.name)
+    return found
+
+
+def user(cluster, name):
+    return stratus.connect(cluster.url, cluster.create_token(name, "write"))
+
+
+def start_slow(cluster, owner, name, **options):
+    slow = owner.simulation(name, spinning, spinning_state(SLOW_TURNS), **options)
+    slow.run(1, wait=False)
+    until(lambda: all(map(running_steps, cluster.nodes)))
+    return slow
+
+
+def restart(cluster, nodes):
+    until(lambda: not any(node.running for node in nodes))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda node: node.start(), nodes))
+
+
+@pytest.mark.parametrize("how", ["cancel", "delete", "revoke"])
+def test_stopping_a_slow_model_frees_every_thread(cluster, name, how):
+    slow = start_slow(cluster, user(cluster, name), name)
+    if how == "revoke":
+        cluster.revoke_token(name)
+    else:
+        getattr(slow, how)()
+    until(lambda: not any(map(running_steps, cluster.nodes)))
+
+
+@pytest.mark.parametrize("priority", [0, 1])
+def test_a_slow_model_stops_neither_the_forecast_nor_another_user(cluster, name, priority):
+    start_slow(cluster, user(cluster, name), name)
+    initial = spinning_state(2)
+    quick = cluster.simulation("quick", spinning, initial, priority=priority)
+    quick.run(10)
+    assert np.array_equal(quick.read().t, stratus.reference(spinning, initial, [], 10).t)
+
+
+def test_steps_that_were_paused_give_the_same_bits(cluster, name):
+    initial = spinning_state(5_000, side=256)
+    paused = user(cluster, name).simulation(name, spinning, initial)
+    forecast = cluster.simulation("forecast", spinning, spinning_state(1), priority=1)
+    paused.run(2, wait=False)
+    until(lambda: any(map(running_steps, cluster.nodes)) or paused.committed)
+    forecast.run(20)
+    paused.wait(2)
+    assert np.array_equal(paused.read().t, stratus.reference(spinning, initial, [], 2).t)
+
+
+@pytest.mark.parametrize("make", [costly_models.memory_to_compile, costly_models.time_to_compile])
+def test_a_module_that_costs_too_much_to_compile_is_refused(cluster, name, make):
+    client = Client(cluster.nodes[0].url, cluster.create_token(name, "write"))
+    answer = client.send("PUT", f"/v1/simulations/{name}", {"shape": [9, 9], "model": make()})
+    assert answer.error == (400, "invalid")
+    assert "256 MiB or 8 s to compile" in answer.json["error"]["message"]
+    assert not cluster.simulations()
+
+
+def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
+    node = cluster.nodes[0]
+    client = Client(node.url, cluster.create_token(name, "write"))
+    body = {"shape": [9, 9], "model": costly_models.time_to_compile()}
+    with ThreadPoolExecutor() as pool:
+        creating = pool.submit(client.send, "PUT", f"/v1/simulations/{name}", body)
+        (compiler,) = map(int, until(lambda: compilers(node)))
+        os.kill(compiler, signal.SIGSTOP)
+        Client(node.url, cluster.token).simulation("other", until=2)
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(compiler, signal.SIGKILL)
+        # The node lets it go on, so on a slow machine it may have reached its limit first.
+        assert creating.result().error in [(429, "busy"), (400, "invalid")]
+
+
+def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
+    model = stratus.Model(
+        state={f"f{n}": "f8" for n in range(32)},
+        observation={"v": "f4"},
+        transition={"w": stratus.Sum()},
+        reach=1,
+        neighbours=90,
+        lifetime=1,
+    )
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        pass
+
+    @model.aggregate
+    def aggregate(cell, total):
+        pass
+
+    initial = {f"f{n}": np.zeros((24, 24, 24)) for n in range(32)}
+    greedy = cluster.simulation(name, model, initial, periodic=True)
+    with pytest.raises(stratus.ModelError, match="large steps share 1024 MiB"):
+        greedy.run(1)
+
+
+def test_a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared(cluster, name):
+    slow = start_slow(cluster, user(cluster, name), name)
+    crashes = [signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS]
+    steps = [until(lambda node=node: running_steps(node))[0] for node in cluster.nodes]
+    for node, step, crash in zip(cluster.nodes, steps, crashes, strict=True):
+        ctypes.CDLL(None).tgkill(node.pid, step, crash)
+    restart(cluster, cluster.nodes)
+    with pytest.raises(stratus.ModelError, match="crashed nodes 3 times"):
+        slow.wait(1)
+    until(lambda: not any(map(running_steps, cluster.nodes)))
+    cluster.simulation("other", spinning, spinning_state(1)).run(2)
+
+    with pytest.raises(stratus.AccessError):
+        slow.clear_failure()
+    cluster.open(name).clear_failure()
+    until(lambda: any(map(running_steps, cluster.nodes)))
+
+
+@pytest.mark.parametrize("kill", [signal.SIGKILL, signal.SIGABRT])
+def test_nodes_that_are_killed_in_its_steps_do_not_fail_a_simulation(cluster, name, kill):
+    slow = start_slow(cluster, cluster, name, priority=1)
+    for _ in range(2):
+        until(lambda: any(map(running_steps, cluster.nodes)))
+        for node in cluster.nodes:
+            os.kill(node.pid, kill)
+        restart(cluster, cluster.nodes)
+    assert slow.status()["status"] == "running"
