@@ -39,6 +39,8 @@ pub enum Decision {
     Stop(RunId),
     Unpin(SimId, Iteration),
     Voters(Vec<SocketAddr>),
+    /// The [checksum](Ledger::checksum) of the ledger before this entry, whose first decision it is.
+    Checksum(u64),
 }
 
 /// Says that every block has matching receipts from two machines.
@@ -72,6 +74,7 @@ impl Ledger {
                     sim.forking.remove(&iteration);
                 }
             }
+            Decision::Checksum(_) => {}
             Decision::Voters(voters) => self.voters = voters,
         }
     }
@@ -86,8 +89,11 @@ impl Ledger {
         if run.opened() >= self.goal(run) {
             return;
         }
-        let placement = self.place(run.plan.clone().expect("it was planned first"), chain_blocks);
-        self.run_mut(id).open.push_back(placement);
+        let plan = self.plan_of(run).expect("it was planned first").clone();
+        let placement = self.place(plan.clone(), chain_blocks);
+        let run = self.run_mut(id);
+        run.open.push_back(placement);
+        run.plan = Some(plan);
     }
 
     fn start_iterations(&mut self, id: RunId, through: Iteration) {

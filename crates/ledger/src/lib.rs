@@ -7,9 +7,11 @@
 mod archive;
 mod archive_config;
 mod checkpoint;
+mod checksum;
 mod command;
 mod copies;
 mod decision;
+mod feed;
 mod file;
 mod ids;
 mod inheritance;
@@ -37,9 +39,11 @@ use serde::{Deserialize, Serialize};
 pub use archive::{Archive, ArchiveChange, NewSegment, Segment, Segments, Table};
 pub use archive_config::ArchiveConfig;
 pub use checkpoint::{Checkpoint, Holders};
+pub use checksum::{CHECKSUM_PERIOD, ChecksumTimer};
 pub use command::Command;
 pub use copies::Need;
 pub use decision::{Commit, Decision};
+pub use feed::{Diverged, Download, Feed, Feeder, MAX_FEED_BYTES, SnapshotId, SnapshotRequest};
 pub use file::{File, NewFile};
 pub use ids::{
     BlockId, DiskId, FileId, Incarnation, Index, Iteration, Name, ParcelId, Reader, RunId, SimId,
@@ -47,7 +51,7 @@ pub use ids::{
 };
 pub use inheritance::Exclusions;
 pub use lease::Lease;
-pub use log::{Entry, Feed, Log};
+pub use log::{Entry, Log};
 pub use member::{Cause, Holdings, Join, Member, Presence, Witness};
 pub use members::{MAX_DEPARTED, Members};
 pub use news::News;

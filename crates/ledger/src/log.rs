@@ -1,16 +1,16 @@
-//! Entries, and how a replica that is behind gets those that it lacks.
+//! Entries, and the state machine that the voters replicate.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Command, Decision, Ledger, News, Outcome};
+use super::{Command, Decision, Diverged, Ledger, Outcome};
 use crate::{Index, Term};
 
-/// A replica that is further behind than this gets the whole ledger instead.
+/// A replica that is further behind than this gets a snapshot instead.
 const TAIL_ENTRIES: usize = 1024;
-const TAIL_BYTES: usize = 4 << 20;
+pub(crate) const TAIL_BYTES: usize = 4 << 20;
 
 /// One entry of the log: all that the leader had to say at one moment.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,16 +48,11 @@ impl Entry {
             )
         };
         !self.commands.iter().all(can_wait)
-            || self.decisions.iter().any(|decision| !matches!(decision, Decision::Unpin(..)))
+            || self
+                .decisions
+                .iter()
+                .any(|decision| !matches!(decision, Decision::Unpin(..) | Decision::Checksum(_)))
     }
-}
-
-/// What a replica lacks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[allow(missing_docs, reason = "those without a comment are named for what they are")]
-pub enum Feed {
-    Entries { after: Index, entries: Vec<Bytes> },
-    Whole(Bytes),
 }
 
 /// The state machine that the voters replicate: a ledger, and its last few entries so that a new
@@ -70,9 +65,12 @@ pub struct Log {
 }
 
 impl Log {
-    /// Applies an entry that a leader proposed.
-    pub fn apply(&mut self, entry: Bytes) {
-        self.append(entry);
+    /// Applies an entry that a leader proposed, even if this ledger does not match its checksum.
+    pub fn apply(&mut self, bytes: Bytes) -> Result<(), Diverged> {
+        let entry = self.push(bytes);
+        let matches = self.ledger.matches(&entry);
+        self.ledger.apply(entry);
+        if matches { Ok(()) } else { Err(Diverged) }
     }
 
     /// The ledger so far.
@@ -92,6 +90,11 @@ impl Log {
 
     /// Applies an entry, and returns its mark and its commands' outcomes.
     pub fn append(&mut self, bytes: Bytes) -> ((Term, u64), Vec<Outcome>) {
+        let entry = self.push(bytes);
+        (entry.mark, self.ledger.apply(entry))
+    }
+
+    fn push(&mut self, bytes: Bytes) -> Entry {
         let entry = Entry::decode(&bytes).expect("a leader wrote it, and it was checksummed");
         self.tail_bytes += bytes.len();
         self.tail.push_back(bytes);
@@ -99,37 +102,13 @@ impl Log {
         {
             self.tail_bytes -= self.tail.pop_front().map_or(0, |oldest| oldest.len());
         }
-        (entry.mark, self.ledger.apply(entry))
+        entry
     }
 
     /// The entries that follow `after`, if they are all still here.
-    pub fn since(&self, after: Index) -> Option<Feed> {
+    pub(crate) fn since(&self, after: Index) -> Option<impl Iterator<Item = &Bytes>> {
         let lacking = self.ledger.index.0.saturating_sub(after.0) as usize;
         let first = self.tail.len().checked_sub(lacking)?;
-        Some(Feed::Entries { after, entries: self.tail.range(first..).cloned().collect() })
-    }
-}
-
-impl Ledger {
-    /// Catches up by a feed from any leader, past or present.
-    pub fn absorb(&mut self, feed: Feed) -> News {
-        let (before, mut news) = (self.index, News::Nothing);
-        match feed {
-            Feed::Entries { after, entries } => {
-                let known = before.0.checked_sub(after.0).map_or(entries.len(), |n| n as usize);
-                // To pass over a garbled entry would make the replica wrong, and not just behind.
-                for entry in entries.iter().skip(known).map_while(|entry| Entry::decode(entry)) {
-                    news = news.max(self.news_in(&entry));
-                    self.apply(entry);
-                }
-            }
-            Feed::Whole(bytes) => {
-                let whole = postcard::from_bytes::<Ledger>(&bytes).ok();
-                if let Some(whole) = whole.filter(|whole| whole.index > before) {
-                    (*self, news) = (whole, News::Upheaval);
-                }
-            }
-        }
-        news
+        Some(self.tail.range(first..))
     }
 }

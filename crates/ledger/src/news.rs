@@ -30,6 +30,7 @@ impl Ledger {
             | Decision::StartIterations(..)
             | Decision::Plan(..)
             | Decision::Unpin(..) => true,
+            Decision::Checksum(_) => true,
             Decision::Commit(run, commit) => {
                 commit.exceptions.is_empty() && self.only_passes(*run, commits(*run))
             }

@@ -25,8 +25,8 @@ pub struct Run {
     pub done: Iteration,
     /// The iterations after `done` that nodes may work on.
     pub open: VecDeque<Placement>,
-    /// The plan for the iterations that it opens next.
-    pub plan: Option<Arc<Plan>>,
+    /// Its own plan, once it has one. See [`Ledger::plan_of`].
+    pub(crate) plan: Option<Arc<Plan>>,
 }
 
 /// Who works on one open iteration.
@@ -129,15 +129,21 @@ impl Ledger {
         Placement { plan, absent, chain_blocks }
     }
 
+    /// The plan for the iterations that `run` opens next. A new run has its checkpoint's, which
+    /// leaves the blocks where they are, and which idle forks need not each carry in a snapshot.
+    pub fn plan_of<'a>(&'a self, run: &'a Run) -> Option<&'a Arc<Plan>> {
+        run.plan.as_ref().or_else(|| {
+            let sim = &self.simulations[&run.sim];
+            let plan = self.checkpoints.get(&sim.state(run.done))?.plan();
+            // A fork's first checkpoint was planned for another model, whose shards it may not allow.
+            let has_shards = || plan.assignments.iter().any(|it| it.shards.len() > 1);
+            (!(sim.definition.model.ordered && has_shards())).then_some(plan)
+        })
+    }
+
     pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {
-        // Starting from the checkpoint's own plan leaves the blocks where they are.
-        let simulation = &self.simulations[&sim];
-        let plan = self.checkpoints.get(&simulation.state(from)).map(|kept| kept.plan().clone());
-        // A fork's first checkpoint was planned for another model, whose shards it may not allow.
-        let has_shards = |plan: &Plan| plan.assignments.iter().any(|it| it.shards.len() > 1);
-        let plan = plan.filter(|plan| !(simulation.definition.model.ordered && has_shards(plan)));
         self.last_run.0 += 1;
-        let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan };
+        let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan: None };
         self.runs.insert(self.last_run, run);
     }
 }

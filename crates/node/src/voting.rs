@@ -76,8 +76,14 @@ async fn answer(consensus: Consensus, binding: Binding, mut arrivals: mpsc::Rece
 struct Replica(Log);
 
 impl StateMachine for Replica {
-    fn apply(&mut self, _index: u64, entry: &[u8]) {
-        self.0.apply(Bytes::copy_from_slice(entry));
+    fn apply(&mut self, index: u64, entry: &[u8]) {
+        if self.0.apply(Bytes::copy_from_slice(entry)).is_err() {
+            tracing::error!(
+                index,
+                "this voter's ledger differs from the leader's; drain this node and start it with \
+                 an empty folder, or the leader if every node says so"
+            );
+        }
     }
 
     fn snapshot(&self) -> Bytes {

@@ -23,6 +23,8 @@ pub(crate) struct Context {
     pub config: Config,
     pub rt: Runtime,
     ledger: RefCell<Ledger>,
+    /// Set from when the ledger fails a checksum until it has been replaced.
+    pub has_diverged: Cell<bool>,
     /// Notified when the ledger has moved on, and when this node has joined.
     pub changed: Signal,
     /// Notified when that was more than routine.
@@ -50,6 +52,7 @@ impl Context {
             config,
             rt,
             ledger: RefCell::default(),
+            has_diverged: Cell::default(),
             changed: Signal::default(),
             shaken: Signal::default(),
             me: Cell::default(),
@@ -70,8 +73,29 @@ impl Context {
         self.ledger.borrow()
     }
 
-    pub fn absorb(&self, feed: Feed) {
-        let news = self.ledger.borrow_mut().absorb(feed);
+    pub fn absorb(&self, feed: &Feed, entries: &[u8]) {
+        if self.has_diverged.get() {
+            return;
+        }
+        let (news, diverged) = self.ledger.borrow_mut().absorb(feed, entries);
+        if diverged.is_some() {
+            tracing::error!(
+                index = self.ledger().index.0,
+                "this node's ledger differs from the leader's, and is being replaced; check this \
+                 machine's memory, or the leader's if every node says so"
+            );
+            self.has_diverged.set(true);
+            self.meter.count(|counters| counters.ledger_mismatches += 1);
+        }
+        self.announce(news);
+    }
+
+    pub fn replace_ledger(&self, ledger: Ledger) {
+        self.ledger.replace(ledger);
+        self.announce(News::Upheaval);
+    }
+
+    fn announce(&self, news: News) {
         if news >= News::Routine {
             self.changed.notify();
         }

@@ -70,7 +70,6 @@ fn question(message: &Bytes) -> String {
 
 fn answer(message: &Bytes) -> String {
     head(message, |reply: Reply| match reply.answer {
-        Answer::Feed(_) => "Feed".into(),
         Answer::Logged(outcome, _) => format!("Logged {}", brief(&outcome)),
         other => brief(&other),
     })

@@ -15,7 +15,7 @@ use stratus_kernel::{Failure, Totals};
 use stratus_planner::NodeId;
 
 use crate::archive::Row;
-use crate::ledger::{Command, Feed, Outcome, Summary, Witness};
+use crate::ledger::{Command, Feed, Outcome, SnapshotId, SnapshotRequest, Summary, Witness};
 use crate::meter::Usage;
 use crate::shelf::Label;
 use crate::{
@@ -40,6 +40,8 @@ pub(crate) enum Petition {
     Follow(Index),
     /// Logs a command. The answer also carries the entries after the index.
     Propose(Index, Command),
+    /// A part of the leader's ledger, for a replica that entries cannot bring up to date.
+    Snapshot(SnapshotRequest),
     Report(Box<Report>),
     /// With the blocks of the active simulations, and of this one.
     Status(Option<SimId>),
@@ -92,8 +94,11 @@ pub(crate) struct Share {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     NotLeader(Option<SocketAddr>),
+    /// The body is the entries.
     Feed(Feed),
     Logged(Outcome, Feed),
+    /// The body is a part of this snapshot.
+    Snapshot(SnapshotId),
     Noted(Term),
     Status(Box<Status>),
     /// The body is the boxes' cells, one box after another.
@@ -167,8 +172,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
     postcard::to_stdvec(value).expect("every message can be encoded").into()
 }
 
-pub(crate) fn pack(head: &impl Serialize, body: Bytes) -> Vec<Bytes> {
-    if body.is_empty() { vec![encode(head)] } else { vec![encode(head), body] }
+pub(crate) fn pack(head: &impl Serialize, body: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {
+    [encode(head)].into_iter().chain(body.into_iter().filter(|part| !part.is_empty())).collect()
 }
 
 pub(crate) fn unpack<T: DeserializeOwned>(message: &Bytes) -> Option<(T, Bytes)> {

@@ -105,7 +105,7 @@ impl Node {
             Event::Asked { ticket, message } => self.attend(ticket, async move {
                 let (reply, body) = match message::unpack(&message) {
                     Some((question, body)) => questions::answer(&cx, question, body).await,
-                    None => (Reply { answer: Answer::Missing, held: Time::ZERO }, <_>::default()),
+                    None => (Reply { answer: Answer::Missing, held: Time::ZERO }, Vec::new()),
                 };
                 Effect::Answer { ticket, parts: message::pack(&reply, body) }
             }),

@@ -20,24 +20,31 @@ pub(crate) async fn ask(
     body: Bytes,
 ) -> Result<(Reply, Bytes), LinkError> {
     if to == cx.config.address {
-        return Ok(Box::pin(answer(cx, question, body)).await);
+        let (reply, parts) = Box::pin(answer(cx, question, body)).await;
+        return Ok((
+            reply,
+            if let [only] = &parts[..] { only.clone() } else { parts.concat().into() },
+        ));
     }
-    let message = cx.rt.ask(to, question.lane(), message::pack(&question, body)).await?;
+    let message = cx.rt.ask(to, question.lane(), message::pack(&question, [body])).await?;
     message::unpack(&message).ok_or(LinkError::Closed)
 }
 
-/// Answers a question, which may take until the value is computed.
-pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, Bytes) {
+/// Answers a question, which may take until the value is computed. The body is in parts.
+pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, Vec<Bytes>) {
     let asked_at = cx.rt.now();
     let (answer, body) = match question {
-        Question::For(index, want) => fetch::serve(cx, index, want, body).await,
+        Question::For(index, want) => {
+            let (answer, body) = fetch::serve(cx, index, want, body).await;
+            (answer, vec![body])
+        }
         Question::Lead(term, address) => {
             cx.leadership.announce(term, address);
-            (Answer::Noted(term), Bytes::new())
+            (Answer::Noted(term), Vec::new())
         }
         Question::Vigil => {
             cx.rt.sleep(VIGIL).await;
-            (Answer::Later, Bytes::new())
+            (Answer::Later, Vec::new())
         }
         Question::ToLeader(petition) => {
             let coordinator = cx.coordinator.borrow().clone();
@@ -45,7 +52,7 @@ pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, 
                 Some(coordinator) => coordinator.hear(cx, petition).await,
                 None => None,
             };
-            (heard.unwrap_or_else(|| Answer::NotLeader(cx.leadership.hint())), Bytes::new())
+            heard.unwrap_or_else(|| (Answer::NotLeader(cx.leadership.hint()), Vec::new()))
         }
     };
     (Reply { answer, held: cx.rt.now() - asked_at }, body)

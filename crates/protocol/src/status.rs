@@ -92,6 +92,8 @@ pub struct Counters {
     pub flushed_bytes: u64,
     /// Payloads on the disk now.
     pub stored_bytes: u64,
+    /// Times that its ledger differed from the leader's, and was replaced. Any is an alarm.
+    pub ledger_mismatches: u64,
 }
 
 /// How one simulation is getting on.

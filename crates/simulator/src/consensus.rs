@@ -161,7 +161,8 @@ impl World {
         if self.tracing {
             self.trace(format_args!("log: {}", stratus_protocol::inspect::describe_entry(&entry)));
         }
-        self.consensus.log.apply(entry);
+        let applied = self.consensus.log.apply(entry);
+        assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
         self.check_entry();
     }
 

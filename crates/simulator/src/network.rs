@@ -25,6 +25,8 @@ pub(crate) struct Network {
     /// Calls whose next message waits for a cut to heal.
     held: BTreeSet<Ticket>,
     last_ticket: u64,
+    tampering: Option<(HostId, &'static [u8])>,
+    pub(crate) has_tampered: bool,
 }
 
 struct Call {
@@ -91,7 +93,14 @@ impl World {
     }
 
     pub(crate) fn answer(&mut self, ticket: Ticket, parts: &[Bytes]) {
-        self.reply(ticket, Ok(parts.concat().into()));
+        let mut message = parts.concat();
+        let asker = self.network.calls.get(&ticket).map(|call| call.from.host);
+        if let Some((_, pattern)) = self.network.tampering.as_ref().filter(|it| Some(it.0) == asker)
+            && let Some(at) = message.windows(pattern.len()).position(|bytes| bytes == *pattern)
+        {
+            message[at] ^= 1;
+        }
+        self.reply(ticket, Ok(message.into()));
     }
 
     /// The caller has lost interest. Its question, or the answer, may be on the way regardless.
@@ -100,6 +109,12 @@ impl World {
             let delay = self.about(self.pace.message * 2);
             self.after(delay, move |world| world.end_call(ticket, None));
         }
+    }
+
+    /// Flips a bit of `pattern` in every answer to `host`, as faulty memory there might.
+    pub fn tamper(&mut self, fault: Option<(HostId, &'static [u8])>) {
+        self.network.has_tampered = true;
+        self.network.tampering = fault;
     }
 
     /// Resets the connections of `host`, as a router that restarts does.

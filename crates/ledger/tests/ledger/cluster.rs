@@ -4,13 +4,14 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use stratus_ledger::{
-    Command, Decision, DiskId, Entry, Holdings, Join, Ledger, Log, Outcome, Term,
+    Command, Decision, DiskId, Entry, Feeder, Holdings, Join, Ledger, Log, Outcome, Term,
 };
 use stratus_planner::NodeId;
 
 #[derive(Default)]
 pub struct Cluster {
     pub log: Log,
+    pub feeder: Feeder,
 }
 
 impl Cluster {
@@ -37,7 +38,9 @@ impl Cluster {
     }
 
     pub fn append(&mut self, entry: &Entry) -> Vec<Outcome> {
-        self.log.append(Bytes::from(postcard::to_stdvec(entry).unwrap())).1
+        let bytes = Bytes::from(postcard::to_stdvec(entry).unwrap());
+        self.feeder.appended(&bytes);
+        self.log.append(bytes).1
     }
 
     pub fn command(&mut self, command: Command) -> Outcome {

@@ -12,7 +12,7 @@ use super::page::{Row, row_bytes};
 use super::segment::{SegmentReader, SegmentWriter};
 use crate::context::Cx;
 use crate::files::FileWriter;
-use crate::ledger::{ArchiveChange, Command, NewSegment, Segment, Simulation, Table};
+use crate::ledger::{ArchiveChange, Command, NewSegment, Segment, Simulation, Table, Worklist};
 use crate::member::propose;
 use crate::message::encode;
 use crate::{Iteration, Ledger, Name, NodeId, SimId};
@@ -41,12 +41,16 @@ async fn whenever_due<T>(
     let my_work = |ledger: &Ledger, sim: &Simulation| {
         due(sim).filter(|_| archiver(ledger, sim) == Some(me) && ledger.check_durability().is_ok())
     };
+    let mut worklist = Worklist::default();
     loop {
         let changed = cx.changed.next();
         let mine = {
             let ledger = cx.ledger();
-            let mine = ledger.simulations.values().filter(|sim| my_work(&ledger, sim).is_some());
-            Vec::from_iter(mine.map(|sim| sim.id))
+            let mut sims = worklist.take(&ledger);
+            sims.retain(|sim| due(sim).is_some());
+            sims.iter().for_each(|sim| worklist.keep(sim.id));
+            sims.retain(|sim| my_work(&ledger, sim).is_some());
+            Vec::from_iter(sims.iter().map(|sim| sim.id))
         };
         if mine.is_empty() {
             changed.await;

@@ -34,7 +34,7 @@ use futures_channel::oneshot;
 
 use crate::attribution::attribute;
 use crate::context::Cx;
-use crate::ledger::{Command, Decision, Entry, Feed, Outcome};
+use crate::ledger::{ChecksumTimer, Command, Decision, Entry, Feed, Feeder, Outcome};
 use crate::member::feed_gap;
 use crate::message::{Answer, Petition, Report, encode};
 use crate::runtime::{Signal, Task, unless};
@@ -68,8 +68,7 @@ pub(crate) struct Coordinator {
     queue: RefCell<VecDeque<Proposal>>,
     /// The serial number of the entry in flight, and who waits for its commands.
     in_flight: RefCell<Option<(u64, Vec<oneshot::Sender<Outcome>>)>>,
-    /// The whole ledger as it was last encoded, for followers that are far behind.
-    whole: RefCell<Option<(Index, Bytes)>>,
+    feeder: RefCell<Feeder>,
     tracks: RefCell<BTreeMap<RunId, track::Track>>,
     /// The runs that were active at the last decision.
     active_runs: RefCell<BTreeSet<RunId>>,
@@ -96,7 +95,7 @@ impl Coordinator {
             deposed: Signal::default(),
             queue: RefCell::default(),
             in_flight: RefCell::default(),
-            whole: RefCell::default(),
+            feeder: RefCell::default(),
             tracks: RefCell::default(),
             active_runs: RefCell::default(),
             watch: watch::Watch::new(cx.config.address, cx.rt.now()).into(),
@@ -130,6 +129,7 @@ impl Coordinator {
     }
 
     pub fn applied(&self, entry: Bytes) {
+        self.feeder.borrow_mut().appended(&entry);
         let ((term, serial), outcomes) = self.log.borrow_mut().append(entry);
         let ours =
             self.in_flight.borrow_mut().take_if(|sent| (term, serial) == (self.term, sent.0));
@@ -146,23 +146,33 @@ impl Coordinator {
         self.voters.borrow_mut().seated(seats);
     }
 
-    /// Answers a petition, or gives `None` if this node stops leading first.
-    pub async fn hear(&self, cx: &Cx, petition: Petition) -> Option<Answer> {
+    /// Answers a petition, with the parts of a body; or gives `None` if it stops leading first.
+    pub async fn hear(&self, cx: &Cx, petition: Petition) -> Option<(Answer, Vec<Bytes>)> {
+        let later = || (Answer::Later, Vec::new());
         let answer = async {
             match petition {
                 Petition::Follow(after) => {
                     self.await_news(cx, after).await;
-                    Answer::Feed(self.feed(after))
+                    let (feed, entries) = self.feed(after);
+                    (Answer::Feed(feed), entries)
                 }
-                Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(node) => {
-                    Answer::Later
+                Petition::Propose(_, Command::Leave((node, _))) if !self.can_spare(node) => later(),
+                Petition::Propose(after, command) => {
+                    let Some(outcome) = self.submit(command).await else { return later() };
+                    let (feed, entries) = self.feed(after);
+                    // The proposer waits for the rest, which it gets as a follower.
+                    if !feed.is_complete() {
+                        self.press();
+                    }
+                    (Answer::Logged(outcome, feed), entries)
                 }
-                Petition::Propose(after, command) => match self.submit(command).await {
-                    Some(outcome) => Answer::Logged(outcome, self.feed(after)),
-                    None => Answer::Later,
-                },
-                Petition::Report(report) => self.note(*report, cx.rt.now()),
-                Petition::Status(sim) => Answer::Status(Box::new(self.status(cx, sim))),
+                Petition::Snapshot(request) => {
+                    let (log, mut feeder) = (self.log.borrow(), self.feeder.borrow_mut());
+                    let part = feeder.snapshot(&log, request, cx.rt.now());
+                    part.map_or_else(later, |(id, part)| (Answer::Snapshot(id), vec![part]))
+                }
+                Petition::Report(report) => (self.note(*report, cx.rt.now()), Vec::new()),
+                Petition::Status(sim) => (Answer::Status(self.status(cx, sim).into()), Vec::new()),
             }
         };
         unless(self.deposed.next(), answer).await
@@ -203,15 +213,8 @@ impl Coordinator {
         outcome.await.ok()
     }
 
-    fn feed(&self, after: Index) -> Feed {
-        let log = self.log.borrow();
-        log.since(after).unwrap_or_else(|| {
-            let mut whole = self.whole.borrow_mut();
-            whole.take_if(|(index, _)| *index != log.ledger().index);
-            let (_, bytes) =
-                whole.get_or_insert_with(|| (log.ledger().index, encode(log.ledger())));
-            Feed::Whole(bytes.clone())
-        })
+    fn feed(&self, after: Index) -> (Feed, Vec<Bytes>) {
+        self.feeder.borrow().entries(&self.log.borrow(), after)
     }
 
     fn note(&self, mut report: Report, now: Time) -> Answer {
@@ -236,11 +239,13 @@ impl Coordinator {
 
     async fn lead(self: &Rc<Self>, cx: &Cx) {
         let (mut next_tick, mut vigils) = (cx.rt.now(), vigil::Vigils::default());
+        let mut checksums = ChecksumTimer::default();
         self.press();
         for serial in 0.. {
             let is_tick = cx.rt.now() >= next_tick;
             if is_tick {
                 next_tick = cx.rt.now() + TICK;
+                self.feeder.borrow_mut().expire(cx.rt.now());
                 vigils.review(cx, self, self.log.borrow().ledger());
             }
             let (decisions, (commands, waiting)) = (self.decide(cx, is_tick), self.take_commands());
@@ -249,6 +254,8 @@ impl Coordinator {
                 continue;
             }
             let basis = self.log.borrow().ledger().index;
+            let checksum = checksums.poll(self.log.borrow().ledger(), cx.rt.now());
+            let decisions = checksum.into_iter().chain(decisions).collect();
             let entry = Entry { mark: (self.term, serial), basis, decisions, commands };
             self.in_flight.replace(Some((serial, waiting)));
             cx.rt.emit(Effect::Propose { term: self.term, entry: encode(&entry) });

@@ -99,7 +99,7 @@ impl Planning {
 
     /// The plan to open iterations under, unless the run has to wait for one.
     pub fn review(&mut self, view: &View, done: Iteration) -> Option<Arc<Plan>> {
-        let mut plan = view.run.plan.clone();
+        let mut plan = view.ledger.plan_of(view.run).cloned();
         if let Some(job) = self.job.take_if(|job| job.ended.get()) {
             let new = job.result.take().flatten();
             if let Some(basis) = &mut self.basis {

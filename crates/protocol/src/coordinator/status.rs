@@ -53,7 +53,7 @@ impl Coordinator {
 }
 
 fn blocks(ledger: &Ledger, run: &Run, track: &Track) -> Vec<BlockStatus> {
-    let Some(plan) = &run.plan else { return Vec::new() };
+    let Some(plan) = ledger.plan_of(run) else { return Vec::new() };
     let (grid, costs) = (ledger.simulations[&run.sim].definition.grid, &track.planning.latest);
     let placement = ledger.place(plan.clone(), 0);
     let status = plan.assignments.iter().enumerate().map(|(position, assignment)| {

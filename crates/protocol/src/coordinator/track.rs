@@ -113,7 +113,7 @@ impl Track {
             return 0;
         }
         let Some(plan) = self.planning.review(view, done) else { return 0 };
-        if run.plan.as_ref().is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
+        if ledger.plan_of(run).is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
             let blocks = plan.assignments.len();
             tracing::info!(sim = view.sim().name, from = run.opened() + 1, blocks, "a new plan");
             decisions.push(Decision::Plan(id, plan));

@@ -1,4 +1,4 @@
-//! Finds the leader, follows its log, and proposes to it.
+//! Finds the leader, and proposes to it.
 
 use std::cell::Cell;
 use std::net::SocketAddr;
@@ -14,7 +14,7 @@ use crate::request::Outcome;
 use crate::runtime::{Signal, unless};
 use crate::{Config, Effect, Ledger, LinkError, Response, Term};
 
-const FIRST_RETRY: Duration = Duration::from_millis(20);
+pub(super) const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(250);
 /// For each member, the time between two requests for entries. So the leader answers no more than
 /// ten thousand a second, however many nodes and entries there are.
@@ -89,6 +89,11 @@ fn scramble(turn: usize) -> usize {
 
 /// Asks whoever leads, until one answers. The petition may reach more than one leader.
 pub(crate) async fn petition(cx: &Cx, petition: impl Fn() -> Petition) -> Answer {
+    request_with_body(cx, petition).await.0
+}
+
+/// As [`petition`], for an answer that has a body.
+pub(super) async fn request_with_body(cx: &Cx, petition: impl Fn() -> Petition) -> (Answer, Bytes) {
     let (leadership, mut pause) = (&cx.leadership, FIRST_RETRY);
     loop {
         let (to, announced) = (leadership.guess.get(), leadership.announced.next());
@@ -96,11 +101,11 @@ pub(crate) async fn petition(cx: &Cx, petition: impl Fn() -> Petition) -> Answer
         let asking = questions::ask(cx, to, Question::ToLeader(petition()), Bytes::new());
         let hint = match unless(replaced, asking).await {
             None => continue,
-            Some(Ok((reply, _))) => match reply.answer {
+            Some(Ok((reply, body))) => match reply.answer {
                 Answer::NotLeader(hint) => hint,
                 answer => {
                     leadership.confirmed.set(leadership.guess.get() == to);
-                    return answer;
+                    return (answer, body);
                 }
             },
             Some(Err(error)) => {
@@ -121,8 +126,10 @@ pub(crate) async fn petition(cx: &Cx, petition: impl Fn() -> Petition) -> Answer
 pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
     loop {
         let proposal = || Petition::Propose(cx.ledger().index, command.clone());
-        if let Answer::Logged(outcome, feed) = petition(cx, proposal).await {
-            cx.absorb(feed);
+        if let (Answer::Logged(outcome, feed), body) = request_with_body(cx, proposal).await {
+            cx.absorb(&feed, &body);
+            // What one answer does not hold is left to the task that follows the log.
+            cx.when(|ledger| ledger.index >= feed.newest).await;
             return outcome.map(Response::from);
         }
         cx.rt.sleep(FIRST_RETRY).await;
@@ -131,18 +138,4 @@ pub(crate) async fn propose(cx: &Cx, command: Command) -> Outcome {
 
 pub(crate) fn feed_gap(ledger: &Ledger) -> Duration {
     FEED_GAP * (ledger.members.alive() as u32).max(10)
-}
-
-/// Keeps this node's ledger up to date.
-pub(super) async fn follow(cx: &Cx) {
-    loop {
-        let asked_at = cx.rt.now();
-        if let Answer::Feed(feed) = petition(cx, || Petition::Follow(cx.ledger().index)).await {
-            cx.absorb(feed);
-        }
-        let gap = feed_gap(&cx.ledger());
-        if let Some(rest) = gap.checked_sub(cx.rt.now() - asked_at) {
-            cx.rt.sleep(rest).await;
-        }
-    }
 }

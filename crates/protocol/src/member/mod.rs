@@ -1,5 +1,6 @@
 //! A node's life in the cluster: it follows the leader, joins, reports, repairs and leaves.
 
+mod follow;
 mod leader;
 mod leave;
 mod repair;
@@ -26,7 +27,7 @@ pub(crate) async fn live(cx: Cx) {
         cx.rt.emit(Effect::Ready);
         join4(shelf::tidy(&cx), shelf::nurse(&cx), remember_voters(&cx), leave::leave(&cx)).await;
     };
-    let always = join3(leader::follow(&cx), report::feel_pulse(&cx), once_joined);
+    let always = join3(follow::follow(&cx), report::feel_pulse(&cx), once_joined);
     beside(always.map(|_| ()), incarnations(&cx)).await;
 }
 

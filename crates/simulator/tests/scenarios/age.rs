@@ -2,10 +2,10 @@
 
 use std::time::{Duration, Instant};
 
-use stratus_protocol::ledger::{Command, Entry, Fork, MAX_DEPARTED, Worklist};
+use stratus_protocol::ledger::{CHECKSUM_PERIOD, Command, Entry, Fork, MAX_DEPARTED, Worklist};
 use stratus_protocol::{Ledger, Request, Response, SimId, Term};
 
-use crate::scene::Scene;
+use crate::scene::{SECOND, Scene};
 
 /// Wipes one new node again and again, until every earlier departure is forgotten.
 fn forget_departures(scene: &mut Scene) {
@@ -23,7 +23,7 @@ fn work_goes_on_under_a_plan_that_names_a_forgotten_node_which_then_returns() {
         let mut scene = Scene::new(seed, 6, |_| {});
         scene.observe("batch");
         scene.world.run(scene.sim, 3).unwrap();
-        let plan = scene.head().plan.clone().unwrap();
+        let plan = scene.world.ledger().plan_of(scene.head()).unwrap().clone();
         let leader = scene.world.leader();
         let node = plan.nodes().find(|&node| Some(scene.host_of(node)) != leader).unwrap();
         let host = scene.host_of(node);
@@ -106,5 +106,44 @@ fn an_idle_fork_outlives_its_parent_and_is_repaired() {
     scene.world.until("it is down", |it| !it.ledger().member(holder).is_alive());
     scene.world.until("it is repaired", |it| it.ledger().has_copies(base, 3));
     scene.world.run(child, 5).unwrap();
+    scene.world.recover();
+}
+
+#[test]
+fn a_replica_that_diverges_raises_an_alarm_and_is_replaced() {
+    for seed in 0..3 {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (host, sim) = (scene.follower(), scene.sim);
+        let before = scene.member(host);
+        scene.world.tamper(Some((host, b"a-tag-to-damage")));
+        let tag = Request::Tag { sim, tag: "a-tag-to-damage".into(), iteration: 0 };
+        let leader = scene.world.leader().unwrap();
+        scene.world.call_once(leader, tag, 60 * SECOND).unwrap().unwrap();
+        scene.world.until("it has the entry", |world| world.is_up_to_date(host));
+        scene.world.tamper(None);
+        scene.world.pass(CHECKSUM_PERIOD + SECOND);
+        for until in [3, 6] {
+            scene.world.run(sim, until).unwrap();
+            scene.world.pass(CHECKSUM_PERIOD + SECOND);
+        }
+        let Ok(Response::Status(status)) = scene.world.call(Request::Status) else { panic!() };
+        for node in status.nodes {
+            assert_eq!(node.counters.ledger_mismatches, u64::from(node.node == before.id));
+        }
+        assert!(scene.member(host).incarnation > before.incarnation, "it has joined again");
+        scene.world.recover();
+    }
+}
+
+#[test]
+fn nodes_that_are_behind_the_tail_of_the_log_restart_together() {
+    let mut scene = Scene::new(0, 7, |_| {});
+    scene.observe("batch");
+    scene.world.run(scene.sim, 3).unwrap();
+    for _ in 0..1100 {
+        scene.world.call(Request::Sync).unwrap();
+    }
+    let hosts = scene.world.hosts();
+    hosts.iter().for_each(|&host| scene.world.cut_power(host));
     scene.world.recover();
 }

@@ -14,7 +14,7 @@ fn the_leader_of_many_has_no_blocks_and_neither_has_its_heir() {
         let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
         let node = scene.member(leader).id;
         scene.world.until("the leader is left out", |world| {
-            let plan = world.ledger().head(sim).unwrap().1.plan.as_ref().unwrap();
+            let plan = world.ledger().plan_of(world.ledger().head(sim).unwrap().1).unwrap();
             plan.assignments.iter().all(|it| !it.nodes.contains(&node))
         });
         assert!(scene.member(leader).works());

@@ -1,0 +1,76 @@
+//! Finds a replica that differs from the leader's, through faulty memory or a bug.
+//!
+//! From time to time the leader puts a hash of its ledger at the head of an entry, and whoever
+//! applies that entry compares it with a hash of their own.
+
+use std::hash::Hasher as _;
+use std::io::{self, BufWriter, Write};
+use std::time::Duration;
+
+use twox_hash::XxHash3_64;
+
+use crate::{Decision, Entry, Ledger};
+
+/// The least time between checksums.
+pub const CHECKSUM_PERIOD: Duration = Duration::from_secs(10);
+/// A byte takes a few nanoseconds to hash, so this keeps hashing under a thousandth of the time.
+const CHECKSUM_PERIOD_PER_BYTE: Duration = Duration::from_micros(5);
+
+/// When the leader logs checksums. It adds them only to entries that it logs anyway.
+#[derive(Default)]
+pub struct ChecksumTimer {
+    due: Duration,
+}
+
+impl ChecksumTimer {
+    /// The decision to put first in the entry that follows `ledger`, if one is due.
+    pub fn poll(&mut self, ledger: &Ledger, now: Duration) -> Option<Decision> {
+        (now >= self.due).then_some(())?;
+        let Hasher { hash, bytes } = Hasher::of(ledger);
+        self.due = now + CHECKSUM_PERIOD.max(CHECKSUM_PERIOD_PER_BYTE.mul_f64(bytes as f64));
+        Some(Decision::Checksum(hash.finish()))
+    }
+}
+
+impl Ledger {
+    /// A hash of all of it.
+    pub fn checksum(&self) -> u64 {
+        Hasher::of(self).hash.finish()
+    }
+
+    /// False if `entry` has a checksum of the ledger at this index, and it is not this ledger's.
+    pub(crate) fn matches(&self, entry: &Entry) -> bool {
+        match entry.decisions.first() {
+            Some(&Decision::Checksum(sum)) if entry.basis == self.index => sum == self.checksum(),
+            _ => true,
+        }
+    }
+}
+
+/// Hashes a ledger's encoding without holding it in memory.
+#[derive(Default)]
+struct Hasher {
+    hash: XxHash3_64,
+    bytes: usize,
+}
+
+impl Hasher {
+    fn of(ledger: &Ledger) -> Hasher {
+        let mut hasher = Hasher::default();
+        // Dropping the writer flushes it.
+        drop(postcard::to_io(ledger, BufWriter::new(&mut hasher)).expect("it can be encoded"));
+        hasher
+    }
+}
+
+impl Write for Hasher {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.hash.write(bytes);
+        self.bytes += bytes.len();
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

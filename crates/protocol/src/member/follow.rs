@@ -1,0 +1,51 @@
+//! Keeps this node's replica of the ledger up to date, and replaces it if it has diverged.
+
+use std::time::Duration;
+
+use super::leader::{FIRST_RETRY, feed_gap, request_with_body};
+use crate::context::Cx;
+use crate::ledger::Download;
+use crate::message::{Answer, Petition};
+
+pub(super) async fn follow(cx: &Cx) {
+    loop {
+        let asked_at = cx.rt.now();
+        let (answer, body) = request_with_body(cx, || Petition::Follow(cx.ledger().index)).await;
+        let mut gap = feed_gap(&cx.ledger());
+        if let Answer::Feed(feed) = answer {
+            cx.absorb(&feed, &body);
+            if feed.sizes.is_none() || cx.has_diverged.get() {
+                replace(cx).await;
+            }
+            if !feed.is_complete() && cx.ledger().index > feed.after {
+                gap = Duration::ZERO;
+            }
+        }
+        if let Some(rest) = gap.checked_sub(cx.rt.now() - asked_at) {
+            cx.rt.sleep(rest).await;
+        }
+    }
+}
+
+/// Replaces the replica with a snapshot of the leader's ledger.
+async fn replace(cx: &Cx) {
+    let mut download = Download::default();
+    let ledger = loop {
+        let request = || Petition::Snapshot(download.request(cx.ledger().index));
+        match request_with_body(cx, request).await {
+            (Answer::Snapshot(id), part) => {
+                let whole = download.add(id, &part);
+                if let Some(ledger) = whole.filter(|whole| whole.index >= cx.ledger().index) {
+                    break ledger;
+                }
+            }
+            _ => cx.rt.sleep(FIRST_RETRY).await,
+        }
+    };
+    if cx.has_diverged.replace(false) {
+        // It may have released records that it had promised to hold, so it joins again.
+        cx.shelf.broken_promise.set(true);
+        cx.shelf.trouble.notify();
+    }
+    cx.replace_ledger(ledger);
+}
