@@ -20,6 +20,8 @@ def render(status: dict[str, Any], *, every_node: bool = False) -> str:
     )
     if status["leader"] is None:
         summary += ". The coordinator has no leader, so nothing can commit"
+    if diverged := [str(n["id"]) for n in nodes if n["counters"].get("ledger_mismatches")]:
+        summary += f"\nALARM: the ledger differed from the leader's on node {', '.join(diverged)}"
     if not every_node and len(nodes) > MOST_NODES_LISTED:
         nodes = [node for node in nodes if node["voter"] or node["status"] != "up"]
     rows = [[n["id"], n["machine"], n["url"], n["status"], _role(n)] for n in nodes]
