@@ -9,10 +9,10 @@ PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: help audit browser fuzz test lint demo bench soak planted launchers setup dependencies lock tools
+.PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
 
 help:
-	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z]+:/ && about {printf "%-10s %s\n", $$1, about; about = ""}' Makefile
+	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
 
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
@@ -37,19 +37,24 @@ bench: PACKAGES += $(if $(findstring --peers,$(ARGS)),--group peers)
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
-## The fault tests that run for minutes.
-soak: setup
+## The fault tests that run for minutes, and 2,000 random models.
+soak: random-models
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) \
 		cargo test --locked -p stratus-consensus --test simulation random_faults
 	$(BIN)/pytest -m soak $(ARGS)
 
+## Compare random models in Python, in the reference and on a cluster, under each installed Python.
+MODELS ?= --models 2000 --every-python
+random-models: setup
+	PYTHONPATH=tests $(BIN)/python -m random_models $(MODELS)
+
 ## Check each promise from outside, under load and faults: make audit ARGS="--seed 1 --duration-s 300"
 audit: setup
 	PYTHONPATH=tests $(BIN)/python -m audit $(ARGS)
 
-## Plant known bugs, one at a time, and require the simulations to catch each.
-planted:
+## Plant known bugs, one at a time, and require the simulations or the random models to catch each.
+planted: setup
 	tests/planted/run $(ARGS)
 
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.

@@ -64,7 +64,8 @@ def _disagreements(
                     f"Python. It is assigned at\n{lines}"
                 )
     if trial.failure:
-        if not _is_known_difference(trial.failure.__context__):
+        # A helper that has `numba.njit` cannot take Python's stand-ins for `obs` and `state`.
+        if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
         return
     for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=True):
@@ -77,13 +78,6 @@ def _disagreements(
                 f"{wanted_quanta * fold.quantum} in Python. It is emitted in\n"
                 f"{Site(code.co_filename, code.co_firstlineno, code.co_name)}"
             )
-
-
-def _is_known_difference(error: BaseException | None) -> bool:
-    """Where `math` raises, the module has a NaN or an infinity. And a helper that is decorated
-    with `numba.njit` cannot take Python's stand-ins for `obs` and `state`."""
-    is_math = str(error).startswith(("math domain error", "math range error", "expected a "))
-    return is_math or type(error).__module__.startswith("numba")
 
 
 def _users_line(failure: ModelError) -> str:

@@ -1,0 +1,72 @@
+"""Compares random models in plain Python, in the reference and on a local cluster."""
+
+import argparse
+import os
+import secrets
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import stratus
+from random_models import interpreters, sweep
+from random_models.verdict import judge
+from random_models.writer import write
+from stratus import binary
+
+
+def _arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser("random_models", description=__doc__)
+    add = parser.add_argument
+    add("--models", type=int, default=100, help="how many seeds")
+    add("--from", dest="first", type=int, default=secrets.randbelow(10**9), help="default: random")
+    add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    add("--doubtful", metavar="NAME", help="put this doubtful statement in every model")
+    add("--every-python", action="store_true", help="share the seeds among the installed versions")
+    add("--most-failures", type=int, default=20, help="stop after this many")
+    add("--limit-s", type=float, default=float("inf"), help="start no model after this long")
+    add("--shrink-s", type=float, default=120, help="how long to spend on reducing each failure")
+    add("--out", type=Path, default=interpreters.ROOT / "target" / "random-models")
+    add("--print", action="store_true", help="only print the first seed's script")
+    add("--script", type=Path, help="judge this script, and no seeds")
+    return parser.parse_args()
+
+
+def _run_under_every_python(arguments: argparse.Namespace) -> bool:
+    found = {version: interpreters.find(version) for version in interpreters.SUPPORTED}
+    pythons = [python for python in found.values() if python]
+    folders = [Path(stratus.__file__).parents[1], Path(__file__).parents[1]]
+    environment = os.environ | {
+        "PYTHONPATH": os.pathsep.join(map(str, folders)),
+        "STRATUS_NODE": str(binary.path()),
+    }
+    given, passed = [word for word in sys.argv[1:] if word != "--every-python"], True
+    for number, python in enumerate(pythons):
+        low, high = (arguments.models * n // len(pythons) for n in (number, number + 1))
+        share = ["--from", str(arguments.first + low), "--models", str(high - low)]
+        share += ["--limit-s", str(arguments.limit_s / len(pythons))]
+        command = [python, "-m", "random_models", *given, *share]
+        passed &= subprocess.run(command, env=environment).returncode == 0
+    if missing := [version for version, python in found.items() if not python]:
+        print(f"Not tested, because not installed: Python {', '.join(missing)}.")
+    return passed
+
+
+def main() -> bool:
+    arguments = _arguments()
+    if arguments.print:
+        print(write(arguments.first, arguments.doubtful))
+        return True
+    if arguments.every_python:
+        return _run_under_every_python(arguments)
+    # Thousands of models that are never used again do not belong in the user's cache.
+    with tempfile.TemporaryDirectory() as cache, stratus.LocalCluster(4, threads=1) as cluster:
+        os.environ["STRATUS_CACHE"] = cache
+        if arguments.script:
+            print(*(verdict := judge(arguments.script.read_text(), cluster)))
+            return not verdict.is_defect
+        return sweep.report(sweep.run_seeds(cluster, arguments), arguments.first)
+
+
+if __name__ == "__main__":
+    sys.exit(not main())

@@ -1,0 +1,241 @@
+"""Statements, as templates. `writer` explains the holes.
+
+An ordinary statement must compile, and give Python's answer. A doubtful one is where Numba differs
+from Python, or where Python raises: it may instead give a `ModelError` that cites one of its lines.
+"""
+
+from typing import NamedTuple
+
+
+class Template(NamedTuple):
+    """Code that leaves a number in `out_`, or that emits. `module` goes before the functions."""
+
+    name: str
+    code: str
+    module: str = ""
+    #: What the place must offer: "trigger" (outside any loop), "aggregate", "ordered" or "records".
+    needs: str = ""
+    #: How often it is drawn. Arrays take seconds to compile, so they are drawn less.
+    weight: float = 1
+
+
+def _array(name: str, code: str) -> Template:
+    return Template(name, code, weight=0.25)
+
+
+_POSITIVE_OR_NONE = "def f_(x):\n    if x > 0:\n        return x\n    return None"
+
+ORDINARY = [
+    Template("expression", "out_ = $F", weight=8),
+    Template("integer", "out_ = $I / 4", weight=3),
+    Template("branch", "out_ = $F\nif $B:\n    $block", weight=2),
+    Template(
+        "branches", "out_ = 1\nif $B:\n    $block\nelif $B:\n    out_ = $F\nelse:\n    $block"
+    ),
+    Template("range", "out_ = 0\nfor n_ in range($N + 1):\n    out_ += n_\n    $block"),
+    Template("running sum", "out_ = 0\nfor n_ in range($x):\n    out_ += n_\nout_ /= 64"),
+    Template("backwards", "out_ = $F\nfor n_ in range(5, -$N, -2):\n    out_ = out_ / 2 + n_"),
+    Template(
+        "while", "out_ = abs($F)\nwhile out_ > 0.3:\n    out_ /= 2\n    if $B:\n        break"
+    ),
+    Template(
+        "for else",
+        "for n_ in range(3):\n    if n_ == $N:\n        out_ = $F\n        break\n"
+        "else:\n    out_ = $F",
+    ),
+    Template("swap", "a_, b_ = $F, $F\na_, b_ = b_, a_ - b_\nout_ = a_ * b_"),
+    Template("walrus", "out_ = 0.5\nif (a_ := $F - $I) < 0.5:\n    out_ = a_"),
+    Template("assert", "out_ = $F\nassert out_ < 1e6, 'too large'"),
+    Template("helper", "out_ = f_($F, $I)", "def f_(a, b):\n    return a * b if b else a"),
+    Template(
+        "default arguments",
+        "out_ = f_($F) + f_($F, gain=$F)",
+        "def f_(a, shift=3.0, gain=2.0):\n    return a * gain + shift",
+    ),
+    Template(
+        "two results", "a_, b_ = f_($F)\nout_ = a_ - b_", "def f_(a):\n    return a / 3, a > 0"
+    ),
+    Template(
+        "helper that reads", "out_ = f_(state, ($near))", "def f_(s, at):\n    return s[at].t"
+    ),
+    Template("namedtuple", "p_ = Pair($F, $F)\nout_ = p_.low - p_[1]"),
+    Template("zip", "out_ = 0.0\nfor a_, b_ in zip(STENCIL, ($F, $F)):\n    out_ += a_ * b_"),
+    Template("enumerate", "out_ = $F\nfor n_, a_ in enumerate(TABLE):\n    out_ += n_ * a_"),
+    Template("list", "a_ = [0.0, 0.0]\na_[$N % 2] += $F\na_.append(0.5)\nout_ = a_[0] - a_[-2]"),
+    Template(
+        "comprehension", "a_ = [n * 0.3 for n in range(6) if n != 2]\nout_ = a_[$N] + len(a_)"
+    ),
+    Template("sum", "out_ = coarse(sum([$F * n for n in range(3)]))"),
+    Template(
+        "nested comprehension",
+        "a_ = [[m + n / 4 for m in range(4) if m or n] for n in range(2)]\nout_ = a_[1][$N]",
+        weight=0.5,
+    ),
+    Template(
+        "shadowed variable",
+        "n_ = $N\na_ = [n_ if n_ % 2 else -n_ for n_ in range(4)]\nout_ = a_[n_] + n_",
+        weight=0.5,
+    ),
+    Template("inner function", "a_ = $F\ndef f_(x):\n    return x * a_\nout_ = f_($F) + f_(0.5)"),
+    Template("lambda", "f_ = lambda x: x / 2 if x > 0 else -x\nout_ = f_($F)"),
+    Template(
+        "recursion", "out_ = f_($N)", "def f_(n):\n    return 1.5 if n < 1 else f_(n - 1) / 2"
+    ),
+    Template("None", "a_ = f_($F)\nout_ = 1.0 if a_ is None else a_", _POSITIVE_OR_NONE),
+    Template("updates", "out_ = $I\nout_ //= 2\nout_ *= $F\nout_ -= $I\nout_ %= 3"),
+    _array("array", "a_ = np.zeros(4)\na_[$N] = $F\na_[1:3] += $F\nout_ = a_[$N] + a_[-2]"),
+    _array("matrix", "a_ = np.ones(($N + 1, 3))\na_[0, 1] = $I\nout_ = a_.sum()"),
+    _array(
+        "transpose", "a_ = np.array([[1.0, 2.0], [3.0, 1.0 * $F]])\nout_ = (a_ * 2 + a_.T)[1, 0]"
+    ),
+    _array("view", "a_ = TABLE.copy()\nb_ = a_[::2]\nb_[1] = $F\nout_ = a_[2] + a_.max()"),
+    _array("sort", "a_ = np.array([0.5, 1.0 * $F, 1.0 * $F])\nout_ = np.sort(a_)[1] + a_.argmin()"),
+    _array("median", "out_ = np.median(np.array([0.5, 1.0 * $F, 1.0 * $F, -1.0]))"),
+    Template("at the observation", "out_ = state.interpolate(obs).$field", needs="trigger"),
+    Template(
+        "gather",
+        "out_ = 0\nfor $cell in nearby(obs):\n    out_ += state[$cell].$field / 64",
+        needs="trigger",
+    ),
+    Template(
+        "best cell",
+        "out_ = max([(state[$cell].t, $cell) for $cell in nearby(obs)])[0]",
+        needs="trigger",
+        weight=0.25,
+    ),
+    Template("early write", "cell.t = $F\nout_ = cell.t / 3", needs="aggregate"),
+]
+
+#: The ways to emit. Loops over `nearby` are compiled in several ways, and blocks skip some turns.
+EMITS = [
+    Template("loop", "for $cell in nearby(obs):\n    $turn", weight=4),
+    Template("long loop", "for $cell in nearby(obs):\n    $long_turn", weight=2),
+    Template("two emits", "for $cell in nearby(obs):\n    $turn\n    $turn"),
+    Template("if", "for $cell in nearby(obs):\n    if (i + $I) % 3:\n        $turn"),
+    Template(
+        "continue", "for $cell in nearby(obs):\n    if i < obs.x:\n        continue\n    $turn"
+    ),
+    Template(
+        "break", "for $cell in nearby(obs):\n    $turn\n    if i > obs.x + $F:\n        break"
+    ),
+    Template("return", "for $cell in nearby(obs):\n    if i % 7 == $N:\n        return\n    $turn"),
+    Template("inner loop", "for $cell in nearby(obs):\n    for _ in range(2):\n        $turn"),
+    Template(
+        "counter",
+        "n_ = 0\nfor $cell in nearby(obs):\n    n_ += 1\n    emit($cell, a=n_ * $F)",
+        weight=2,
+    ),
+    Template(
+        "used afterwards",
+        "a_ = 0.0\nfor $cell in nearby(obs):\n    a_ = i - obs.x\n    $turn\nemit($centre, a=a_)",
+    ),
+    Template(
+        "counter in a list",
+        "n_ = [0.0]\nfor $cell in nearby(obs):\n    n_[0] += 1\n    emit($cell, a=n_[0])",
+    ),
+    Template("one tuple", "for at_ in nearby(obs):\n    emit(at_, $values)"),
+    Template("starred", "for $cell in nearby(obs):\n    at_ = ($cell,)\n    emit(*at_, $values)"),
+    Template("another cell", "for $cell in nearby(obs):\n    emit($centre, a=i - obs.x)"),
+    Template(
+        "helper that emits",
+        "for at_ in nearby(obs):\n    f_(emit, at_, $F)",
+        "def f_(emit, at, value):\n    emit(at, a=value)",
+    ),
+    Template("nearest cell", "emit($centre, $values)"),
+    Template("spread", "emit.spread(obs, window_, $values)", "window_ = $window", weight=3),
+    Template("statistics", "emit.statistics(count=1, value=$F)", weight=2),
+]
+
+DOUBTFUL = [
+    Template("list of zeros", "a_ = [0, 0]\na_[0] += $F\nout_ = a_[0]"),
+    Template("append to integers", "a_ = [1]\na_.append($F)\nout_ = a_[1]"),
+    Template("array of integers", "a_ = np.arange(3)\na_[1] = $F\nout_ = a_[1]"),
+    Template("negative power", "out_ = 2 ** -$N"),
+    Template("power of a negative", "out_ = coarse(abs($F ** 0.5))"),
+    Template("integer of NaN", "out_ = int($F * math.inf * 0) % 5"),
+    Template("rounded infinity", "out_ = round(math.inf if $B else 1.0) % 5"),
+    Template("floor of a logarithm", "out_ = math.floor(10 * math.log10($F) + 0.37) % 5"),
+    Template("division", "out_ = 1 / $I"),
+    Template("remainder", "out_ = $I % ($N - 1)"),
+    Template("index", "out_ = TABLE[$I // 3]"),
+    Template("list index", "out_ = [1.0, 2.0, 3.0][$N]"),
+    Template("tuple index", "out_ = STENCIL[$I // 2]"),
+    Template("flat index", "out_ = np.zeros(2).flat[$N + 1]"),
+    Template("unassigned", "if $B:\n    a_ = 2.0\nout_ = a_ + 1"),
+    Template("empty loop", "for n_ in range($N):\n    pass\nout_ = n_ + 1"),
+    Template("raise", "out_ = $F\nif out_ > 1:\n    raise ValueError('too large')"),
+    Template("long shift", "out_ = 1000 >> (63 + $N)"),
+    Template("negative shift", "out_ = 8 << ($N - 1)"),
+    Template("inverted boolean", "out_ = ~($F > 0)"),
+    Template("sum of booleans", "out_ = (TABLE[$N] > 0) + (TABLE[$N] > -9)"),
+    Template("float of float32", "out_ = float(SINGLES[$N]) * float(SINGLES[1])"),
+    Template("math of float32", "out_ = math.sqrt(SINGLES[$N])"),
+    Template("float32 times float", "out_ = float(SINGLES[$N] * $F)"),
+    Template("unsigned table", "out_ = int(LAND[0]) - int(LAND[$N])"),
+    Template("narrow table", "out_ = float(LAND[$N] * LAND[3])"),
+    Template("round to digits", "out_ = round(2.675 + $N, 2)"),
+    Template("minus integer zero", "out_ = 1.0 * (math.atan2(-max($F, 0), -1.0) > 0)"),
+    Template("minimum of NaN", "out_ = 1.0 * math.isnan(min(math.nan, $F))"),
+    Template("median of NaN", "out_ = 1.0 * math.isnan(np.median(np.array([math.nan, 0.5, 1.0])))"),
+    Template(
+        "stable sort",
+        "a_ = [1.0 * n for n in range(30)]\na_.sort(key=lambda v: v % 2)\nout_ = a_[$N]",
+    ),
+    Template(
+        "write through an alias",
+        "a_ = [0.5 * n for n in range(3)]\nb_ = np.zeros((2, 3))\nfor row_ in b_:\n"
+        "    row_[1] = a_[2]\nout_ = b_.sum()",
+    ),
+    Template(
+        "order in an array expression",
+        "a_ = np.array([1.0, 2.0])\nout_ = (a_ * 2 + f_(a_))[0]",
+        "def f_(a):\n    a[0] += 1\n    return a[0]",
+    ),
+    Template("overlapping slices", "a_ = TABLE.copy()\na_[1:] += a_[:-1]\nout_ = a_[$N]"),
+    Template(
+        "keyword-only default",
+        "out_ = f_($F, 1.0)",
+        "def f_(x, shift=3.0, *, gain=2.0):\n    return x * gain + shift",
+    ),
+    Template("enum", "out_ = 1.0 * ($N == Kind_.RAIN)", "class Kind_(enum.Enum):\n    RAIN = 1"),
+    Template(
+        "njit signature",
+        "out_ = f_($F)",
+        "import numba\n@numba.njit('f4(f4)')\ndef f_(x):\n    return x / 3",
+    ),
+    Template(
+        "masked table", "out_ = M_.mean()", "M_ = np.ma.masked_values([1.0, -9.0, 3.0], -9.0)"
+    ),
+    Template("written parameter", "a_ = state.parameters.profile\na_ /= a_.max()\nout_ = a_[$N]"),
+    Template(
+        "parameter or new array",
+        "a_ = state.parameters.profile if $B else np.ones(7)\na_ *= 1.0001\nout_ = a_[$N]",
+    ),
+    Template(
+        "written default",
+        "out_ = f_()",
+        "def f_(seen=np.zeros(1)):\n    seen[0] += 0.001\n    return seen[0]",
+    ),
+    Template(
+        "iterator in a loop",
+        "a_ = iter(LONG_)\nfor $cell in nearby(obs):\n    emit($cell, a=next(a_))\nout_ = 0.5",
+        "LONG_ = tuple(n % 7 / 3 for n in range(343))",
+        needs="trigger",
+    ),
+    Template(
+        "iterator of nearby",
+        "a_ = iter(nearby(obs))\nfor $cell in a_:\n    if i > obs.x:\n        break\n"
+        "for $cell in a_:\n    emit($cell, a=1)\nout_ = 0.5",
+        needs="trigger",
+    ),
+    Template("list of nearby", "out_ = len(list(nearby(obs))) / 8", needs="trigger"),
+    Template("last cell", "out_ = state.interpolate($centre).t", needs="aggregate"),
+    Template(
+        "field called size", "out_ = 0.5\nfor r_ in total:\n    out_ = r_.size", needs="ordered"
+    ),
+    Template(
+        "omitted zero",
+        "out_ = 0.5\nfor r_ in total:\n    out_ += math.copysign(0.01, r_['size'])",
+        needs="ordered",
+    ),
+]

@@ -1,0 +1,83 @@
+"""Judges a range of seeds, in several processes that share one cluster."""
+
+import argparse
+import functools
+import multiprocessing
+import re
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import stratus
+from random_models.shrink import shrink
+from random_models.verdict import BOTH_FAILED, REFUSED, Verdict, judge
+from random_models.writer import write
+
+#: Of the models that Python can run, at most this share may be refused. Only a doubtful line may
+#: be, so this bounds how many of those the compiler can give up on. A small run is not held to it.
+MAX_REFUSED_SHARE, MIN_MODELS_FOR_SHARE = 0.2, 300
+
+_connect = functools.cache(stratus.connect)
+
+
+def _judge(script: str, cluster: stratus.Cluster) -> Verdict:
+    try:
+        return judge(script, cluster)
+    except Exception as error:
+        return Verdict("a crash", f"{error!r}\n{traceback.format_exc()}")
+
+
+def _try_seed(seed: int, folder: Path, arguments: argparse.Namespace) -> Verdict:
+    cluster, script = _connect(folder), write(seed, arguments.doubtful)
+    verdict = _judge(script, cluster)
+    if verdict.is_defect:
+        path = arguments.out / f"seed_{seed}.py"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(script)
+        print(f"seed {seed} at {verdict.outcome}: {verdict.detail}\n  see {path}", flush=True)
+
+        def still_fails(smaller: str) -> bool:
+            return _kind(_judge(smaller, cluster)) == _kind(verdict)
+
+        path.write_text(shrink(script, still_fails, arguments.shrink_s))
+    return verdict
+
+
+def _kind(verdict: Verdict) -> tuple[str, str]:
+    """What shrinking must preserve. Deleting a line can itself cause an error of another kind."""
+    is_difference = verdict.detail.startswith(("`", "the statistics"))
+    return verdict.outcome, "" if is_difference else re.sub(r"\d+", "", verdict.detail)[:60]
+
+
+def run_seeds(cluster: stratus.LocalCluster, arguments: argparse.Namespace) -> list[Verdict]:
+    """Prints each defect, and leaves its script in `arguments.out`."""
+    verdicts: list[Verdict] = []
+    end = time.monotonic() + arguments.limit_s
+    with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as pool:
+        seeds = range(arguments.first, arguments.first + arguments.models)
+        futures = [pool.submit(_try_seed, seed, cluster.dir, arguments) for seed in seeds]
+        for future in futures:
+            if not future.cancelled():
+                verdicts.append(future.result())
+            failures = sum(verdict.is_defect for verdict in verdicts)
+            if failures >= arguments.most_failures or time.monotonic() > end:
+                for waiting in futures:
+                    waiting.cancel()
+    return verdicts
+
+
+def report(verdicts: list[Verdict], first: int) -> bool:
+    """Prints a summary, and returns whether all is well."""
+    outcomes = Counter("DEFECTS" if v.is_defect else v.outcome for v in verdicts)
+    refusals = Counter(verdict.detail for verdict in verdicts if verdict.outcome == REFUSED)
+    share = outcomes[REFUSED] / max(len(verdicts) - outcomes[BOTH_FAILED], 1)
+    counts = ", ".join(f"{count} {outcome}" for outcome, count in outcomes.most_common())
+    print(f"Python {sys.version.split()[0]}, {len(verdicts)} models from seed {first}: {counts}.")
+    print(f"  Refused {share:.1%} of those that Python runs: {dict(refusals.most_common())}")
+    too_many = share > MAX_REFUSED_SHARE and len(verdicts) >= MIN_MODELS_FOR_SHARE
+    if too_many:
+        print(f"  That is more than the {MAX_REFUSED_SHARE:.0%} allowed.")
+    return not outcomes["DEFECTS"] and not too_many

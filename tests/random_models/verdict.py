@@ -1,0 +1,143 @@
+"""Runs a script's model three ways, and says whether they agree."""
+
+import re
+import runpy
+import secrets
+import tempfile
+import traceback
+import warnings
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+
+import stratus
+from random_models.writer import MAY_FAIL
+
+#: The outcomes that are no defect. `REFUSED`: Python has an answer, but a doubtful line fails.
+AGREED, BOTH_FAILED, REFUSED = "agreed", "failed everywhere", "refused"
+
+
+class Verdict(NamedTuple):
+    """One of the outcomes above, or else the place at which something went wrong."""
+
+    outcome: str
+    detail: str = ""
+
+    @property
+    def is_defect(self) -> bool:
+        return self.outcome not in (AGREED, BOTH_FAILED, REFUSED)
+
+
+class _Answer(NamedTuple):
+    fields: dict[str, np.ndarray]
+    statistics: dict[str, list[float]]
+
+
+def judge(script: str, cluster: stratus.Cluster) -> Verdict:
+    """An error is justified only if it cites a doubtful line. The model is then judged again
+    without that statement, so every script has its answers compared."""
+    verdict = _judge_once(script, cluster)
+    if verdict.outcome in (BOTH_FAILED, REFUSED):
+        rest = "".join(line for line in script.splitlines(True) if MAY_FAIL not in line)
+        again = _judge_once(rest, cluster)
+        return again if again.is_defect else verdict
+    return verdict
+
+
+def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
+    with tempfile.TemporaryDirectory() as folder, warnings.catch_warnings(action="ignore"):
+        path = Path(folder) / f"model_{secrets.token_hex(4)}.py"
+        path.write_text(script)
+
+        def attempt(run: Callable[..., _Answer], *arguments: Any) -> Any:
+            # Plain Python may write to the script's tables, so each run has its own.
+            try:
+                return run(runpy.run_path(str(path)), *arguments)
+            except stratus.ModelError as error:
+                return error
+
+        plain = attempt(_by_reference, False)
+        if isinstance(plain, Exception) and not _python_may_fail(plain, path):
+            return Verdict("the generator", str(plain))
+        reference = attempt(_by_reference, True)
+        if isinstance(reference, Exception):
+            if not (construct := _doubtful_line(reference, path)):
+                return Verdict("an ordinary line", str(reference))
+            if not isinstance(attempt(_by_cluster, cluster), Exception):
+                return Verdict("the cluster", f"only the reference fails: {reference}")
+            return Verdict(BOTH_FAILED if isinstance(plain, Exception) else REFUSED, construct)
+        if isinstance(plain, Exception):
+            return Verdict("the reference", f"only plain Python fails: {plain}")
+        if difference := _difference(reference, plain, same_zeros=False):
+            return Verdict("the reference", f"{difference} in plain Python")
+        clustered = attempt(_by_cluster, cluster)
+        if isinstance(clustered, Exception):
+            return Verdict("the cluster", f"only the cluster fails: {clustered}")
+        if difference := _difference(clustered, reference, same_zeros=True):
+            return Verdict("the cluster", f"{difference} in the reference")
+        return Verdict(AGREED)
+
+
+def _by_reference(script: dict[str, Any], compiled: bool) -> _Answer:
+    model = script["model"]
+    model.cross_check = False
+    state = stratus.reference(
+        *(script[name] for name in ("model", "initial", "batches", "until")),
+        periodic=script["periodic"],
+        compiled=compiled,
+        progress=False,
+    )
+    return _Answer({name: state[name].values for name in model.state}, state.statistics)
+
+
+def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
+    """The cross-check is left on here, so that a false alarm is a defect too."""
+    model, name = script["model"], f"random-{secrets.token_hex(8)}"
+    simulation = cluster.simulation(
+        name, model, script["initial"], periodic=script["periodic"], progress=False
+    )
+    try:
+        for first_iteration, batch in script["batches"]:
+            assert simulation.observe(batch).first_iteration == first_iteration
+            simulation.run(first_iteration, progress=False)
+        simulation.run(script["until"], progress=False)
+        assert len(simulation.blocks()) > 1, "a single block would skip no turn of any loop"
+        state, totals = simulation.read(script["until"]), simulation.statistics()
+        fields = {name: state[name].values for name in model.state}
+        return _Answer(fields, {name: totals[name].values.tolist() for name in model.statistics})
+    finally:
+        simulation.delete()
+
+
+def _difference(got: _Answer, wanted: _Answer, same_zeros: bool) -> str | None:
+    """Python's integer 0 has no sign, so only compiled runs must agree on the sign of a zero."""
+    for name, values in got.fields.items():
+        wrong = values != wanted.fields[name]
+        if same_zeros:
+            wrong |= np.signbit(values) != np.signbit(wanted.fields[name])
+        if wrong.any():
+            at = tuple(np.argwhere(wrong)[0].tolist())
+            return (
+                f"`{name}` differs in {wrong.sum()} of {wrong.size} cells. "
+                f"At {at} it is {values[at]}, but {wanted.fields[name][at]}"
+            )
+    if got.statistics != wanted.statistics:
+        return f"the statistics are {got.statistics}, but {wanted.statistics}"
+    return None
+
+
+def _construct_at(path: Path, line: int) -> str:
+    return path.read_text().splitlines()[line - 1].partition(MAY_FAIL)[2].strip()
+
+
+def _doubtful_line(error: Exception, path: Path) -> str:
+    """The name of the doubtful statement that an error cites, if it cites one."""
+    lines = re.findall(rf'File "{re.escape(str(path))}", line (\d+)', str(error))
+    return _construct_at(path, int(lines[0])) if lines else ""
+
+
+def _python_may_fail(error: Exception, path: Path) -> bool:
+    frames = traceback.extract_tb(error.__traceback__)
+    return any(f.filename == str(path) and _construct_at(path, f.lineno or 0) for f in frames)

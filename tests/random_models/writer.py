@@ -1,0 +1,336 @@
+"""Writes a random model and its input as a script, from a seed.
+
+A template is Python with holes:
+
+- `$f`, `$i`, `$b`: a float, an integer or a boolean. `$s` is a float below 16 in size, `$p` one
+  from 0.5 up, and `$n` an integer from 0 to 3. `$F`, `$I`, `$B` and `$N` are deeper, and bounded.
+- `$centre`, `$near`, `$between`: the present cell; a cell and a position that may be read.
+  `$x` is the present index along x, `$cell` the targets of a `nearby` loop, `$field` a float field.
+- `$block`, alone on a line: more statements, which are mixed into `out_`. `$turn`: more statements,
+  and an emit to `$cell`. `$values`: the keywords of an emit.
+
+A name that ends in `_` gets a number. Every statement's `out_` reaches the state, so an error
+anywhere shows.
+"""
+
+import itertools
+import random
+import re
+import textwrap
+from dataclasses import dataclass, field, replace
+
+from random_models import expressions, statements
+from random_models.statements import Template
+
+#: It ends each line of a doubtful statement.
+MAY_FAIL = "# may fail:"
+DOUBTFUL_SHARE = 0.3
+
+HEAD = '''\
+"""Random model {seed}."""
+
+import enum
+import math
+from collections import namedtuple
+from types import SimpleNamespace
+
+import numpy as np
+
+import stratus
+from stratus import Max, Min, Ordered, Sum, nearby
+
+TABLE = np.array([0.1, -2.5, 3.0, 0.7, 1e-3])
+MATRIX = np.arange(16.0).reshape(4, 4).T / 7
+SINGLES = np.array([0.1, 0.7, 3.3, 2.0], "f4")
+LAND = np.array([3, 5, 0, 200], "u1")
+STENCIL = (1.0, 2.0, 1.0, 2.0, 4.0, 2.0, 1.0, 2.0, 0.1)
+SETTINGS = SimpleNamespace(gain=1.7)
+Pair = namedtuple("Pair", "low high")
+
+
+def soft(x):
+    return x / (1 + abs(x) / 16)
+
+
+def coarse(x):
+    return math.floor(x * 64 + 0.37) / 64
+
+'''
+
+TAIL = '''
+shape, periodic, until = {shape}, {periodic}, 3
+random = np.random.default_rng({seed})
+
+
+def values(dtype, size):
+    """Some are whole or half, so that ties and zeros occur."""
+    drawn = random.normal(size=size) * 3
+    return np.where(random.random(size) < 0.2, np.round(drawn * 2) / 2, drawn).astype(dtype)
+
+
+def batch(rows):
+    columns = {{name: values(dtype, rows) for name, dtype in model.observation.items()}}
+    for axis, n, wraps in zip("xyz", (*shape[::-1], 1, 1), (*periodic[::-1], False, False)):
+        at = random.uniform(-0.1 * n, 1.1 * n, rows)
+        at = np.where(random.random(rows) < 0.2, np.round(at * 2) / 2, at)
+        columns[axis] = at.clip(0, n - 0.25 if wraps else n - 1)
+    return columns
+
+
+initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
+batches = [(1, batch({rows})), (2, batch(5))]
+
+if __name__ == "__main__":
+    model.cross_check = False
+    for compiled in (True, False):
+        options = {{"periodic": periodic, "compiled": compiled}}
+        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
+'''
+
+FOLDS = ["Sum()", "Sum(2**-40)", "Sum(2**-40)", "Sum(0.001)", "Sum(1)", "Min()", "Max()"]
+
+
+@dataclass(frozen=True)
+class Scope:
+    """What code at some place can use."""
+
+    offers: frozenset[str]
+    floats: tuple[str, ...]
+    integers: tuple[str, ...]
+    #: The present cell's indices, and how far from it `state` may be read.
+    centre: tuple[str, ...]
+    read: tuple[int, ...]
+    #: The results of the statements so far.
+    results: tuple[str, ...] = ()
+    depth: int = 0
+
+
+@dataclass
+class Writer:
+    """One script in the making."""
+
+    random: random.Random
+    module: list[str] = field(default_factory=list)
+    numbers: itertools.count = field(default_factory=itertools.count)
+
+    def script(self, seed: int, wanted: str | None) -> str:
+        draw = self.random
+        doubtful = draw.choice(statements.DOUBTFUL) if draw.random() < DOUBTFUL_SHARE else None
+        doubtful = {t.name: t for t in statements.DOUBTFUL}[wanted] if wanted else doubtful
+        needs = doubtful and (doubtful.needs or draw.choice(["trigger", "aggregate"]))
+        declaration = self.declare(ordered=needs == "ordered" or draw.random() < 0.12)
+        trigger = self.trigger(doubtful if needs == "trigger" else None)
+        aggregate = self.aggregate(doubtful if needs != "trigger" else None)
+        shape = {
+            1: [draw.randint(150, 300)],
+            2: [draw.randint(14, 22), draw.randint(14, 22)],
+            3: [draw.randint(2, 5), draw.randint(9, 12), draw.randint(9, 12)],
+        }[self.ndim]
+        periodic = tuple(draw.random() < 0.25 for _ in shape)
+        rows = 12 if self.ndim == 3 else 30
+        tail = TAIL.format(shape=tuple(shape), periodic=periodic, seed=seed, rows=rows)
+        return "\n".join(
+            [HEAD.format(seed=seed), *self.module, declaration, trigger, aggregate, tail]
+        )
+
+    def declare(self, ordered: bool) -> str:
+        draw = self.random
+        self.ndim, self.ordered = draw.choice([1, 2, 2, 2, 3, 3]), ordered
+        self.indices = ("k", "j", "i")[-self.ndim :]
+
+        def margin(least: int) -> tuple[int, ...]:
+            return tuple(draw.randint(least, 2 if self.ndim == 3 else 3) for _ in self.indices)
+
+        self.reach, self.neighbours = margin(int(draw.random() < 0.85)), margin(0)
+        self.read = tuple(cells + draw.randint(cells == 0, 1) for cells in self.reach)
+        extra = draw.choices(["f4", "f4", "f4", "f8", "i4", "i8"], k=draw.randint(0, 4))
+        fields = [("t", "f8"), *zip("uvwq", extra, strict=False)]
+        self.state = dict(draw.sample(fields, len(fields)))
+        # Only sums whose quanta are powers of two take the fast paths.
+        folds = ["Ordered()"] if ordered else FOLDS[:3] if draw.random() < 0.6 else FOLDS
+        names = ["a", "size"] if ordered else ["a", "b", "c", "d", "e"][: draw.randint(1, 5)]
+        self.transition = {name: draw.choice(folds) for name in names}
+        observation = {"value": draw.choice(["f4", "f8"]), "kind": draw.choice(["i4", "i8"])}
+        observation |= {"x": "f8"} if draw.random() < 0.3 else {}
+        transition = ", ".join(f"{name!r}: {fold}" for name, fold in self.transition.items())
+        return (
+            f"model = stratus.Model(\n    state={self.state},\n    observation={observation},\n"
+            f"    transition={{{transition}}},\n"
+            "    statistics={'count': Sum(1), 'value': Sum(2**-40)},\n"
+            f"    reach={self.reach},\n    read={self.read},\n    neighbours={self.neighbours},\n"
+            f"    lifetime={draw.choice([1, 2, None])},\n"
+            "    parameters={'gain': 0.3, 'profile': np.linspace(0.5, 2, 7)},\n)\n\n"
+        )
+
+    def trigger(self, doubtful: Template | None) -> str:
+        axes = "zyx"[-self.ndim :]
+        centre = tuple(f"c{axis}" for axis in axes)
+        floats = ("obs.value", "obs.value", *(f"(obs.{axis} - c{axis})" for axis in axes))
+        integers = ("obs.kind", "state.iteration", *centre)
+        scope = Scope(frozenset(["trigger"]), floats, integers, centre, self.read)
+        lines = [f"c{axis} = math.floor(obs.{axis} + 0.5)" for axis in axes]
+        body, scope = self.statements(scope, self.random.randint(1, 2), doubtful)
+        lines += body
+        if doubtful:
+            lines.append(self.fill("emit($centre, $values)", scope))
+        for _ in range(self.random.choice([1, 1, 2, 3])):
+            lines.append(self.expand(self.choose(statements.EMITS, scope), scope)[0])
+        return _function("@model.trigger\ndef trigger(obs, state, emit):", lines)
+
+    def aggregate(self, doubtful: Template | None) -> str:
+        centre = tuple(f"cell.{axis}" for axis in "zyx"[-self.ndim :])
+        whole = [f"cell.{name}" for name, dtype in self.state.items() if dtype[0] == "i"]
+        floats = tuple(f"cell.{name}" for name in self.float_fields())
+        offers = frozenset(["aggregate", "ordered"] if self.ordered else ["aggregate"])
+        if self.ordered:
+            lines = ["got = 0.0", "for record in total:"]
+            lines.append("    got = soft(0.75 * got + record.a - record['size'] / 3)")
+        else:
+            terms = [f"min(max(total.{name}, -999.0), 999.0)" for name in self.transition]
+            lines = [f"got = soft({_mixed(terms)})"]
+        integers = ("cell.iteration", *centre, *whole)
+        scope = Scope(offers, floats, integers, centre, self.neighbours, ("got",))
+        body, scope = self.statements(scope, self.random.randint(1, 3), doubtful)
+        lines += body
+        for name, dtype in self.state.items():
+            value = f"soft({_mixed([*scope.results, 'cell.t'])})" if name == "t" else "$F"
+            lines.append(self.fill(f"cell.{name} = {'$I' if dtype[0] == 'i' else value}", scope))
+        return _function("@model.aggregate\ndef aggregate(cell, total, state):", lines)
+
+    def float_fields(self) -> list[str]:
+        return [name for name, dtype in self.state.items() if dtype[0] == "f"]
+
+    def statements(
+        self, scope: Scope, count: int, doubtful: Template | None = None
+    ) -> tuple[list[str], Scope]:
+        """Some statements, and the scope after them. The doubtful one comes last."""
+        lines = []
+        for _ in range(count):
+            code, result = self.expand(self.choose(statements.ORDINARY, scope), scope)
+            lines.append(code)
+            scope = replace(scope, results=(*scope.results, result))
+        if doubtful:
+            code, result = self.expand(doubtful, scope, f"  {MAY_FAIL} {doubtful.name}")
+            # With its lines deleted, the model is an ordinary one.
+            lines += [
+                f"doubt = 0.5\n{code}\ndoubt = soft(float({result}))  {MAY_FAIL} {doubtful.name}"
+            ]
+            scope = replace(scope, results=(*scope.results, "doubt"))
+        return lines, scope
+
+    def choose(self, templates: list[Template], scope: Scope) -> Template:
+        fitting = [
+            template
+            for template in templates
+            if template.needs in {"", *scope.offers}
+            and (scope.depth < 2 or "$block" not in template.code)
+        ]
+        return self.random.choices(fitting, [template.weight for template in fitting])[0]
+
+    def expand(self, template: Template, scope: Scope, mark: str = "") -> tuple[str, str]:
+        """A template's code, and the name of its result."""
+        number = next(self.numbers)
+
+        def finish(code: str) -> str:
+            code = self.fill(re.sub(r"\b([A-Za-z]+)_\b", rf"\g<1>{number}", code), scope)
+            code = re.sub(
+                r"^( *)\$(block|turn|long_turn)$",
+                lambda hole: textwrap.indent(self.nested(hole[2], scope, f"out{number}"), hole[1]),
+                code,
+                flags=re.MULTILINE,
+            )
+            return "\n".join(line + mark for line in code.splitlines())
+
+        if template.module:
+            self.module.append(finish(template.module) + "\n\n")
+        return finish(template.code), f"out{number}"
+
+    def nested(self, hole: str, scope: Scope, result: str) -> str:
+        scope = replace(scope, offers=scope.offers - {"trigger"}, depth=scope.depth + 1)
+        if hole == "block":
+            lines, inner = self.statements(scope, self.random.randint(1, 2))
+            mixed = _mixed([result, *inner.results[len(scope.results) :]])
+            return "\n".join([*lines, f"{result} = soft({mixed})"])
+        distances = [f"({n} - obs.{a})" for n, a in zip(self.indices[::-1], "xyz", strict=False)]
+        scope = replace(
+            scope,
+            floats=(*scope.floats, *distances, *distances),
+            integers=(*scope.integers, *self.indices),
+            centre=self.indices,
+            read=tuple(a - b for a, b in zip(self.read, self.reach, strict=True)),
+        )
+        count = self.random.randint(5, 7) if hole == "long_turn" else self.random.randint(0, 2)
+        lines, scope = self.statements(scope, count)
+        return "\n".join([*lines, self.fill("emit($cell, $values)", scope)])
+
+    def fill(self, code: str, scope: Scope, depth: int = 0) -> str:
+        """Fills the holes that are expressions."""
+        holes = r"\$(?!block|turn|long_turn)(\w+)"
+        return re.sub(holes, lambda hole: self.hole(hole[1], scope, depth), code)
+
+    def hole(self, name: str, scope: Scope, depth: int) -> str:
+        draw = self.random
+        derived = {
+            "s": "soft($f)",
+            "p": "(0.5 + abs($s))",
+            "n": "($i % 4)",
+            "window": draw.choice(expressions.WINDOWS),
+        }
+        if name in derived:
+            return self.fill(derived[name], scope, depth)
+        bounded = {"F": "$s", "I": "($i % 41 - 20)", "B": "$b", "N": "$n"}
+        if name in bounded:
+            return self.fill(bounded[name], scope, draw.choice([0, 1, 1, 2]))
+        if name in ("f", "i", "b"):
+            return self.expression(name, scope, depth)
+        return self.place(name, scope)
+
+    def expression(self, kind: str, scope: Scope, depth: int) -> str:
+        draw = self.random
+        if depth > 0:
+            choices = {
+                "f": expressions.FLOATS,
+                "i": expressions.INTEGERS,
+                "b": expressions.BOOLEANS,
+            }
+            return self.fill(draw.choice(choices[kind]), scope, depth - draw.choice([1, 1, 2]))
+        if kind == "b":
+            return self.fill(draw.choice(["($f > 0.25)", "($i % 3 == 1)"]), scope)
+        if draw.random() < 0.15:
+            return draw.choice(["0.1", "(-2.5)", "3.0"] if kind == "f" else ["1", "(-7)", "0"])
+        return draw.choice([*scope.floats, *scope.results] if kind == "f" else scope.integers)
+
+    def place(self, name: str, scope: Scope) -> str:
+        """The holes that depend on the declaration."""
+        draw, around = self.random, list(zip(scope.centre, scope.read, strict=True))
+        match name:
+            case "cell":
+                return ", ".join(self.indices)
+            case "centre":
+                return ", ".join(scope.centre)
+            case "x":
+                return scope.centre[-1]
+            case "near":
+                return ", ".join(f"{at} + {draw.randint(-most, most)}" for at, most in around)
+            case "between":
+                return ", ".join(f"{at} + {draw.uniform(-most, most):.2f}" for at, most in around)
+            case "field":
+                return draw.choice(self.float_fields())
+            case "values":
+                others = [name for name in list(self.transition)[1:] if draw.random() < 0.8]
+                first = f"a=soft({_mixed([*scope.results, '$F'])})"
+                return self.fill(", ".join([first, *(f"{name}=$F" for name in others)]), scope)
+        raise KeyError(f"${name} is no hole")
+
+
+def _mixed(terms: list[str]) -> str:
+    return " + ".join(f"{term} / {number}" for number, term in enumerate(terms, 2))
+
+
+def _function(head: str, lines: list[str]) -> str:
+    return head + "\n" + textwrap.indent("\n".join(lines), "    ") + "\n\n"
+
+
+def write(seed: int, doubtful: str | None = None) -> str:
+    """The script of a seed. `doubtful` names a statement that it must have."""
+    return Writer(random.Random(seed)).script(seed, doubtful)
