@@ -357,3 +357,13 @@ def test_gridding_gives_weighted_means_and_uses_gates_without_velocity(make):
         with np.errstate(invalid="ignore"):
             expected = np.nan_to_num((weight * values).sum(-1) / weight.sum(-1), nan=-99)
         np.testing.assert_allclose(found[name], expected, atol=1e-4)
+
+
+def test_a_comprehension_may_have_a_condition():
+    model = Model({"t": "f8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = [n / 2 for n in range(6) if n != 1][cell.x]
+
+    assert stratus.reference(model, {"t": [0.0, 0.0]})["t"].values.tolist() == [0, 1]

@@ -346,3 +346,15 @@ def test_the_reference_refuses_the_batches_that_a_cluster_would(batch, saying):
     model = Model({"t": "f4"}, {"t": "f4"})
     with pytest.raises(stratus.InvalidError, match=saying):
         stratus.reference(model, {"t": np.zeros(9)}, [(1, batch)])
+
+
+@pytest.mark.parametrize("table", [[1.0], np.ma.masked_values([1.0, 2.0], 2.0)])
+def test_a_table_that_cannot_be_compiled_in_is_cited_where_it_is_used(table):
+    model = stratus.Model({"t": "f8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = table[0]
+
+    with pytest.raises(stratus.ModelError, match=r"uses `table`(.|\n)*cell.t = table\[0\]"):
+        model.compile(1)

@@ -70,6 +70,10 @@ def capture(layout: Layout, **roots: Any) -> bytes:
     return buffer.getvalue()
 
 
+class _Unfreezable(ModelError):
+    """A value that cannot be compiled in. The function that uses it adds the line."""
+
+
 class _Place(NamedTuple):
     """An object, and the attributes of it that some function may read."""
 
@@ -90,14 +94,14 @@ class _Freezer:
         if isinstance(value, enum.Enum):
             return value.value if isinstance(value, int | float | str) else value
         if isinstance(value, np.ma.MaskedArray | np.matrix):
-            raise ModelError(
+            raise _Unfreezable(
                 f"The model uses `{label}`, a {type(value).__name__}, which would be compiled in "
                 "as a plain array. Convert it yourself, as with `.filled(0)` or `np.asarray`."
             )
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
             return value
         if isinstance(value, np.ndarray) and not _is_plain(value):
-            raise ModelError(
+            raise _Unfreezable(
                 f"The model uses `{label}`, a {type(value).__name__}, which compiled code would "
                 "take for a plain array. Make it one, for example with `.filled(...)`."
             )
@@ -107,7 +111,7 @@ class _Freezer:
             items = [self.freeze(item, label, names) for item in value]
             return getattr(value, "_make", tuple)(items)
         if isinstance(value, list | dict | set | np.ndarray):
-            raise ModelError(
+            raise _Unfreezable(
                 f"The model uses `{label}`, a {type(value).__name__}, which cannot be compiled in. "
                 "Make it a tuple, a NumPy array of numbers, a namedtuple or a dataclass."
             )
@@ -128,14 +132,23 @@ class _Freezer:
         _check_steps(function, steps)
         names = {name for inner in _codes(code) for name in inner.co_names}
         used = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
+
+        def freeze_named(value: Any, name: str) -> Any:
+            try:
+                return self.freeze(value, name, names)
+            except _Unfreezable as error:
+                lines = (s.positions.lineno for s in steps if s.argval == name and s.positions)
+                line = next(filter(None, lines), code.co_firstlineno)
+                raise ModelError(f"{error}\n{Site(code.co_filename, line, code.co_name)}") from None
+
         for name in sorted(used & function.__globals__.keys()):
-            frozen.globals[name] = self.freeze(function.__globals__[name], name, names)
+            frozen.globals[name] = freeze_named(function.__globals__[name], name)
         for name, cell in zip(code.co_freevars, function.__closure__ or (), strict=True):
             try:
                 value = cell.cell_contents
             except ValueError:
                 raise ModelError(f"{code.co_name} uses `{name}`, which has no value.") from None
-            frozen.closure.append(self.freeze(value, name, names))
+            frozen.closure.append(freeze_named(value, name))
         frozen.defaults = self.freeze(function.__defaults__ or (), code.co_name, names)
         return frozen
 

@@ -7,7 +7,15 @@ left out. LLVM does the same work later, soundly.
 from collections.abc import Callable
 from typing import Any
 
-from numba.core import inline_closurecall, interpreter, ir, ir_utils, typed_passes, typeinfer
+from numba.core import (
+    bytecode,
+    inline_closurecall,
+    interpreter,
+    ir,
+    ir_utils,
+    typed_passes,
+    typeinfer,
+)
 
 from stratus.model.compiler import allowed
 from stratus.model.compiler.subset import check_subset
@@ -17,6 +25,7 @@ from stratus.model.compiler.unit import is_users
 
 def install() -> None:
     """Changes Numba for the rest of this process."""
+    _replace(bytecode.ByteCodePy312, "remove_build_list_swap_pattern", _drop_handlers, _first)
     _replace(interpreter, "peep_hole_call_function_ex_to_call_function_kw", _keep_starred, _first)
     # This forgets that a value can be used twice, as it is in `if (d := f(x)) < 4`.
     _replace(interpreter.Interpreter, "_remove_unused_temporaries", _skip, _first)
@@ -59,6 +68,13 @@ def _skip(*_: Any, **__: Any) -> bool:
 
 def _assignments(func_ir: Any) -> list[ir.Assign]:
     return [inst for block in func_ir.blocks.values() for inst in block.find_insts(ir.Assign)]
+
+
+def _drop_handlers(original: Any, code: Any, entries: Any) -> list[Any]:
+    """Since Python 3.12 a comprehension has an exception handler, which Numba removes only if there
+    is no `if` in it. A model can catch nothing, so none of its handlers has an effect."""
+    original(code, entries)
+    return []
 
 
 def _keep_starred(original: Any, func_ir: Any) -> Any:
