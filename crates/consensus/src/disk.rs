@@ -2,15 +2,22 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use futures_util::future::BoxFuture;
-use redb::StorageBackend;
-use redb::backends::FileBackend;
+use redb::{BackendError, StorageBackend};
+use stratus_store::GuardedFile;
 use tokio::sync::oneshot;
 
-/// Holds one redb file, which is replaced atomically. Every method but `run` may block.
+use crate::types::lock;
+
+/// How often an idle voter checks that its file is still there.
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+
+/// Holds one redb file, which is replaced atomically. Methods that return no future may block.
 pub trait Disk: Send + Sync + 'static {
     /// The whole file, if there is one.
     fn read(&self) -> io::Result<Option<Vec<u8>>>;
@@ -22,6 +29,10 @@ pub trait Disk: Send + Sync + 'static {
     fn set_aside(&self) -> io::Result<()>;
     /// Runs a job that calls the other methods, somewhere that it may block.
     fn run(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()>;
+    /// Ends if the open file is deleted, replaced or truncated. Its flushes then fail as well.
+    fn lost(&self) -> BoxFuture<'static, io::Error> {
+        Box::pin(std::future::pending())
+    }
 }
 
 pub(crate) async fn on_disk<T: Send + 'static>(
@@ -36,7 +47,61 @@ pub(crate) async fn on_disk<T: Send + 'static>(
 
 /// A folder of the real file system, made when it is first needed.
 #[derive(Clone, Debug)]
-pub struct Folder(PathBuf);
+pub struct Folder {
+    path: PathBuf,
+    /// The newest draft, published or not, while redb has it open.
+    open: Arc<Mutex<Weak<OpenFile>>>,
+}
+
+#[derive(Debug)]
+struct OpenFile {
+    guarded: GuardedFile,
+    /// What was last written at the start. redb rewrites its header at every commit, so this shows
+    /// an older copy that has been written over the file.
+    header: Mutex<Vec<u8>>,
+}
+
+#[derive(Debug)]
+struct Backend(Arc<OpenFile>);
+
+impl OpenFile {
+    fn check(&self) -> io::Result<()> {
+        self.guarded.check()?;
+        let header = lock(&self.header);
+        let mut found = vec![0; header.len()];
+        self.guarded.file().read_exact_at(&mut found, 0)?;
+        if found == *header { Ok(()) } else { Err(io::Error::other("the file was overwritten")) }
+    }
+}
+
+impl StorageBackend for Backend {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.0.guarded.file().metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.0.guarded.file().read_exact_at(out, offset)?)
+    }
+
+    fn set_len(&self, length: u64) -> Result<(), BackendError> {
+        Ok(self.0.guarded.set_len(length)?)
+    }
+
+    fn sync_data(&self) -> Result<(), BackendError> {
+        self.0.guarded.file().sync_data()?;
+        Ok(self.0.check()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        self.0.check()?;
+        let mut header = lock(&self.0.header);
+        self.0.guarded.write_at(data, offset)?;
+        if offset == 0 {
+            *header = data.to_vec();
+        }
+        Ok(())
+    }
+}
 
 impl Folder {
     const FILE: &str = "raft.redb";
@@ -45,7 +110,7 @@ impl Folder {
 
     /// Touches nothing.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into())
+        Self { path: path.into(), open: Arc::default() }
     }
 }
 
@@ -58,28 +123,46 @@ fn unless_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 impl Disk for Folder {
     fn read(&self) -> io::Result<Option<Vec<u8>>> {
-        unless_missing(fs::read(self.0.join(Self::FILE)))
+        unless_missing(fs::read(self.path.join(Self::FILE)))
     }
 
     fn draft(&self) -> io::Result<Box<dyn StorageBackend>> {
-        fs::create_dir_all(&self.0)?;
-        let path = self.0.join(Self::DRAFT);
+        fs::create_dir_all(&self.path)?;
+        let path = self.path.join(Self::DRAFT);
         unless_missing(fs::remove_file(&path))?;
-        Ok(Box::new(FileBackend::new(File::create_new(path)?)))
+        let guarded = GuardedFile::new(File::create_new(&path)?, &path)?;
+        let file = Arc::new(OpenFile { guarded, header: Mutex::default() });
+        *lock(&self.open) = Arc::downgrade(&file);
+        Ok(Box::new(Backend(file)))
     }
 
     fn publish(&self) -> io::Result<()> {
-        fs::rename(self.0.join(Self::DRAFT), self.0.join(Self::FILE))?;
+        let draft = lock(&self.open).upgrade().ok_or_else(|| io::Error::other("no open draft"))?;
+        draft.guarded.rename(&self.path.join(Self::FILE))?;
         // The folder itself may be new, so its own name needs flushing too.
-        let folder = self.0.canonicalize()?;
+        let folder = self.path.canonicalize()?;
         folder.ancestors().take(2).try_for_each(|path| File::open(path)?.sync_all())
     }
 
     fn set_aside(&self) -> io::Result<()> {
-        unless_missing(fs::copy(self.0.join(Self::FILE), self.0.join(Self::ASIDE))).map(drop)
+        unless_missing(fs::copy(self.path.join(Self::FILE), self.path.join(Self::ASIDE))).map(drop)
     }
 
     fn run(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         Box::pin(async move { drop(tokio::task::spawn_blocking(job).await) })
+    }
+
+    fn lost(&self) -> BoxFuture<'static, io::Error> {
+        let open = lock(&self.open).clone();
+        Box::pin(async move {
+            loop {
+                tokio::time::sleep(CHECK_PERIOD).await;
+                let open = open.clone();
+                let check = move || open.upgrade()?.check().err();
+                if let Ok(Some(error)) = tokio::task::spawn_blocking(check).await {
+                    return error;
+                }
+            }
+        })
     }
 }

@@ -66,9 +66,17 @@ impl Writer {
     /// Runs until closed or the first failure, which is never retried.
     pub async fn run(&self, disk: &Arc<dyn Disk>, database: Database) -> io::Result<()> {
         let database = Arc::new(database);
-        let mut result = Ok(());
+        let (mut result, mut lost) = (Ok(()), disk.lost());
         while result.is_ok() {
-            let Some(Queue { changes, waiters, .. }) = self.take().await else { break };
+            let queue = tokio::select! {
+                biased;
+                queue = self.take() => queue,
+                error = &mut lost => {
+                    result = Err(error);
+                    None
+                }
+            };
+            let Some(Queue { changes, waiters, .. }) = queue else { break };
             let database = Arc::clone(&database);
             result = on_disk(disk, move |_| file::change(&database, changes)).await;
             complete(waiters, &result);

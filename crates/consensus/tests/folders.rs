@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
@@ -185,4 +185,44 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
     cluster.voters(&[1, 4].map(address)).await;
     cluster.start(3, false).await;
     assert_eq!(cluster.leader().await.2, "kept");
+}
+
+#[tokio::test]
+async fn a_voter_confirms_nothing_once_its_file_is_deleted_truncated_or_overwritten() {
+    type Harm = fn(&Path, Vec<u8>) -> io::Result<()>;
+    let harms: [Harm; 3] = [
+        |file, _| std::fs::remove_file(file),
+        |file, _| std::fs::write(file, []),
+        |file, older| std::fs::write(file, older),
+    ];
+    for harm in harms {
+        let mut cluster = Cluster::new();
+        cluster.start(1, true).await;
+        let (_, term, _) = cluster.leader().await;
+        let file = cluster.folder(1).join("raft.redb");
+        let older = std::fs::read(&file).unwrap();
+        cluster.commit(1, term, "kept".into()).await;
+        harm(&file, older).unwrap();
+        cluster.node(1).propose(term, "lost".into());
+        let next = cluster.until(|_, event| {
+            matches!(event, Event::Applied { .. } | Event::Deposed).then_some(event)
+        });
+        assert_eq!(next.await, Event::Deposed);
+    }
+}
+
+#[tokio::test]
+async fn an_idle_voter_whose_file_is_deleted_gets_the_log_again() {
+    let mut cluster = Cluster::new();
+    for node in 1..=3 {
+        cluster.start(node, node == 1).await;
+    }
+    let (_, term, _) = cluster.leader().await;
+    let voters = [1, 2, 3].map(address);
+    cluster.node(1).set_voters(term, voters.to_vec());
+    cluster.voters(&voters).await;
+    std::fs::remove_dir_all(cluster.folder(3)).unwrap();
+    cluster.voters(&voters[..2]).await;
+    cluster.voters(&voters).await;
+    assert!(cluster.folder(3).join("raft.redb").exists());
 }

@@ -8,13 +8,16 @@ use std::time::Duration;
 use stratus_protocol::{DiskError, Event, Op};
 use stratus_store::{Error, Record, Store};
 
-use crate::inbox::Inbox;
+use crate::inbox::{Inbox, Mail};
 use crate::pool::{Pool, task};
 
 const READERS_MAX: usize = 4;
 
 /// How often [`Disk::scrub`] should be called.
 pub(crate) const SCRUB_EVERY: Duration = Duration::from_secs(10);
+
+/// How often a node that writes nothing checks that its file is still there.
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Every record is verified within about this many steps: ten minutes.
 const SCRUB_STEPS: u64 = 60;
@@ -118,11 +121,20 @@ impl Writer {
     }
 
     fn run(mut self, queue: &mpsc::Receiver<(Vec<Change>, Duration)>) {
-        while let Ok((mut changes, linger)) = queue.recv() {
+        loop {
+            let (mut changes, linger) = match queue.recv_timeout(CHECK_PERIOD) {
+                Ok(group) => group,
+                Err(mpsc::RecvTimeoutError::Timeout) => Default::default(),
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            };
             std::thread::sleep(linger);
             changes.extend(queue.try_iter().flat_map(|(more, _)| more));
             changes.into_iter().for_each(|change| self.take(change));
+            let is_idle = self.ops.is_empty();
             self.flush();
+            if (is_idle || self.failing) && matches!(self.store.check(), Err(Error::Lost)) {
+                self.inbox.send(Mail::FolderLost);
+            }
         }
     }
 
@@ -175,7 +187,6 @@ mod tests {
     use stratus_store::FileDisk;
 
     use super::*;
-    use crate::inbox::Mail;
 
     /// Dispatches `changes` as one group, and returns the store and which writes succeeded.
     fn apply(budget_bytes: u64, changes: &[(&str, Option<usize>)]) -> (Arc<Store>, Vec<bool>) {

@@ -48,13 +48,22 @@ pub struct Driver {
     started: Instant,
     scrub_at: Instant,
     occupancy: Occupancy,
+    is_folder_lost: bool,
 }
 
 impl Driver {
     pub(crate) fn new(node: Node, parts: Parts) -> Self {
         let started = Instant::now();
         let (scrub_at, occupancy) = (started + SCRUB_EVERY, Occupancy::new());
-        Self { node, parts, clients: HashMap::new(), started, scrub_at, occupancy }
+        Self {
+            node,
+            parts,
+            clients: HashMap::new(),
+            started,
+            scrub_at,
+            occupancy,
+            is_folder_lost: false,
+        }
     }
 
     /// Runs until the node has been drained, or else says why it cannot go on.
@@ -111,7 +120,7 @@ impl Driver {
                 happened = true;
             }
         }
-        if happened { Poll::Ready(()) } else { Poll::Pending }
+        if happened || self.is_folder_lost { Poll::Ready(()) } else { Poll::Pending }
     }
 
     fn poll_news(&mut self, context: &mut Context<'_>) -> Option<Event> {
@@ -136,6 +145,7 @@ impl Driver {
                     return Some(event);
                 }
                 Mail::Event(event) => return Some(event),
+                Mail::FolderLost => self.is_folder_lost = true,
                 Mail::Inspect(look) => {
                     let (id, counters) = (self.node.id(), self.node.counters());
                     look(&View { ledger: &self.node.ledger(), id, counters });
@@ -147,6 +157,9 @@ impl Driver {
 
     /// Returns how the node ended, if it has.
     fn advance(&mut self) -> Option<Result<(), Quit>> {
+        if self.is_folder_lost {
+            return Some(Err(Quit::FolderLost));
+        }
         let now = Instant::now();
         if now >= self.scrub_at {
             self.scrub_at = now + SCRUB_EVERY;

@@ -23,6 +23,8 @@ pub(crate) enum Mail {
     Event(Event),
     Request(Ticket, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
+    /// The store's file has been deleted, replaced or truncated.
+    FolderLost,
 }
 
 /// The channel has no bound of its own, so that a worker never blocks on it. It holds only the

@@ -198,3 +198,11 @@ async fn a_node_does_not_follow_a_second_cluster_with_the_same_certificates() {
         assert!(node.until(|view| view.id.map(|_| view.ledger.members.len())).await >= 4);
     }
 }
+
+#[tokio::test]
+async fn an_idle_node_whose_folder_is_deleted_stops_and_says_why() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = cluster(dir.path(), 3).await.remove(2);
+    std::fs::remove_file(node.config.dir.join("records")).unwrap();
+    assert_eq!(node.thread.join().unwrap(), Some(Err(stratus_node::Quit::FolderLost)));
+}

@@ -148,6 +148,12 @@ pub enum Quit {
     /// Its place has been taken.
     #[error("another process has joined with a copy of this node's folder")]
     Supplanted,
+    /// Its records are gone, so nothing that it flushes would be found after a restart.
+    #[error(
+        "this node's folder was emptied or overwritten while it ran. Start the node again, and it \
+         will be refilled from the others. Keep node folders out of scratch purges"
+    )]
+    FolderLost,
 }
 
 /// Messages on one lane must not wait behind those on a later one.

@@ -29,6 +29,11 @@ pub trait Disk: Send + Sync + 'static {
     /// Makes the writes since the last flush durable. After an error they never will be.
     fn flush(&self) -> io::Result<()>;
 
+    /// Fails if opening the disk again would not find what has been flushed. So does a flush.
+    fn check(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Gives up all but the first `pages`.
     fn truncate(&self, pages: u64) -> io::Result<()>;
 

@@ -17,6 +17,9 @@ pub enum Error {
     /// The disk reported an error. Nothing of the group counts as written.
     #[error("the disk failed: {0}")]
     Failed(io::Error),
+    /// The file is no longer the one that was opened. The store takes no more writes.
+    #[error("the file of records was deleted, replaced or truncated while it was open")]
+    Lost,
     /// Another process has the store open.
     #[error("another process is using this folder: stop it, or give this node its own folder")]
     Locked,
@@ -46,9 +49,10 @@ pub enum Error {
 
 impl From<io::Error> for Error {
     fn from(error: io::Error) -> Error {
-        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StaleNetworkFileHandle, StorageFull};
         match error.kind() {
             StorageFull | QuotaExceeded | FileTooLarge => Error::Full,
+            StaleNetworkFileHandle => Error::Lost,
             _ => Error::Failed(error),
         }
     }

@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::{Disk, Error, PAGE_BYTES};
+use crate::{Disk, Error, GuardedFile, PAGE_BYTES};
 
 /// Left to others on the file system, above all to the consensus log, which has to stay writable
 /// for the cluster to agree to free anything.
@@ -16,7 +16,7 @@ const RESERVE_BYTES: u64 = 64 << 20;
 /// One file, locked against other processes for as long as this value lives.
 #[derive(Debug)]
 pub struct FileDisk {
-    file: File,
+    guarded: GuardedFile,
     /// The same file, read past the page cache, where the file system allows that.
     direct: Option<File>,
 }
@@ -33,7 +33,7 @@ impl FileDisk {
         // leaves pages in the cache that the disk never got. Neither may pass for a record.
         file.sync_all()?;
         cache::evict(&file)?;
-        Ok(FileDisk { file, direct: cache::open_direct(path) })
+        Ok(FileDisk { guarded: GuardedFile::new(file, path)?, direct: cache::open_direct(path) })
     }
 }
 
@@ -61,33 +61,38 @@ fn create_durably(path: &Path) -> io::Result<File> {
 
 impl Disk for FileDisk {
     fn pages(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len() / PAGE_BYTES as u64)
+        Ok(self.guarded.file().metadata()?.len() / PAGE_BYTES as u64)
     }
 
     fn spare_pages(&self) -> io::Result<u64> {
-        let system = rustix::fs::fstatvfs(&self.file)?;
+        let system = rustix::fs::fstatvfs(self.guarded.file())?;
         let free_bytes = system.f_bavail.saturating_mul(system.f_frsize);
         Ok(free_bytes.saturating_sub(RESERVE_BYTES) / PAGE_BYTES as u64)
     }
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, page * PAGE_BYTES as u64)
+        self.guarded.file().read_exact_at(buffer, page * PAGE_BYTES as u64)
     }
 
     fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.direct.as_ref().unwrap_or(&self.file).read_exact_at(buffer, page * PAGE_BYTES as u64)
+        let file = self.direct.as_ref().unwrap_or(self.guarded.file());
+        file.read_exact_at(buffer, page * PAGE_BYTES as u64)
     }
 
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(buffer, page * PAGE_BYTES as u64)
+        self.guarded.write_at(buffer, page * PAGE_BYTES as u64)
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.guarded.flush()
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.guarded.check()
     }
 
     fn truncate(&self, pages: u64) -> io::Result<()> {
-        self.file.set_len(pages * PAGE_BYTES as u64)
+        self.guarded.set_len(pages * PAGE_BYTES as u64)
     }
 
     fn random(&self) -> io::Result<u64> {

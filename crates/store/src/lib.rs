@@ -7,6 +7,7 @@
 //! - [`Store::open`] and [`Store::read`] give only bytes that were written under that name.
 //! - A flipped bit costs at most the record that it hits.
 //! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
+//! - No write succeeds once the file has been deleted, replaced or truncated.
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
 //! records that nobody expects. A name stands for one value, which makes that harmless.
@@ -33,6 +34,7 @@
 mod disk;
 mod error;
 mod file;
+mod guarded;
 mod piece;
 mod record;
 mod recovery;
@@ -46,6 +48,7 @@ mod writer;
 pub use disk::{Disk, PAGE_BYTES};
 pub use error::Error;
 pub use file::FileDisk;
+pub use guarded::GuardedFile;
 pub use record::{Entry, MAX_LABEL_BYTES, MAX_NAME_BYTES, Record};
 #[cfg(feature = "simulated")]
 pub use simulated::{Failure, SimulatedDisk};

@@ -40,6 +40,7 @@ struct State {
     phantom: BTreeMap<u64, Page>,
     capacity_pages: u64,
     failure: Option<Failure>,
+    is_unlinked: bool,
     version: u64,
     rng: Rng,
 }
@@ -57,6 +58,7 @@ impl SimulatedDisk {
             phantom: BTreeMap::new(),
             capacity_pages: u64::MAX,
             failure: None,
+            is_unlinked: false,
             version: 0,
             rng: Rng::with_seed(seed),
         })))
@@ -80,6 +82,11 @@ impl SimulatedDisk {
     /// How it is failing, if it is.
     pub fn failure(&self) -> Option<Failure> {
         self.state().failure
+    }
+
+    /// Does what deleting an open file does: reads and writes go on, and only a check can tell.
+    pub fn unlink(&self) {
+        self.state().is_unlinked = true;
     }
 
     /// Stops it from growing beyond `bytes`.
@@ -218,7 +225,13 @@ impl Disk for SimulatedDisk {
             return Err(io::Error::other("a simulated flush failed"));
         }
         state.save();
-        Ok(())
+        drop(state);
+        self.check()
+    }
+
+    fn check(&self) -> io::Result<()> {
+        let is_unlinked = self.state().is_unlinked;
+        if is_unlinked { Err(io::ErrorKind::StaleNetworkFileHandle.into()) } else { Ok(()) }
     }
 
     fn truncate(&self, pages: u64) -> io::Result<()> {

@@ -122,8 +122,9 @@ impl Store {
         let layout = Layout::new(records, first, &mut lock(&self.index).space, limit_pages);
         let layout = layout.inspect_err(|_| lock(&self.index).space.shrink_towards(end))?;
 
-        let written =
-            layout.write(records, &*self.disk, self.superblock.secret, &mut writer.buffer);
+        let written = layout
+            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
+            .and_then(|()| self.superblock.check(&*self.disk));
         if written.is_err() {
             layout.abandon(&mut lock(&self.index).space);
             // After a failure the file system's own record of the new pages is in doubt as well.
@@ -137,6 +138,13 @@ impl Store {
             index.places.insert(record.name.clone(), place);
         }
         Ok(())
+    }
+
+    /// Gives [`Error::Lost`] if the file has been deleted, replaced or truncated. Every write checks
+    /// this; call it now and then, so that an idle node notices too.
+    pub fn check(&self) -> Result<(), Error> {
+        self.disk.check()?;
+        self.superblock.check(&*self.disk)
     }
 
     /// The payload of the record called `name`, verified.
@@ -202,7 +210,8 @@ impl Store {
     }
 
     fn tidy(&self) {
-        let is_damaged = Superblock::is_damaged(&*self.disk);
+        // A repair would disguise a file that has been overwritten.
+        let is_damaged = Superblock::is_damaged(&*self.disk) && self.check().is_ok();
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::default();
         if is_damaged {

@@ -17,6 +17,8 @@ const FORMAT: u32 = 4;
 /// are now, so that any release can tell a newer disk from a damaged one.
 const CHECKED_BYTES: usize = COPY_BYTES - 8;
 const COPY_BYTES: usize = 512;
+/// After the magic, the format and the cluster.
+const DISK_ID_OFFSET: usize = 20;
 
 /// The identity of a disk.
 #[derive(Clone, Copy)]
@@ -65,6 +67,18 @@ impl Superblock {
     pub fn is_damaged(disk: &dyn Disk) -> bool {
         let is_whole = |copies: Vec<_>| copies.len() == PAGE_BYTES / COPY_BYTES;
         !(0..PAGES).all(|page| Superblock::read(disk, page).is_ok_and(is_whole))
+    }
+
+    /// Fails if the file has been overwritten in place, so that no copy has this disk's id. Flipped
+    /// bits and failed reads are other faults, which scrubbing repairs.
+    pub fn check(&self, disk: &dyn Disk) -> Result<(), Error> {
+        let mut buffer = Buffer::default();
+        let bytes = buffer.pages(PAGES);
+        let is_own = |copy: &[u8]| copy[DISK_ID_OFFSET..].starts_with(&self.disk_id.to_le_bytes());
+        match disk.read(0, bytes) {
+            Ok(()) if !bytes.chunks(COPY_BYTES).any(is_own) => Err(Error::Lost),
+            _ => Ok(()),
+        }
     }
 
     /// Rewrites the copies, one page at a time. If that fails the sound ones still serve, and the

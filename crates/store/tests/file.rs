@@ -90,3 +90,33 @@ fn scrubbing_finds_damage_in_the_file() {
     std::os::unix::fs::FileExt::write_all_at(&file, b"rot", 50_000).unwrap();
     assert_eq!(store.scrub(u64::MAX).lost, [record(1, 0).name]);
 }
+
+#[test]
+fn no_write_succeeds_once_the_file_is_deleted_replaced_or_truncated() {
+    fn truncate(path: &Path, bytes: u64) {
+        std::fs::File::options().write(true).open(path).unwrap().set_len(bytes).unwrap();
+    }
+    let harms: [fn(&Path, &Path); 6] = [
+        |path, _| std::fs::remove_file(path).unwrap(),
+        |path, _| std::fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+        |path, _| truncate(path, 0),
+        |path, _| truncate(path, 16_384),
+        |path, other| drop(std::fs::copy(other, path).unwrap()),
+        |path, other| {
+            std::fs::copy(path, other).unwrap();
+            std::fs::rename(other, path).unwrap();
+        },
+    ];
+    for (number, harm) in harms.into_iter().enumerate() {
+        let folder = tempfile::tempdir().unwrap();
+        let [path, other] = ["node/records", "other"].map(|name| folder.path().join(name));
+        open(&other).unwrap().0.write(&[record(1, 200_000)]).unwrap();
+        let store = open(&path).unwrap().0;
+        store.write(&[record(1, 100_000)]).unwrap();
+        store.check().unwrap();
+        harm(&path, &other);
+        assert!(matches!(store.write(&[record(2, 100)]), Err(Error::Lost)), "harm {number}");
+        store.scrub(u64::MAX);
+        assert!(matches!(store.check(), Err(Error::Lost)), "harm {number}");
+    }
+}
