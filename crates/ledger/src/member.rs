@@ -126,6 +126,11 @@ impl Member {
         self.is_alive() && !self.draining
     }
 
+    /// Whether it counts towards the cluster's size. A node that is down counts until it is removed.
+    pub fn is_enrolled(&self) -> bool {
+        self.presence != Presence::Gone && !self.draining
+    }
+
     /// Whether a question is likely to be answered.
     pub fn responds(&self) -> bool {
         self.presence < Presence::Late(Cause::Silent)
@@ -168,7 +173,7 @@ impl Ledger {
     /// On how many machines data that cannot be recomputed is kept: three, unless only two can
     /// take it and the cluster has no more than three.
     pub fn copies_wanted(&self) -> usize {
-        if self.has_machines(4, Member::stays) || self.has_machines(3, Member::works) {
+        if self.has_machines(4, Member::is_enrolled) || self.has_machines(3, Member::works) {
             3
         } else {
             2

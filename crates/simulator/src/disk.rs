@@ -7,6 +7,7 @@ use stratus_protocol::{DiskError, Event, Op};
 use stratus_store::{Error, Failure, Record};
 
 use crate::World;
+use crate::check::Promise;
 use crate::host::Process;
 use crate::ids::ProcessId;
 use crate::world::Happening;
@@ -95,9 +96,13 @@ impl World {
     }
 
     fn finish_write(&mut self, id: ProcessId) {
-        let Some(Process { disk_queue: queue, store, .. }) = self.process(id) else { return };
+        let Some(Process { disk_queue: queue, store, is_unlinked, .. }) = self.process(id) else {
+            return;
+        };
         let (ops, records) = (std::mem::take(&mut queue.ops), std::mem::take(&mut queue.records));
         let result = store.write(&records).map_err(|error| DiskError(error.to_string()));
+        let how = format_args!("{id} confirmed a write to a deleted file");
+        Promise::Durable.require(result.is_err() || !*is_unlinked, how);
         match result {
             Ok(()) => self.oracle.disks.written(id, &records),
             Err(_) => _ = self.marks.insert("a write failed"),
@@ -106,6 +111,16 @@ impl World {
             self.tell(id, Event::Written { op, result: result.clone() });
         }
         self.run_writes(id);
+    }
+
+    /// The driver's periodic check. A node whose files are gone stops, and is started again.
+    pub(crate) fn check_folder(&mut self, id: ProcessId) {
+        if self.process(id).is_some_and(|process| process.store.check().is_err()) {
+            self.marks.insert("a node found its folder emptied");
+            self.kill(id.host);
+            let delay = self.between(20..20_480);
+            self.after(delay, move |world| world.start(id.host));
+        }
     }
 
     /// Gets some way through the group that `process` was writing when it ended.

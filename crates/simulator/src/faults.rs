@@ -41,6 +41,19 @@ impl World {
         self.consensus.unseat(host);
     }
 
+    /// Deletes the files of the process on `host`, which goes on with those that it has open.
+    pub fn empty_folder(&mut self, host: HostId) {
+        let Some(process) = &mut self[host].process else { return };
+        process.is_unlinked = true;
+        let id = process.id;
+        self.leave_ghost(host);
+        let empty = SimulatedDisk::new(self.rng.u64(..));
+        std::mem::replace(&mut self[host].disk, empty).unlink();
+        self.consensus.unseat(host);
+        let delay = self.between(10..1280);
+        self.after(delay, move |world| world.check_folder(id));
+    }
+
     /// The host and its disk are gone for good.
     pub fn destroy(&mut self, host: HostId) {
         self.cut_power(host);

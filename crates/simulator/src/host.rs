@@ -58,6 +58,8 @@ pub(crate) struct Process {
     pub disk_queue: DiskQueue,
     pub paused: bool,
     pub ready: bool,
+    /// Whether its files have been deleted under it.
+    pub is_unlinked: bool,
     /// What consensus last told it of who leads.
     pub leader_hint: Option<SocketAddr>,
     /// The newest entry of the log when it started.
@@ -164,6 +166,7 @@ impl World {
             disk_queue: DiskQueue::default(),
             paused: false,
             ready: false,
+            is_unlinked: false,
             leader_hint: None,
             index_at_start: self.ledger().index,
             seeds: self.hosts.len(),

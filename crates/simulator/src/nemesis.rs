@@ -46,6 +46,8 @@ enum Fault {
     Drain,
     Remove,
     Flood,
+    EmptiedFolder,
+    Exodus,
 }
 
 pub(crate) struct Nemesis {
@@ -125,7 +127,9 @@ impl Nemesis {
             Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
             Reset => world.reset_connections(host),
-            EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads => {
+            Exodus => exodus(world, host),
+            EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads
+            | EmptiedFolder => {
                 self.damage(world, fault, host);
                 // Two machines at the same instant are the worst that is promised.
                 if let Some(second) = world.pick(world.hosts()).filter(|_| world.rng.bool()) {
@@ -198,6 +202,9 @@ impl Nemesis {
         world.marks.extend((self.damaged.len() == 2).then_some(mark));
         let disk = match fault {
             Fault::Destroy => return victims.into_iter().for_each(|victim| world.destroy(victim)),
+            Fault::EmptiedFolder if world[host].process.is_some() => {
+                return world.empty_folder(host);
+            }
             Fault::MovedDisk if world.hosts.len() < MOST_HOSTS => {
                 let machine = world.rng.usize(..=world.hosts.len());
                 return world.move_disk(host, machine);
@@ -263,6 +270,20 @@ impl Nemesis {
                 later(world, move |world| world.set_starved(host, false))
             }
         };
+    }
+}
+
+/// Machines lose power one after another, each after the last has been given up for dead, and stay
+/// away until the faults end or another fault starts them.
+fn exodus(world: &mut World, first: HostId) {
+    let mut next = Some(first);
+    for _ in 0..world.rng.u32(1..4) {
+        let Some(host) = next else { return };
+        on_machine_of(world, host).into_iter().for_each(|victim| world.cut_power(victim));
+        let absence = world.between(12_000..20_000);
+        world.pass(absence);
+        let running = world.hosts().into_iter().filter(|&it| world[it].process.is_some());
+        next = world.pick(running.collect::<Vec<_>>());
     }
 }
 

@@ -92,6 +92,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a deposed leader proposed",
         "a model failed",
         "a node drained and left",
+        "a node found its folder emptied",
         "a node was cut off",
         "a node was given up for dead",
         "a node was started on an unreadable disk",

@@ -9,7 +9,7 @@ use stratus_planner::NodeId;
 
 use crate::context::Cx;
 use crate::fetch::call;
-use crate::ledger::{Cause, Presence, Witness};
+use crate::ledger::{Cause, Member, Presence, Witness};
 use crate::message::{Answer, Want};
 use crate::runtime::unless;
 use crate::shelf::Label;
@@ -89,6 +89,11 @@ pub(crate) async fn upload(
              simulation or add a machine",
             ledger.member(node).machine
         ),
+        None if !ledger.has_machines(ledger.copies_wanted(), Member::responds) => {
+            "it needs three, and only two answer: start the nodes that are down, or `stratus \
+             remove` those that will not come back"
+                .into()
+        }
         None => "send it again".into(),
     };
     let message = format!("this could not be flushed on enough machines just now; {advice}");

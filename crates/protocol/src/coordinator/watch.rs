@@ -311,7 +311,7 @@ impl Watched {
 /// A slow or half-reachable node is better than none, when two copies cannot be made without it.
 /// A slow one is also needed for a third: without that no anchor expires, and the disks fill.
 fn keep_enough_machines(ledger: &Ledger, verdicts: &mut [(&Member, Presence)]) {
-    let copies = if ledger.has_machines(4, Member::stays) { 3 } else { 2 };
+    let copies = if ledger.has_machines(4, Member::is_enrolled) { 3 } else { 2 };
     for (cause, wanted) in [(Cause::Slow, copies), (Cause::Cut, 2)] {
         let up = verdicts
             .iter()

@@ -9,9 +9,10 @@ use stratus_protocol::{Iteration, Log, SimId};
 use super::{Batches, Promise, Seen, reference};
 use crate::{World, model};
 
-/// For data that cannot be recomputed: three where more than three are staying, and otherwise two.
+/// For data that cannot be recomputed: three where more than three machines have been neither
+/// drained nor removed, and otherwise two.
 fn machines_owed(members: &[Member]) -> usize {
-    let staying = members.iter().filter(|it| it.is_alive() && !it.draining);
+    let staying = members.iter().filter(|it| it.presence != Presence::Gone && !it.draining);
     let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
     if machines.len() > 3 { 3 } else { 2 }
 }

@@ -276,3 +276,53 @@ fn disks_that_fill_with_open_iterations_give_them_up_and_the_run_goes_on() {
         scene.world.run(scene.sim, 12).unwrap();
     });
 }
+
+#[test]
+fn two_machines_of_five_take_no_batch_until_the_others_are_removed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (sim, leader) = (scene.sim, scene.world.leader());
+        let mut victims = scene.world.hosts();
+        victims.retain(|&host| Some(host) != leader);
+        let mut nodes = Vec::new();
+        for &host in &victims[..3] {
+            nodes.push(scene.member(host).id);
+            scene.world.cut_power(host);
+            scene.world.pass(16 * SECOND);
+        }
+        assert_eq!(scene.world.ledger().copies_wanted(), 3);
+        let request = Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into() };
+        let reply = scene.world.call_once(victims[3], request, 30 * SECOND);
+        assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
+
+        scene.world.start(victims[2]);
+        scene.observe("a");
+        for &node in &nodes[..2] {
+            scene.world.call(Request::Remove { node }).unwrap();
+        }
+        scene.world.pass(16 * SECOND);
+        scene.world.cut_power(victims[2]);
+        scene.observe("b");
+    });
+}
+
+#[test]
+fn folders_that_are_emptied_under_running_nodes_one_at_a_time_lose_nothing() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        for host in scene.world.hosts() {
+            scene.observe(&format!("before {host}"));
+            let (before, until) = (scene.member(host).disk, scene.head().done + 10);
+            scene.start_running(until);
+            scene.world.empty_folder(host);
+            scene.world.run(scene.sim, until).unwrap();
+            scene.world.until("it is back with a new disk", |world| {
+                let mut members = world.ledger().members.iter();
+                members.any(|it| it.address == host.address() && it.is_alive() && it.disk != before)
+            });
+            scene.world.pass(5 * SECOND);
+            scene.world.await_repair();
+        }
+        scene.world.recover();
+    });
+}
