@@ -101,7 +101,7 @@ fn no_write_succeeds_once_the_file_is_deleted_replaced_or_truncated() {
         |path, _| std::fs::remove_dir_all(path.parent().unwrap()).unwrap(),
         |path, _| truncate(path, 0),
         |path, _| truncate(path, 16_384),
-        |path, other| drop(std::fs::copy(other, path).unwrap()),
+        |path, other| _ = std::fs::copy(other, path).unwrap(),
         |path, other| {
             std::fs::copy(path, other).unwrap();
             std::fs::rename(other, path).unwrap();
