@@ -93,10 +93,14 @@ impl World {
         }
         self.until("every node is ready or has left", |world| {
             world.hosts().into_iter().for_each(|host| world.reintroduce(host));
-            world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
+            world.hosts().into_iter().all(|host| world.is_ready(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
+        // A drain, too, waits for a third copy while destroyed machines count.
         self.remove_destroyed_machines();
+        self.until("every drain has ended", |world| {
+            world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
+        });
         self.exercise_all();
         self.await_repair();
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
