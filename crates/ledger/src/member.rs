@@ -116,11 +116,6 @@ impl Member {
         self.presence < Presence::Down
     }
 
-    /// Whether it counts towards the cluster's size. A node that is down counts until it is removed.
-    pub fn is_enrolled(&self) -> bool {
-        self.presence != Presence::Gone && !self.draining
-    }
-
     /// Whether its copies can be counted on to last.
     pub fn stays(&self) -> bool {
         self.is_alive() && !self.draining
