@@ -23,6 +23,8 @@ pub enum Command {
     Claim(Witness, Holdings),
     /// The witness's parcels below this serial number will never be recorded, if they are not.
     CloseUploads(Witness, u64),
+    /// The node's file system has this much room for it, counting what it has taken.
+    Resize(Witness, u64),
     Drain(NodeId),
     Leave(Witness),
     Remove(NodeId),
@@ -89,6 +91,7 @@ impl Ledger {
             Command::Join(join) => self.join(*join),
             Command::Claim(witness, _)
             | Command::CloseUploads(witness, _)
+            | Command::Resize(witness, _)
             | Command::Leave(witness)
                 if !self.stands(witness) => {}
             Command::Claim((node, _), holdings) => self.claim(node, holdings),
@@ -96,6 +99,7 @@ impl Ledger {
                 let member = self.member_mut(node)?;
                 member.uploads_from = member.uploads_from.max(serial);
             }
+            Command::Resize((node, _), bytes) => self.member_mut(node)?.disk_bytes = bytes,
             Command::Drain(node) => {
                 self.member_mut(node)?.draining = true;
                 self.members_changed_at = self.index;
@@ -154,6 +158,7 @@ impl Ledger {
         simulation.check_running()?;
         if until > simulation.until {
             self.check_durability()?;
+            self.check_space_to_run(simulation)?;
             self.simulation_mut(sim)?.until = until;
         }
         Ok(())

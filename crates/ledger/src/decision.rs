@@ -121,6 +121,7 @@ impl Ledger {
         let sim = self.simulations.get_mut(&sim).expect("a run has a simulation");
         if sim.committed < Some(iteration) {
             sim.committed = Some(iteration);
+            sim.blocks = placement.plan.assignments.len() as u64;
             let sequences = sim.sequences_at(iteration);
             sim.history.insert(iteration, CommitRecord { summary, sequences });
             sim.anchors.extend(iteration.is_multiple_of(ANCHOR_INTERVAL).then_some(iteration));

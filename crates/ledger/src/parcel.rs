@@ -30,6 +30,8 @@ pub struct Parcel {
     pub holders: Holders,
     /// Its number of observations.
     pub rows: u64,
+    /// The disk that one copy takes.
+    pub(crate) bytes: u64,
 }
 
 /// The batches of a parcel that one simulation takes.
@@ -116,7 +118,10 @@ impl Ledger {
         }
         let holders = self.upload_holders(parcel, &witnesses)?;
         let rows = batches.iter().map(|batch| u64::from(batch.rows)).sum();
-        self.parcels.insert(parcel, Parcel { holders, rows });
+        self.check_space_for_rows(simulation, rows)?;
+        let bytes = simulation.definition.parcel_bytes(rows);
+        self.parcel_bytes += bytes;
+        self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let simulation = self.simulation_mut(sim)?;
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
         let cohort = simulation.cohorts.entry(simulation.started + 1).or_default();

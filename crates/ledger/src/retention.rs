@@ -16,9 +16,7 @@ pub const ANCHOR_INTERVAL: Iteration = 50;
 /// The retention of a simulation whose commits never expire.
 pub const FOR_EVER: u64 = u64::MAX;
 
-/// The least that a simulation needs, in copies of its state: on disk, three of an anchor and two
-/// each of the newest commit and the next; in memory, the old state and the new, with slack.
-const LEAST_DISK_STATES: u64 = 7;
+/// The least memory that a simulation needs, in copies of its state: the old and the new, with slack.
 const LEAST_MEMORY_STATES: u64 = 3;
 
 /// A disk works again as soon as anything is freed. So it counts as full for this many entries, or
@@ -121,10 +119,10 @@ impl Ledger {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))
         };
-        let (own, others) = (definition.state_bytes(), self.simulations.total_state_bytes());
+        let own = definition.state_bytes();
         let needs = [
             ("memory", own.saturating_mul(LEAST_MEMORY_STATES), total(|m| m.memory_bytes)),
-            ("disk", (own + others).saturating_mul(LEAST_DISK_STATES), total(|m| m.disk_bytes)),
+            ("disk", self.reserved_bytes_with(definition), self.usable_bytes()),
         ];
         let Some((what, needed, there)) = needs.into_iter().find(|(_, needed, has)| needed > has)
         else {
@@ -166,7 +164,11 @@ impl Ledger {
         tag: String,
         iteration: Iteration,
     ) -> Result<(), Error> {
-        self.check_retained(self.simulation(id)?, iteration)?;
+        let sim = self.simulation(id)?;
+        self.check_retained(sim, iteration)?;
+        if sim.tags.values().all(|&tagged| tagged != iteration) {
+            self.check_space(sim.commit_bytes())?;
+        }
         match *self.simulation_mut(id)?.tags.entry(tag.clone()).or_insert(iteration) {
             tagged if tagged == iteration => Ok(()),
             tagged => Err(Error::Conflict(format!(
@@ -234,6 +236,7 @@ impl Ledger {
         {
             released.remove(&portion.parcel);
         }
-        released.iter().for_each(|id| drop(self.parcels.remove(id)));
+        let dropped = released.iter().filter_map(|id| self.parcels.remove(id));
+        self.parcel_bytes -= dropped.map(|parcel| parcel.bytes).sum::<u64>();
     }
 }

@@ -99,6 +99,8 @@ pub struct Simulation {
     pub halt: Option<Halt>,
     /// The crashes that its work has caused lately, each with the newest commit at the time.
     pub(crate) crashes: Vec<(Iteration, Crash)>,
+    /// How many blocks its newest commit has.
+    pub(crate) blocks: u64,
     /// Its commits that can be read, and the expired ones that are not yet in `archive`.
     pub history: BTreeMap<Iteration, CommitRecord>,
     /// Its batches that are not yet in `archive`, by id.
@@ -184,6 +186,7 @@ impl Simulation {
             started: base.iteration,
             until: base.iteration,
             halt: None,
+            blocks: 0,
             crashes: Vec::new(),
             history: BTreeMap::new(),
             recent_batches: BTreeMap::new(),
@@ -297,6 +300,11 @@ impl Ledger {
     }
 
     pub(super) fn declare(&mut self, sim: SimId, piece: usize, digest: Digest) -> Outcome {
+        // Its space is reserved from its first piece, and others may have taken that since `create`.
+        let loading = self.simulation(sim)?;
+        if loading.committed.is_none() && loading.declared.is_empty() {
+            self.check_room(&loading.definition)?;
+        }
         let sim = self.simulation_mut(sim)?;
         if sim.committed.is_none() && *sim.declared.entry(piece).or_insert(digest) != digest {
             return Err(Error::Conflict(format!(
@@ -330,6 +338,7 @@ impl Ledger {
         let sim = &self.simulations[&id];
         if self.is_all_declared(sim) && self.has_copies(sim.base, self.copies_wanted()) {
             let sim = self.simulations.get_mut(&id).expect("it was just read");
+            sim.blocks = sim.declared.len() as u64;
             let digest = std::mem::take(&mut sim.declared).into_values().sum();
             let summary = Summary { digest, statistics: Vec::new() };
             sim.history.insert(0, CommitRecord { summary, sequences: 0..0 });
@@ -358,7 +367,7 @@ impl Ledger {
         }
         let id = SimId(self.last_sim.0 + 1);
         let mut child = Simulation::new(id, fork.name, fork.definition, base);
-        child.committed = Some(from);
+        (child.committed, child.blocks) = (Some(from), parent.blocks);
         let mut first_commit = parent.history[&from].clone();
         first_commit.summary.statistics.clear();
         child.history.insert(from, first_commit);

@@ -8,6 +8,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+use crate::space::{Footprint, Footprints};
 use crate::{Index, Ledger, SimId, Simulation};
 
 /// The simulations, by id. It reads as a map; every way to change it records the change.
@@ -22,7 +23,7 @@ pub struct Simulations {
     by_change: BTreeSet<(Index, SimId)>,
     active: BTreeSet<SimId>,
     deletions: u64,
-    total_state_bytes: u64,
+    footprints: Footprints,
     largest_state_bytes: u64,
 }
 
@@ -43,9 +44,14 @@ impl Simulations {
         self.deletions
     }
 
-    /// The size of one state of each simulation, summed.
+    /// The size of one state of each simulation that has any data, summed.
     pub fn total_state_bytes(&self) -> u64 {
-        self.total_state_bytes
+        self.footprint().state_bytes
+    }
+
+    /// What they take together, including the changes of the entry that is being applied.
+    pub(crate) fn footprint(&self) -> Footprint {
+        self.footprints.total(self.touched.iter().map(|id| (*id, self.by_id.get(id))))
     }
 
     /// The size of the largest simulation's state.
@@ -64,7 +70,6 @@ impl Simulations {
 
     pub(crate) fn insert(&mut self, id: SimId, sim: Simulation) {
         let bytes = sim.definition.state_bytes();
-        self.total_state_bytes = self.total_state_bytes.saturating_add(bytes);
         self.largest_state_bytes = self.largest_state_bytes.max(bytes);
         self.by_name.insert(sim.name.clone(), id);
         self.by_id.insert(id, sim);
@@ -77,7 +82,6 @@ impl Simulations {
         self.touched.insert(*id);
         self.deletions += 1;
         let sizes = self.by_id.values().map(|sim| sim.definition.state_bytes());
-        self.total_state_bytes = sizes.clone().fold(0, u64::saturating_add);
         self.largest_state_bytes = sizes.max().unwrap_or(0);
         Some(sim)
     }
@@ -95,6 +99,7 @@ impl Simulations {
     /// Records that the entry `index` has been applied to a simulation, which it may have deleted.
     pub(crate) fn mark_settled(&mut self, id: SimId, index: Index, is_active: bool) {
         self.touched.remove(&id);
+        self.footprints.update(id, self.by_id.get(&id));
         if let Some(earlier) = self.changed_at.remove(&id) {
             self.by_change.remove(&(earlier, id));
         }

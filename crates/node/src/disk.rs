@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use stratus_protocol::{DiskError, Event, Op};
-use stratus_store::{Error, Record, Store};
+use stratus_store::{Error, Record, Store, Usage};
 
 use crate::inbox::{Inbox, Mail};
 use crate::pool::{Pool, task};
@@ -37,6 +37,8 @@ enum Reading {
 
 pub(crate) struct Disk {
     store: Arc<Store>,
+    /// What the cluster may count on, if the file system has that much.
+    budget_bytes: u64,
     /// Bounded by the protocol, which counts every payload against its memory until it is flushed.
     writer: mpsc::Sender<(Vec<Change>, Duration)>,
     held: Vec<Change>,
@@ -45,13 +47,13 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(store: Store, inbox: Inbox) -> io::Result<Self> {
+    pub fn new(store: Store, budget_bytes: u64, inbox: Inbox) -> io::Result<Self> {
         let store = Arc::new(store);
         let (sender, changes) = mpsc::channel();
         let writer = Writer::new(store.clone(), inbox.clone());
         std::thread::Builder::new().name("write".into()).spawn(move || writer.run(&changes))?;
         let readers = Pool::new("read", READERS_MAX, 0);
-        Ok(Self { store, writer: sender, held: Vec::new(), readers, inbox })
+        Ok(Self { store, budget_bytes, writer: sender, held: Vec::new(), readers, inbox })
     }
 
     /// Holds a write until [`Self::dispatch`].
@@ -88,11 +90,15 @@ impl Disk {
         })]);
     }
 
-    /// Verifies the next few records, so that rot is found while other copies still exist.
+    /// Verifies the next few records, so that rot is found while other copies still exist. Also
+    /// measures the room on the file system, which others may be filling.
     pub fn scrub(&self) {
-        let (store, inbox) = (self.store.clone(), self.inbox.clone());
+        let (store, inbox, budget_bytes) =
+            (self.store.clone(), self.inbox.clone(), self.budget_bytes);
         self.readers.run([task(Reading::Scrub, move || {
-            let bytes = (store.usage().used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
+            let Usage { used_bytes, available_bytes } = store.usage();
+            inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
+            let bytes = (used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
             for name in store.scrub(bytes).lost {
                 tracing::warn!("a record has rotted, and will be repaired from another copy");
                 inbox.report(Event::Rotted(name));
@@ -193,7 +199,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = FileDisk::open(&folder.path().join("records")).unwrap();
         let (inbox, mut mail) = Inbox::new();
-        let mut disk = Disk::new(Store::open(file, 1, budget_bytes).unwrap().0, inbox).unwrap();
+        let mut disk =
+            Disk::new(Store::open(file, 1, budget_bytes).unwrap().0, budget_bytes, inbox).unwrap();
         for (op, &(name, bytes)) in (0..).zip(changes) {
             let Some(bytes) = bytes else {
                 disk.release(name.into());

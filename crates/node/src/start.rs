@@ -154,7 +154,7 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     let parts = Parts {
         peers: Peers::new(link, binding, arrivals),
         compute: Compute::new(protocol.threads, protocol.memory_bytes, inbox.clone()),
-        disk: Disk::new(store, inbox)?,
+        disk: Disk::new(store, disk_bytes, inbox)?,
         consensus,
         news,
         mail,

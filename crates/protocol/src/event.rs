@@ -94,6 +94,9 @@ pub enum Event {
     LeaderIs(Option<SocketAddr>),
     /// How long the thread that drives this node has run, or waited for a core, since it began.
     Occupied(Duration),
+    /// How much disk this node can use now, counting what it has taken. Other users of the file
+    /// system can make this less than [`Config::disk_bytes`].
+    DiskCapacity(u64),
     /// The operator wants this node to hand over its work and stop.
     Drain,
 }

@@ -121,6 +121,7 @@ impl Node {
             Event::Deposed => Coordinator::leave_office(&cx),
             Event::LeaderIs(leader) => cx.leadership.elected(leader),
             Event::Occupied(total) => cx.meter.occupied.set(total),
+            Event::DiskCapacity(bytes) => self.cx.rt.detach(member::report_capacity(cx, bytes)),
             Event::Drain => self.cx.rt.detach(member::start_draining(cx)),
         }
     }

@@ -160,6 +160,7 @@ impl World {
                 world.tell(id, Event::Rotted(name));
             }
             world.oracle.disks.scrubbed(id.host);
+            world.tell(id, Event::DiskCapacity(world.pace.disk_bytes));
             world.scrub_later(id);
         });
     }

@@ -98,6 +98,7 @@ impl World {
         self.until("the last requests have ended", |world| world.clients.are_idle());
         // A drain, too, waits for a third copy while destroyed machines count.
         self.remove_destroyed_machines();
+        self.enlarge_disks();
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
@@ -138,6 +139,16 @@ impl World {
             });
             drop(self.call(Request::Remove { node }));
         }
+    }
+
+    /// A cluster whose disks are too small rightly refuses new work until its operator acts.
+    fn enlarge_disks(&mut self) {
+        const AMPLE_BYTES: u64 = 1 << 34;
+        let ledger = self.ledger();
+        if ledger.simulations.values().any(|sim| ledger.check_space_for_rows(sim, 1).is_err()) {
+            self.marks.insert("new work was refused for lack of space");
+        }
+        self.pace.disk_bytes = AMPLE_BYTES;
     }
 
     /// Waits until what cannot be recomputed has all its copies again.

@@ -84,7 +84,7 @@ impl World {
         }
     }
 
-    /// Sets what nodes are told of their memory and disk, from their next start.
+    /// Sets what nodes are told of their memory, from their next start, and of their disk.
     pub fn set_budgets(&mut self, memory_bytes: u64, disk_bytes: u64) {
         self.pace = Pace { memory_bytes, disk_bytes, ..self.pace };
     }

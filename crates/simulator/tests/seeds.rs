@@ -106,6 +106,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "batch ids were sealed",
         "commits were sealed",
         "more was damaged than is survived",
+        "new work was refused for lack of space",
         "observations were divided",
         "scrubbing found rot",
         "the newest commit was recomputed",

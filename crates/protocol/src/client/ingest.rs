@@ -102,7 +102,11 @@ pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Out
     let is_open = |ledger: &Ledger| {
         let sim = ledger.simulation(sim)?;
         match sim.recent_batches.get(&id) {
-            None => sim.check_running().and(ledger.check_durability()).map(|()| None),
+            None => {
+                sim.check_running().and(ledger.check_durability())?;
+                let count = rows.len() / format.field_bytes();
+                ledger.check_space_for_rows(sim, count as u64).map(|()| None)
+            }
             known => Ok(known.copied()),
         }
     };

@@ -145,7 +145,7 @@ async fn while_progressing(
         let before = progress();
         match cx.rt.within(PATIENCE, cx.until(|ledger| found(ledger).transpose())).await {
             Some(result) => return result,
-            None if progress() == before => return Err(unreachable()),
+            None if progress() == before => return Err(stalled(&cx.ledger())),
             None => {}
         }
     }
@@ -153,6 +153,17 @@ async fn while_progressing(
 
 fn not_stored() -> Error {
     Error::Conflict("this commit has to be recomputed; ask again without `if_stored`".into())
+}
+
+/// Why a commit is not being recomputed or copied.
+fn stalled(ledger: &Ledger) -> Error {
+    match ledger.full_disks() {
+        0 => unreachable(),
+        full => Error::Unavailable(format!(
+            "this commit has to be recomputed or copied, and {full} of the disks are full or \
+             failing; free some space, delete a simulation or add a machine"
+        )),
+    }
 }
 
 fn unreachable() -> Error {

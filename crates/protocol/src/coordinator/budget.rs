@@ -48,7 +48,7 @@ impl Budget {
             let alive = ledger.members.iter().filter(|member| member.is_alive());
             alive.fold(0u64, |sum, member| sum.saturating_add(of(member)))
         };
-        let states = ledger.simulations.total_state_bytes();
+        let states = ledger.simulations.total_state_bytes().max(1);
         let own = sim.definition.state_bytes();
         // Both are counted in whole states; the disk is shared by size with the other simulations.
         let (memory, disk) = (total(|m| m.memory_bytes) / own, total(|m| m.disk_bytes) / states);
@@ -56,7 +56,9 @@ impl Budget {
         let anchors = sim.lasting().count().max(2) as u64 + 1;
         // A replay needs as much as the head does.
         let runs = ledger.runs_of(sim.id).count().max(1) as u64;
-        let spare_pairs = disk.saturating_sub(3 * anchors) / 2 / runs;
+        // Batches, or another simulation's anchors, may have taken more than that.
+        let unused = total(|m| m.disk_bytes).saturating_sub(ledger.lasting_bytes()) / states;
+        let spare_pairs = disk.saturating_sub(3 * anchors).min(unused) / 2 / runs;
         let widest = USUAL_WINDOW + ledger.members.alive() as u64 / MEMBERS_PER_ITERATION;
         let widest = widest.min(WIDEST_WINDOW);
         let useful = (total(|_| WINDOW_BYTES_PER_NODE) / own).clamp(2, widest);

@@ -120,7 +120,7 @@ fn holdup(
 fn impasse(ledger: &Ledger, run: &Run) -> Option<String> {
     let sim = &ledger.simulations[&run.sim];
     let is_held = |name| ledger.holders(name).iter().any(|&node| ledger.member(node).responds());
-    if let Err(error) = ledger.check_durability() {
+    if let Err(error) = ledger.check_durability().and(ledger.check_space_to_run(sim)) {
         return Some(error.to_string());
     }
     if !ledger.is_readable(sim.state(run.done)) {

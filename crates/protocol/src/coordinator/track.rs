@@ -125,6 +125,7 @@ impl Track {
         let (window, chain_blocks) =
             (budget.window.min(view.allowance.window), budget.chain_blocks);
         let last = ledger.goal(run).min(done + window).min(self.planning.holds_until(view));
+        let last = ledger.last_with_space(run, last);
         let room = last.saturating_sub(run.opened());
         // What a window has beyond the usual is opened at once, so that questions share packets.
         if last == done + window && room < window.saturating_sub(USUAL_WINDOW) {

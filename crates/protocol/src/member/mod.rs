@@ -112,6 +112,18 @@ async fn await_disk(cx: &Cx) {
     }
 }
 
+/// Tells the ledger if the disk's capacity has changed by more than a few percent. An attempt that
+/// fails is not repeated, since the next measurement takes its place.
+pub(crate) async fn report_capacity(cx: Cx, bytes: u64) {
+    const TOLERANCE_DIVISOR: u64 = 32;
+    const TIMEOUT: Duration = Duration::from_secs(5);
+    let Some(me) = cx.me.get() else { return };
+    let known = cx.ledger().member(me.0).disk_bytes;
+    if known.abs_diff(bytes) > known / TOLERANCE_DIVISOR {
+        cx.rt.within(TIMEOUT, propose(&cx, Command::Resize(me, bytes))).await;
+    }
+}
+
 /// Keeps the voters' addresses on disk, since the seeds may be gone by the next start.
 async fn remember_voters(cx: &Cx) {
     let mut known = Vec::new();

@@ -1,7 +1,8 @@
 //! Clusters in which every disk is short of room.
 
-use stratus_protocol::Request;
-use stratus_protocol::ledger::{Cause, Member, Presence};
+use stratus_grid::Grid;
+use stratus_protocol::ledger::{Cause, FOR_EVER, Member, Presence};
+use stratus_protocol::{Error, Request};
 use stratus_simulator::World;
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -87,4 +88,109 @@ fn the_first_disks_to_have_room_wait_a_little_for_the_others_and_then_go_on_alon
         let iteration = scene.head().done + 3;
         scene.world.call(Request::Wait { sim, iteration }).unwrap();
     });
+}
+
+const DISK_BYTES: u64 = 1 << 20;
+
+/// Disks that really end where their nodes believe, and a state that fills them in a few anchors.
+fn small_disks(seed: u64, retention: u64) -> Scene {
+    let mut scene = Scene::with_disk(seed, 4, DISK_BYTES, |definition| {
+        definition.retention = retention;
+        definition.grid = Grid::new([1, 64, 64], [false; 3]).unwrap();
+    });
+    for host in scene.world.hosts() {
+        scene.world.set_disk_capacity(host, DISK_BYTES);
+    }
+    scene
+}
+
+fn await_pause(scene: &mut Scene) -> u64 {
+    let sim = scene.sim;
+    scene.world.until("it has no space", |world| {
+        world.ledger().check_space_to_run(&world.ledger().simulations[&sim]).is_err()
+    });
+    scene.world.pass(2 * SECOND);
+    scene.head().done
+}
+
+fn is_refused_for_space(scene: &mut Scene, request: Request) -> bool {
+    let reply = scene.world.call_once(scene.follower(), request, 30 * SECOND);
+    matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("the disks are full"))
+}
+
+#[test]
+fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() {
+    for seed in 0..2 {
+        let mut scene = small_disks(seed, FOR_EVER);
+        let sim = scene.sim;
+        scene.start_running(100_000);
+        let newest = await_pause(&mut scene);
+        assert!(newest > 100 && newest % 50 == 49, "it paused at {newest}");
+        let rows = scene.rows(1).into();
+        for request in [
+            Request::Run { sim, until: 200_000 },
+            Request::Observe { sim, id: "a".into(), rows },
+            Request::Tag { sim, tag: "a".into(), iteration: 3 },
+        ] {
+            assert!(is_refused_for_space(&mut scene, request));
+        }
+        let fork = scene.world.call(Request::Fork(scene.fork(50)));
+        assert!(matches!(fork, Err(Error::TooLarge(_))), "{fork:?}");
+        for iteration in [25, 3, 60, newest - 1] {
+            scene.world.read(sim, iteration).unwrap();
+        }
+        assert_eq!(scene.head().done, newest);
+
+        scene.world.call(Request::SetRetention { sim, retention: 50 }).unwrap();
+        scene.world.call(Request::Wait { sim, iteration: newest + 60 }).unwrap();
+    }
+}
+
+#[test]
+fn batches_are_refused_before_they_take_the_space_of_a_replay() {
+    let mut scene = small_disks(0, 100);
+    let sim = scene.sim;
+    scene.world.run(sim, 20).unwrap();
+    let taken = (0..400).take_while(|number| {
+        let request = Request::Observe { sim, id: number.to_string(), rows: scene.rows(1).into() };
+        !is_refused_for_space(&mut scene, request)
+    });
+    let taken = taken.count();
+    assert!((10..400).contains(&taken), "it took {taken}");
+    scene.world.read(sim, 10).unwrap();
+}
+
+#[test]
+fn a_file_system_that_others_fill_stops_new_anchors_but_not_those_that_replace_old_ones() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |definition| definition.retention = 50);
+        let sim = scene.sim;
+        let report = |scene: &mut Scene, bytes| {
+            scene.world.set_budgets(1 << 30, bytes);
+            scene.world.until("the ledger knows", |world| {
+                world.ledger().members.iter().all(|member| member.disk_bytes == bytes)
+            });
+        };
+        report(&mut scene, Scene::STATE_BYTES * 4);
+        scene.start_running(60);
+        assert_eq!(await_pause(&mut scene), 49);
+        report(&mut scene, 1 << 30);
+        scene.world.run(sim, 60).unwrap();
+        report(&mut scene, Scene::STATE_BYTES * 4);
+        scene.world.run(sim, 160).unwrap();
+    });
+}
+
+#[test]
+fn a_read_that_waits_for_full_disks_says_so() {
+    let mut scene = Scene::new(0, 3, |definition| definition.retention = 100);
+    let sim = scene.sim;
+    scene.world.run(sim, 20).unwrap();
+    for host in scene.world.hosts() {
+        scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
+    }
+    let region = scene.simulation().definition.grid.whole();
+    let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
+    let reply = scene.world.call_once(scene.follower(), read, 120 * SECOND);
+    assert!(matches!(&reply, Some(Err(it)) if it.to_string().contains("disks")), "{reply:?}");
 }

@@ -1,0 +1,199 @@
+//! Disk space: what is reserved, and the refusal of whatever would use it.
+//!
+//! Most retained commits are not on disk. Reading one is a replay, which writes. So everything that
+//! adds lasting data (a simulation, a batch, a tag, an anchor) is admitted only if room remains for
+//! each head's next iteration and for one replay. Wider windows, chains and leases use what is left
+//! over, and give way.
+//!
+//! States are counted at their raw size, since any iteration may stop compressing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{ANCHOR_INTERVAL, Definition, Ledger, Run, Simulation};
+use crate::{Error, Iteration, SimId};
+
+/// A run holds two copies each of its newest commit and of the next.
+const RUN_STATES: u64 = 4;
+/// The most copies that lasting data has. A simulation is created only if it would fit with these.
+const MAX_COPIES: u64 = 3;
+/// One part in this many of the disks is left for uneven placement and for uploads under way.
+const SLACK_DIVISOR: u64 = 10;
+/// No two records share a page of the disk, so each block and parcel is charged one more.
+const PAGE_BYTES: u64 = 4096;
+
+/// The size of one copy of what some simulations keep.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Footprint {
+    /// One state of each.
+    pub state_bytes: u64,
+    /// Their anchors and tags.
+    lasting_bytes: u64,
+    /// The next anchor of each that is growing.
+    next_anchor_bytes: u64,
+    /// The largest replay, with all its copies.
+    replay_bytes: u64,
+}
+
+/// Each simulation's footprint and their total, so that admission need not visit idle simulations.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Footprints {
+    by_id: BTreeMap<SimId, Footprint>,
+    by_replay_bytes: BTreeSet<(u64, SimId)>,
+    total: Footprint,
+}
+
+impl Footprint {
+    /// A simulation takes no space until its first piece is sent.
+    fn of(sim: Option<&Simulation>) -> Option<Footprint> {
+        let sim = sim.filter(|sim| sim.committed.is_some() || !sim.declared.is_empty())?;
+        // A tag on an anchor counts too, because it outlasts the anchor.
+        let named: BTreeSet<_> = sim.tags.values().chain(&sim.forking).collect();
+        let state_bytes = sim.commit_bytes();
+        Some(Footprint {
+            state_bytes,
+            lasting_bytes: (sim.anchors.len() + named.len()) as u64 * state_bytes,
+            next_anchor_bytes: if sim.is_growing() { state_bytes } else { 0 },
+            replay_bytes: sim.definition.replay_bytes(state_bytes),
+        })
+    }
+
+    /// This total, with one of its terms changed. `replay_bytes` can only rise.
+    fn replacing(self, old: Option<Footprint>, new: Option<Footprint>) -> Footprint {
+        let (old, new) = (old.unwrap_or_default(), new.unwrap_or_default());
+        Footprint {
+            state_bytes: self.state_bytes - old.state_bytes + new.state_bytes,
+            lasting_bytes: self.lasting_bytes - old.lasting_bytes + new.lasting_bytes,
+            next_anchor_bytes: self.next_anchor_bytes - old.next_anchor_bytes
+                + new.next_anchor_bytes,
+            replay_bytes: self.replay_bytes.max(new.replay_bytes),
+        }
+    }
+}
+
+impl Footprints {
+    /// Takes in a simulation's change, or its deletion.
+    pub fn update(&mut self, id: SimId, sim: Option<&Simulation>) {
+        let (old, new) = (self.by_id.remove(&id), Footprint::of(sim));
+        if let Some(old) = old {
+            self.by_replay_bytes.remove(&(old.replay_bytes, id));
+        }
+        self.by_id.extend(new.map(|new| (id, new)));
+        self.by_replay_bytes.extend(new.map(|new| (new.replay_bytes, id)));
+        let replay_bytes = self.by_replay_bytes.last().map_or(0, |&(bytes, _)| bytes);
+        self.total = Footprint { replay_bytes, ..self.total.replacing(old, new) };
+    }
+
+    /// The total, as it would be after updating the simulations that have `changed`.
+    pub fn total<'a>(
+        &self,
+        changed: impl Iterator<Item = (SimId, Option<&'a Simulation>)>,
+    ) -> Footprint {
+        changed.fold(self.total, |total, (id, sim)| {
+            total.replacing(self.by_id.get(&id).copied(), Footprint::of(sim))
+        })
+    }
+}
+
+impl Definition {
+    /// The disk that one copy of a parcel of `rows` observations takes.
+    pub(crate) fn parcel_bytes(&self, rows: u64) -> u64 {
+        rows * self.row_format().row_bytes() as u64 + PAGE_BYTES
+    }
+
+    /// With no retention, no superseded commit is promised, and a replay has to find its own room.
+    fn replay_bytes(&self, commit_bytes: u64) -> u64 {
+        if self.retention == 0 { 0 } else { commit_bytes.saturating_mul(RUN_STATES) }
+    }
+}
+
+impl Simulation {
+    /// The most disk that one copy of a commit takes.
+    pub(crate) fn commit_bytes(&self) -> u64 {
+        self.definition.state_bytes() + self.blocks * PAGE_BYTES
+    }
+
+    /// The next anchor, unless the oldest one expires to make room for it. A simulation that has all
+    /// the anchors of its retention needs no more space, so it goes on even after losing machines.
+    fn next_added_anchor(&self) -> Option<Iteration> {
+        let retained = self.definition.retention.div_ceil(ANCHOR_INTERVAL) + 1;
+        let next = (self.committed? + 1).next_multiple_of(ANCHOR_INTERVAL);
+        (self.anchors.len() as u64 != retained).then_some(next)
+    }
+
+    /// Whether it has been asked to add an anchor. Space for that is reserved ahead, so that several
+    /// simulations cannot each take the last of it.
+    fn is_growing(&self) -> bool {
+        self.next_added_anchor().is_some_and(|anchor| anchor <= self.until)
+    }
+}
+
+impl Ledger {
+    /// The disk that batches, anchors and tags take, with all their copies.
+    pub fn lasting_bytes(&self) -> u64 {
+        let bytes = self.simulations.footprint().lasting_bytes + self.parcel_bytes;
+        bytes * self.copies_wanted() as u64
+    }
+
+    /// The last iteration that `run` has the space to open, if it would be opened up to `last`.
+    pub fn last_with_space(&self, run: &Run, last: Iteration) -> Iteration {
+        let sim = &self.simulations[&run.sim];
+        let anchor = sim.next_added_anchor().filter(|&k| run.opened() < k && k <= last);
+        anchor.filter(|_| self.check_space(0).is_err()).map_or(last, |anchor| anchor - 1)
+    }
+
+    /// An error if the next iteration of `sim` is an anchor for which there is no space.
+    pub fn check_space_to_run(&self, sim: &Simulation) -> Result<(), Error> {
+        match sim.next_added_anchor() {
+            Some(anchor) if Some(anchor - 1) == sim.committed && sim.started < anchor => {
+                self.check_space(if sim.is_growing() { 0 } else { sim.commit_bytes() })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// An error unless a parcel of `rows` observations can be kept.
+    pub fn check_space_for_rows(&self, sim: &Simulation, rows: u64) -> Result<(), Error> {
+        self.check_space(sim.definition.parcel_bytes(rows))
+    }
+
+    /// An error unless `bytes` more of lasting data leave the reservation whole.
+    pub(crate) fn check_space(&self, bytes: u64) -> Result<(), Error> {
+        let needed = self.reserved_bytes(0) + bytes * self.copies_wanted() as u64;
+        let usable = self.usable_bytes();
+        if needed <= usable {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "two copies cannot be made, because the disks are full: {:.3} GB would be needed to keep \
+             every retained commit readable, and {:.3} GB can be used. Shorten a retention, delete a \
+             tag or a simulation, or add a machine",
+            needed as f64 / 1e9,
+            usable as f64 / 1e9
+        )))
+    }
+
+    /// The disk that would be reserved if a simulation were added.
+    pub(crate) fn reserved_bytes_with(&self, new: &Definition) -> u64 {
+        let own = new.state_bytes().saturating_mul(MAX_COPIES + RUN_STATES);
+        self.reserved_bytes(new.replay_bytes(new.state_bytes())).saturating_add(own)
+    }
+
+    /// One disk that is larger than all the others together cannot be filled: it holds at most one
+    /// copy of anything.
+    pub(crate) fn usable_bytes(&self) -> u64 {
+        let disks = self.members.iter().filter(|it| it.stays()).map(|it| it.disk_bytes);
+        let (total, largest) =
+            disks.fold((0u64, 0), |(sum, max), bytes| (sum.saturating_add(bytes), bytes.max(max)));
+        let usable = total.min((total - largest).saturating_mul(2));
+        usable - usable / SLACK_DIVISOR
+    }
+
+    fn reserved_bytes(&self, min_replay_bytes: u64) -> u64 {
+        let (all, copies) = (self.simulations.footprint(), self.copies_wanted() as u64);
+        let lasting = (all.lasting_bytes + all.next_anchor_bytes + self.parcel_bytes) * copies;
+        let replay = all.replay_bytes.max(min_replay_bytes);
+        (lasting + all.state_bytes * RUN_STATES).saturating_add(replay)
+    }
+}
