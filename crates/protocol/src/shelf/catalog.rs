@@ -91,6 +91,10 @@ impl Catalog {
         }
     }
 
+    pub(super) fn has_chains(&self) -> bool {
+        self.entries.values().any(|entry| entry.label.history > 0)
+    }
+
     pub(super) fn entry(&self, name: Name) -> Option<&Entry> {
         self.entries.get(&name)
     }
@@ -157,6 +161,9 @@ pub(crate) fn store(cx: &Cx, name: Name, label: Label, payload: Bytes) {
         return;
     }
     let (bytes, base) = (payload.len(), predecessor(name).filter(|_| label.history > 0));
+    if let (Name::Block(id), Some(_)) = (name, base) {
+        super::compaction::hold_room(cx, id);
+    }
     let entry = catalog.insert(cx, name, label, bytes as u64);
     entry.payload = Some(payload.clone());
     let record =

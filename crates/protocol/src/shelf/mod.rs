@@ -43,6 +43,8 @@ pub(crate) struct Shelf {
     pub failed_write: Cell<Option<usize>>,
     /// Notified when either of those two is set.
     pub trouble: Signal,
+    /// The size of the record that holds room for [`compaction`].
+    placeholder_bytes: Cell<usize>,
     uploading_bytes: Cell<usize>,
     uploaded: Signal,
     loading: RefCell<BTreeSet<Name>>,
@@ -82,6 +84,9 @@ pub(crate) async fn tidy(cx: &Cx) {
     loop {
         let changed = cx.changed.next();
         release_unwanted(cx, true);
+        if !cx.shelf.catalog.borrow().has_chains() {
+            compaction::release_room(cx);
+        }
         let memory_bytes = cx.config.memory_bytes as usize;
         cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), memory_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
