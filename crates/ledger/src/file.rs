@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::space::PAGE_BYTES;
 use crate::{Error, FileId, Holders, Ledger, Name, Simulation, Witness};
 
 /// A file that is kept.
@@ -16,6 +17,8 @@ pub struct File {
     pub holders: Holders,
     /// Its number of pages.
     pub pages: u32,
+    /// The disk that one copy takes.
+    pub(crate) bytes: u64,
 }
 
 /// A file that has been stored, to be recorded.
@@ -25,6 +28,8 @@ pub struct NewFile {
     pub id: FileId,
     /// Its number of pages.
     pub pages: u32,
+    /// The size of its pages together.
+    pub bytes: u64,
     /// The nodes that have flushed every page.
     pub witnesses: Vec<Witness>,
 }
@@ -41,16 +46,21 @@ impl Ledger {
     pub(crate) fn add_files(&mut self, files: &[&NewFile]) -> Result<(), Error> {
         let checked = |file: &&NewFile| {
             let holders = self.upload_holders(file.id.0, &file.witnesses)?;
-            Ok((file.id, File { holders, pages: file.pages }))
+            let bytes = file.bytes + u64::from(file.pages) * PAGE_BYTES;
+            Ok((file.id, File { holders, pages: file.pages, bytes }))
         };
         let files: Vec<_> = files.iter().map(checked).collect::<Result<_, Error>>()?;
-        self.files.extend(files);
+        for (id, file) in files {
+            self.upload_bytes += file.bytes;
+            self.upload_bytes -= self.files.insert(id, file).map_or(0, |old| old.bytes);
+        }
         Ok(())
     }
 
     pub(crate) fn drop_unused_files(&mut self) {
         let used: BTreeSet<FileId> =
             self.simulations.values().flat_map(Simulation::files).collect();
-        self.files.retain(|id, _| used.contains(id));
+        let dropped = self.files.extract_if(.., |id, _| !used.contains(id));
+        self.upload_bytes -= dropped.map(|(_, file)| file.bytes).sum::<u64>();
     }
 }

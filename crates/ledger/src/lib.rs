@@ -93,8 +93,8 @@ pub struct Ledger {
     pub files: BTreeMap<FileId, File>,
     /// The tokens that clients may use, by name.
     pub tokens: BTreeMap<String, Token>,
-    /// The sum of the parcels' `bytes`.
-    parcel_bytes: u64,
+    /// The sum of the `bytes` of the parcels and files.
+    upload_bytes: u64,
     last_incarnation: Incarnation,
     /// The last entry that changed a member's presence, incarnation or draining.
     members_changed_at: Index,

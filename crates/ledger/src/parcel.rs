@@ -120,7 +120,7 @@ impl Ledger {
         let rows = batches.iter().map(|batch| u64::from(batch.rows)).sum();
         self.check_space_for_rows(simulation, rows)?;
         let bytes = simulation.definition.parcel_bytes(rows);
-        self.parcel_bytes += bytes;
+        self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let simulation = self.simulation_mut(sim)?;
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();

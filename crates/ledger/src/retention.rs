@@ -237,6 +237,6 @@ impl Ledger {
             released.remove(&portion.parcel);
         }
         let dropped = released.iter().filter_map(|id| self.parcels.remove(id));
-        self.parcel_bytes -= dropped.map(|parcel| parcel.bytes).sum::<u64>();
+        self.upload_bytes -= dropped.map(|parcel| parcel.bytes).sum::<u64>();
     }
 }

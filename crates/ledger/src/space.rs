@@ -20,8 +20,8 @@ const RUN_STATES: u64 = 4;
 const MAX_COPIES: u64 = 3;
 /// One part in this many of the disks is left for uneven placement and for uploads under way.
 const SLACK_DIVISOR: u64 = 10;
-/// No two records share a page of the disk, so each block and parcel is charged one more.
-const PAGE_BYTES: u64 = 4096;
+/// No two records share a page of the disk, so each record is charged one more.
+pub(crate) const PAGE_BYTES: u64 = 4096;
 
 /// The size of one copy of what some simulations keep.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -130,9 +130,9 @@ impl Simulation {
 }
 
 impl Ledger {
-    /// The disk that batches, anchors and tags take, with all their copies.
+    /// The disk that batches, files, anchors and tags take, with all their copies.
     pub fn lasting_bytes(&self) -> u64 {
-        let bytes = self.simulations.footprint().lasting_bytes + self.parcel_bytes;
+        let bytes = self.simulations.footprint().lasting_bytes + self.upload_bytes;
         bytes * self.copies_wanted() as u64
     }
 
@@ -192,7 +192,7 @@ impl Ledger {
 
     fn reserved_bytes(&self, min_replay_bytes: u64) -> u64 {
         let (all, copies) = (self.simulations.footprint(), self.copies_wanted() as u64);
-        let lasting = (all.lasting_bytes + all.next_anchor_bytes + self.parcel_bytes) * copies;
+        let lasting = (all.lasting_bytes + all.next_anchor_bytes + self.upload_bytes) * copies;
         let replay = all.replay_bytes.max(min_replay_bytes);
         (lasting + all.state_bytes * RUN_STATES).saturating_add(replay)
     }

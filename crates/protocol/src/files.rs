@@ -25,6 +25,7 @@ pub(crate) struct FileWriter {
     cx: Cx,
     id: UploadId,
     uploaded: u32,
+    bytes: u64,
     waiting: Vec<Bytes>,
     /// The nodes that have flushed every page so far.
     witnesses: Vec<Witness>,
@@ -33,7 +34,14 @@ pub(crate) struct FileWriter {
 impl FileWriter {
     pub async fn new(cx: &Cx) -> FileWriter {
         let id = UploadId::new(cx).await;
-        FileWriter { cx: cx.clone(), id, uploaded: 0, waiting: Vec::new(), witnesses: Vec::new() }
+        FileWriter {
+            cx: cx.clone(),
+            id,
+            uploaded: 0,
+            bytes: 0,
+            waiting: Vec::new(),
+            witnesses: Vec::new(),
+        }
     }
 
     pub fn id(&self) -> FileId {
@@ -46,6 +54,7 @@ impl FileWriter {
     }
 
     pub async fn push(&mut self, page: Bytes) -> Result<(), Error> {
+        self.bytes += page.len() as u64;
         if self.uploaded == 0 {
             // The first page chooses the holders.
             let place = Name::Page(self.id(), 0).scatter();
@@ -59,7 +68,12 @@ impl FileWriter {
 
     pub async fn finish(&mut self) -> Result<NewFile, Error> {
         self.flush().await?;
-        Ok(NewFile { id: self.id(), pages: self.uploaded, witnesses: self.witnesses.clone() })
+        Ok(NewFile {
+            id: self.id(),
+            pages: self.uploaded,
+            bytes: self.bytes,
+            witnesses: self.witnesses.clone(),
+        })
     }
 
     async fn flush(&mut self) -> Result<(), Error> {

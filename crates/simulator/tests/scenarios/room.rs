@@ -151,12 +151,13 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
     let mut scene = small_disks(0, 100);
     let sim = scene.sim;
     scene.world.run(sim, 20).unwrap();
-    let taken = (0..400).take_while(|number| {
-        let request = Request::Observe { sim, id: number.to_string(), rows: scene.rows(1).into() };
+    let taken = (0..100).take_while(|number| {
+        let request =
+            Request::Observe { sim, id: number.to_string(), rows: scene.rows(1000).into() };
         !is_refused_for_space(&mut scene, request)
     });
     let taken = taken.count();
-    assert!((10..400).contains(&taken), "it took {taken}");
+    assert!((5..100).contains(&taken), "it took {taken}");
     scene.world.read(sim, 10).unwrap();
 }
 
