@@ -35,7 +35,8 @@ fn a_window_that_is_wider_than_the_disks_is_given_up_for_one_that_fits() {
 #[test]
 fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_computed_again() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 3, |_| {});
+        // The run may pass an anchor in the pages that its files already have.
+        let mut scene = Scene::new(seed, 3, |definition| definition.retention = FOR_EVER);
         let sim = scene.sim;
         scene.world.run(sim, 5).unwrap();
         scene.world.call(Request::Pin { sim, iteration: None, reader: None }).unwrap();
