@@ -75,7 +75,6 @@ async fn status(cx: &Cx, blocks_of: Option<SimId>) -> Outcome {
 }
 
 async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {
-    look(cx, |ledger| ledger.simulation(sim).map(|_| ())).await?;
     let ended = |ledger: &Ledger| -> Result<Option<Iteration>, Error> {
         let sim = ledger.simulation(sim)?;
         if sim.committed >= Some(iteration) {
@@ -83,6 +82,8 @@ async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {
         }
         sim.check_running().map(|()| None)
     };
+    // A failure in this node's replica may have been cleared since.
+    look(cx, ended).await?;
     cx.until(|ledger| ended(ledger).transpose()).await.map(Response::Iteration)
 }
 
