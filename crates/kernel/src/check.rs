@@ -7,7 +7,8 @@ use stratus_grid::Schema;
 use crate::model::MOST_REACH;
 use crate::{Failure, Fold, Model};
 
-const MOST_FIELDS: usize = 256;
+/// The most fields in a state, an observation or a transition, and the most statistics.
+pub const MAX_FIELDS: usize = 256;
 const MOST_NAME_BYTES: usize = 64;
 const MOST_MODULE_BYTES: usize = 8 << 20;
 const MOST_SOURCE_BYTES: usize = 1 << 20;
@@ -52,7 +53,7 @@ fn check_fields(model: &Model) -> Result<(), String> {
 }
 
 fn check_names(what: &str, names: &[&str]) -> Result<(), String> {
-    require(names.len() <= MOST_FIELDS, &format!("its {what} has over {MOST_FIELDS} fields"))?;
+    require(names.len() <= MAX_FIELDS, &format!("its {what} has over {MAX_FIELDS} fields"))?;
     let mut seen = HashSet::new();
     for name in names {
         let word = name.chars().all(|letter| letter.is_alphanumeric() || letter == '_');

@@ -14,7 +14,7 @@ mod stopwatch;
 #[cfg(feature = "wasm")]
 mod wasm;
 
-pub use check::{check, check_declaration};
+pub use check::{MAX_FIELDS, check, check_declaration};
 pub use model::{Fold, Model, Reach, Source, Statistic, TransitionField};
 pub use observations::Observations;
 pub use step::{Failure, Input, Kernel, Made, Outcome, Totals};

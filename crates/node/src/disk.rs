@@ -11,6 +11,8 @@ use stratus_store::{Error, Record, Store, Usage};
 use crate::inbox::{Inbox, Mail};
 use crate::pool::{Pool, task};
 
+const _: () = assert!(stratus_protocol::MAX_LABEL_BYTES <= stratus_store::MAX_LABEL_BYTES);
+
 const READERS_MAX: usize = 4;
 
 /// How often [`Disk::scrub`] should be called.

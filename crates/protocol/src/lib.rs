@@ -50,6 +50,7 @@ pub use event::{
 };
 pub use node::Node;
 pub use request::{Page, Request, Response};
+pub use shelf::MAX_LABEL_BYTES;
 pub use status::{Activity, BlockStatus, Counters, Holdup, NodeStatus, Progress, Status};
 pub use stratus_ledger as ledger;
 pub use stratus_ledger::{

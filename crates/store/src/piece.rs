@@ -44,7 +44,7 @@ pub struct Piece<'a> {
     pub part: &'a [u8],
 }
 
-/// The size of a header, which always leaves room in its page.
+/// The size of a header. With a long label it takes more than a page.
 pub fn header_bytes(name: &[u8], label: &[u8]) -> usize {
     FIXED_BYTES + name.len() + label.len()
 }

@@ -18,7 +18,8 @@ impl Extent {
     }
 }
 
-/// The pages of a disk. Records can be cut anywhere, so every free page is usable.
+/// The pages of a disk. Records can be cut anywhere, so every free page is usable, unless a
+/// record's header alone needs several.
 #[derive(Debug)]
 pub struct Space {
     /// The length of each hole by its first page. No two touch.
@@ -49,21 +50,22 @@ impl Space {
         self.end - self.free_pages
     }
 
-    /// Takes between one and `wanted` pages, without growing past `limit`.
+    /// Takes between `min` and `wanted` pages, without growing past `limit`.
     ///
     /// Low pages go first, which keeps the end of the file free to be cut off.
-    pub fn take(&mut self, wanted: u64, limit: u64) -> Option<Extent> {
+    pub fn take(&mut self, min: u64, wanted: u64, limit: u64) -> Option<Extent> {
         let holes = || self.holes.iter().map(|(&first, &pages)| Extent { first, pages });
         let room = limit.saturating_sub(self.end);
         let is_riddled = self.free_pages > self.end / 4;
         let hole = holes().find(|hole| hole.pages >= wanted).or_else(|| {
-            let largest = holes().max_by_key(|hole| hole.pages)?;
-            (largest.pages >= WORTHWHILE_PAGES || is_riddled || room == 0).then_some(largest)
+            let largest = holes().max_by_key(|hole| hole.pages).filter(|hole| hole.pages >= min)?;
+            (largest.pages >= WORTHWHILE_PAGES || is_riddled || room < min).then_some(largest)
         });
         let Some(hole) = hole else {
             let grown = Extent { first: self.end, pages: wanted.min(room) };
+            let grown = Some(grown).filter(|grown| grown.pages >= min)?;
             self.end = grown.end();
-            return (grown.pages > 0).then_some(grown);
+            return Some(grown);
         };
         let taken = Extent { first: hole.first, pages: wanted.min(hole.pages) };
         self.holes.remove(&hole.first);

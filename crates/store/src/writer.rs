@@ -43,9 +43,15 @@ impl Layout {
             let mut offset = 0;
             while offset < record.payload.len() || layout.places[index].extents.is_empty() {
                 let needed = pages_from(record, offset);
-                if room.pages == 0 {
+                let header_bytes = piece::header_bytes(&record.name, &record.label);
+                let min_pages = pages_for(header_bytes + 1).min(needed);
+                if room.pages < min_pages {
+                    if let Some((last, _)) = layout.writes.last_mut() {
+                        last.pages -= room.pages;
+                        space.give_back(room);
+                    }
                     let wanted = (needed + later_pages).min(piece::MAX_PAGES);
-                    let Some(taken) = space.take(wanted, limit_pages) else {
+                    let Some(taken) = space.take(min_pages, wanted, limit_pages) else {
                         layout.abandon(space);
                         return Err(Error::Full);
                     };

@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use stratus_store::{Entry, Error, FileDisk, Record, Store};
+use stratus_store::{Entry, Error, FileDisk, MAX_LABEL_BYTES, Record, Store};
 
 fn record(number: u64, bytes: usize) -> Record {
     let mut payload = vec![0; bytes];
@@ -27,6 +27,29 @@ fn records_of_every_size_come_back_after_a_restart() {
     let (store, found) = open(&path).unwrap();
     assert_eq!(found.iter().map(|entry| entry.bytes as usize).collect::<Vec<_>>(), sizes);
     assert!(records.iter().all(|record| store.read(&record.name).unwrap() == record.payload));
+}
+
+#[test]
+fn labels_of_over_a_page_are_written_into_a_file_that_is_full_of_small_holes() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("records");
+    let (store, _) = open(&path).unwrap();
+    let small: Vec<_> = (0..400).map(|number| record(number, 100)).collect();
+    store.write(&small).unwrap();
+    // This leaves holes of one, two and three pages.
+    let gone = (0..400).filter(|n| ![1, 4, 8].contains(&(n % 9)));
+    gone.for_each(|n: usize| store.release(&small[n].name));
+    let labelled =
+        |(n, bytes)| Record { label: vec![n as u8; bytes], ..record(n, n as usize % 3 * 9000) };
+    let sizes = (4010..4040).chain([0, 5000, 2, MAX_LABEL_BYTES, MAX_LABEL_BYTES]);
+    let wide: Vec<_> = (1000..).zip(sizes).map(labelled).collect();
+    wide.chunks(7).for_each(|group| store.write(group).unwrap());
+    drop(store);
+    let (store, found) = open(&path).unwrap();
+    for Record { name, label, payload } in &wide {
+        assert!(found.iter().any(|entry| (&entry.name, &entry.label) == (name, label)));
+        assert!(store.read(name).unwrap() == payload);
+    }
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub(crate) use catalog::{flushed, release_unwanted, restock, rotted, store};
 pub(crate) use load::{cells, copy, parcel};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
+pub use record::MAX_LABEL_BYTES;
 pub(crate) use record::{History, Label, chain_iterations};
 
 use crate::context::Cx;

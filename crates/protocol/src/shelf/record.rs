@@ -22,6 +22,9 @@ pub(crate) fn chain_iterations(chain_blocks: u8) -> u64 {
     if chain_blocks < LONG_CHAIN_BLOCKS { ANCHOR_INTERVAL / 2 } else { ANCHOR_INTERVAL }
 }
 
+/// The longest that a label is once encoded: a statistic takes up to 19 bytes, and the rest 32.
+pub const MAX_LABEL_BYTES: usize = stratus_kernel::MAX_FIELDS * 19 + 32;
+
 /// What is known of a record without reading it. A parcel's label is the default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Label {
@@ -77,5 +80,18 @@ impl History {
         let history = self.cells.len() as u8;
         let chain_bytes = if history == 0 { 0 } else { self.chain_bytes + payload.len() as u64 };
         (Label { summary, history, chain_bytes }, payload)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longest_label_is_within_the_stated_bound() {
+        let digest = postcard::from_bytes(&postcard::to_stdvec(&u64::MAX).unwrap()).unwrap();
+        let summary = Summary { digest, statistics: vec![i128::MIN; stratus_kernel::MAX_FIELDS] };
+        let label = Label { summary, history: u8::MAX, chain_bytes: u64::MAX };
+        assert!(postcard::to_stdvec(&label).unwrap().len() <= MAX_LABEL_BYTES);
     }
 }
