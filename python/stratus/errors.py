@@ -40,7 +40,7 @@ class AccessError(Error):
 
 
 class CapacityError(Error):
-    """The cluster has too little memory or disk for this."""
+    """The cluster has too little memory or disk for this, or the user's quota is used up."""
 
 
 class CancelledError(Error):

@@ -4,10 +4,12 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import numpy as np
 import pytest
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from fuzz import extremes
 from stratus import binary
 
 CASE = Case((10, 90, 110))
@@ -196,3 +198,17 @@ def test_a_copy_of_a_stopped_cluster_restores_it(tmp_path):
     with stratus.LocalCluster(3, live) as cluster:
         state = cluster.open("cycle").read()
         assert_same_bits(state, CASE.expected(nudging(lifetime=50), sent, 50))
+
+
+def test_the_most_statistics_with_the_largest_sums_are_stored_and_recovered(tmp_path):
+    form = extremes.Form(dimensions=1, statistics=extremes.MAX_FIELDS)
+    batch = form.batch([8], rows=100_000, quanta=extremes.MAX_QUANTA)
+    with stratus.LocalCluster(nodes=3, dir=tmp_path, timeout_s=20) as cluster:
+        simulation = cluster.simulation("wide", form.model(), {"c000": np.zeros(8)})
+        simulation.observe(batch)
+        simulation.run(1)
+    with stratus.LocalCluster(nodes=3, dir=tmp_path) as cluster:
+        cluster.open("wide").run(2)
+        sums = cluster.open("wide").statistics().to_array()
+    assert sums.shape == (extremes.MAX_FIELDS, 2)
+    assert np.allclose(sums, batch["o000"].to_numpy().sum())

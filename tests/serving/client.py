@@ -3,6 +3,7 @@
 import http.client
 import io
 import json
+import socket
 import ssl
 from dataclasses import dataclass
 from typing import Any
@@ -80,6 +81,16 @@ class Client:
         answer = self.send(method, path, body)
         assert answer.status == 200, (method, path, answer.body)
         return answer.json
+
+    def announce(self, path: str, length: int) -> tuple[socket.socket, bytes]:
+        """Starts an upload, and returns its socket and the status that it gets before any body."""
+        place = urlsplit(self.url)
+        upload = socket.create_connection((place.hostname, place.port))
+        upload.sendall(
+            f"POST {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {self.token}\r\n"
+            f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
+        )
+        return upload, upload.recv(4096)
 
     def grant(self, name: str, role: str) -> "Client":
         secret = self.ok("POST", "/v1/tokens", {"name": name, "role": role})["secret"]

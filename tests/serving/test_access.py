@@ -18,6 +18,7 @@ ROUTES = {
     ("GET", "/v1/status"): ("read", None),
     ("GET", "/v1/whoami"): ("read", None),
     ("GET", "/v1/simulations"): ("read", None),
+    ("GET", "/v1/users/{user}/limits"): ("read", None),
     ("GET", SIM): ("read", None),
     ("GET", SIM + "/blocks"): ("read", None),
     ("GET", SIM + "/history"): ("read", None),
@@ -41,6 +42,7 @@ ROUTES = {
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
     ("DELETE", SIM + "/failure"): ("admin", None),
+    ("PUT", "/v1/users/{user}/limits"): ("admin", lambda: {"priority": 9}),
     ("GET", "/v1/tokens"): ("admin", None),
     ("POST", "/v1/tokens"): ("admin", lambda: {"name": "mine", "role": "admin"}),
     ("DELETE", "/v1/tokens/{name}"): ("admin", None),
@@ -51,7 +53,7 @@ UNAUTHENTICATED, FORBIDDEN = (401, "unauthenticated"), (403, "forbidden")
 def send(client, route, sim):
     method, path = route
     values = {"sim": sim, "k": 1, "key": "t/c/0/0", "id": 0, "index": 0, "tag": "a", "name": "ada"}
-    path = path.replace("*", "").replace("/wait", "/wait?until=1").format(**values)
+    path = path.replace("*", "").replace("/wait", "/wait?until=1").format(user="ada", **values)
     body = ROUTES[route][1]
     return client.send(method, path, body and body())
 

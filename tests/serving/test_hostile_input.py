@@ -1,8 +1,5 @@
 """Requests that would crash or exhaust a careless server. Each must leave no trace."""
 
-import socket
-from urllib.parse import urlsplit
-
 import numpy as np
 import pyarrow as pa
 import pytest
@@ -65,20 +62,9 @@ def test_a_refusal_reaches_a_client_that_is_still_sending(admin):
     assert answer.error == (404, "not_found")
 
 
-def announce(client, path, length):
-    """Starts an upload, and returns its socket and the status that it gets before any body."""
-    place = urlsplit(client.url)
-    upload = socket.create_connection((place.hostname, place.port))
-    upload.sendall(
-        f"POST {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {client.token}\r\n"
-        f"Expect: 100-continue\r\nContent-Length: {length}\r\n\r\n".encode()
-    )
-    return upload, upload.recv(4096)
-
-
 def test_uploads_are_refused_before_they_are_read_when_too_large_or_too_many(admin, sim):
     lengths = [MOST_BATCH_BYTES + 1, MOST_BATCH_BYTES, MOST_BATCH_BYTES, 1]
-    uploads = [announce(admin, f"{sim}/batches/big", length) for length in lengths]
+    uploads = [admin.announce(f"{sim}/batches/big", length) for length in lengths]
     try:
         assert [head.split()[1] for _, head in uploads] == [b"413", b"100", b"100", b"429"]
         assert b"retry-after" in uploads[-1][1]
@@ -106,6 +92,30 @@ def test_uploads_are_refused_before_they_are_read_when_too_large_or_too_many(adm
 def test_a_definition_that_makes_no_sense_is_refused(admin, change):
     answer = admin.send("PUT", "/v1/simulations/nonsense", definition() | change)
     assert answer.error == (400, "invalid")
+
+
+@pytest.mark.parametrize("value", [5, "[1]"])
+@pytest.mark.parametrize("others", [{}, {"z": 1}])
+def test_attributes_with_a_key_that_the_json_library_reserves_are_kept(admin, others, value):
+    odd = {"note": others | {"$serde_json::private::RawValue": value}}
+    scalar = {"dimensions": [], "values": [0], "attributes": odd}
+    metadata = {"attributes": odd, "fields": {"t": odd}, "coordinates": {"crs": scalar}}
+    path = admin.simulation("odd", metadata=metadata)
+    assert admin.ok("GET", path)["metadata"]["fields"] == {"t": odd}
+    group = admin.ok("GET", f"{path}/iterations/0/state.zarr/zarr.json")
+    assert group["attributes"]["note"] == odd["note"]
+    admin.ok("DELETE", path)
+
+
+def test_lists_in_requests_are_bounded(admin, sim):
+    path = admin.simulation("repeats", readers=["b", "a"] * 1000)
+    assert admin.ok("GET", path)["readers"] == ["b", "a"]
+    for method, where, body in [
+        ("PUT", "/v1/simulations/long", definition(readers=[f"u{n}" for n in range(257)])),
+        ("PUT", "/v1/simulations/long", definition(readers=["a"] * 600_000)),
+        ("POST", f"{sim}/fork", {"name": "long", "without": ["first"] * 10_001}),
+    ]:
+        assert admin.send(method, where, body).error == (413, "too_large")
 
 
 def test_a_piece_of_the_wrong_size_or_with_nan_is_refused(admin):

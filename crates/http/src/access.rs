@@ -1,5 +1,6 @@
 //! Who is asking, and whether their role allows it.
 
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest::{SHA256, digest};
@@ -7,9 +8,12 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, Method, header};
 use axum::middleware::Next;
 use axum::response::Response;
-use stratus_protocol::ledger::Role;
+use stratus_protocol::ledger::{ADMIN, EVERYONE, Ledger, Limits, Resource, Role, user_of};
 
+use crate::budget::Share;
+use crate::connections::Connection;
 use crate::error::{Kind, Result};
+use crate::subject::Subject;
 use crate::{Server, Shared};
 
 /// The longest that a node which is cut off lets a revoked token go on reading cells.
@@ -38,11 +42,26 @@ pub(crate) struct Caller {
     pub role: Role,
     /// When the request began.
     pub arrived: Instant,
+    /// Its user's limits at one node. Administrators, and users who may ask for a priority above
+    /// 0, are exempt and have none.
+    pub limits: Option<Limits>,
 }
 
 impl Caller {
+    fn new(ledger: &Ledger, name: &str, role: Role, arrived: Instant) -> Caller {
+        let limit = |resource| ledger.limit(user_of(name), resource);
+        let is_exempt = role == Role::Admin || limit(Resource::Priority) > 0;
+        let limits = (!is_exempt).then(|| Resource::AT_EACH_NODE.map(|it| (it, limit(it))).into());
+        Caller { name: name.into(), role, arrived, limits }
+    }
+
     pub fn user(&self) -> &str {
-        self.name.split_once(':').map_or(&self.name, |(user, _)| user)
+        user_of(&self.name)
+    }
+
+    /// The owner of a simulation with a priority above 0 is exempt while sending its inputs.
+    pub fn sending_to(self, sim: &Subject) -> Caller {
+        Caller { limits: self.limits.filter(|_| sim.definition.priority <= 0), ..self }
     }
 
     pub fn is_admin(&self) -> bool {
@@ -54,7 +73,7 @@ impl Caller {
     }
 
     pub fn may_read(&self, owner: &str, readers: &[String]) -> bool {
-        self.may_change(owner) || readers.iter().any(|user| user == "*" || user == self.user())
+        self.may_change(owner) || readers.iter().any(|user| user == EVERYONE || user == self.user())
     }
 }
 
@@ -69,7 +88,11 @@ pub(crate) async fn guard(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let caller = identify(&server, hash(bearer(request.headers())?), freshness).await?;
+    let hash = hash(bearer(request.headers())?);
+    let (caller, _share) = identify(&server, hash, freshness).await?;
+    if let Some(connection) = request.extensions().get::<Connection>() {
+        connection.set_token((hash != server.admin_hash).then_some(hash));
+    }
     if caller.role < role {
         let needed = format!("{role:?}").to_lowercase();
         let message = format!("this needs the {needed} role, which {:?} lacks", caller.name);
@@ -98,29 +121,44 @@ fn bearer(headers: &HeaderMap) -> Result<&str> {
     }
 }
 
-async fn identify(server: &Server, hash: Hash, freshness: Freshness) -> Result<Caller> {
+/// The request is counted before it waits for the ledger, since it holds a connection meanwhile.
+async fn identify(server: &Server, hash: Hash, freshness: Freshness) -> Result<(Caller, Share)> {
     let (cluster, arrived) = (&server.cluster, Instant::now());
     cluster.check_ready()?;
     if hash == server.admin_hash {
-        return Ok(Caller { name: "admin".into(), role: Role::Admin, arrived });
+        let caller = Caller { name: ADMIN.into(), role: Role::Admin, arrived, limits: None };
+        return server.requests.reserve(&caller, 1).await.map(|share| (caller, share));
     }
     let holder = || {
         cluster.look(move |ledger| {
             let found = ledger.tokens.iter().find(|(_, t)| t.hash == hash && !t.revoked);
-            Ok(found.map(|(name, token)| Caller { name: name.clone(), role: token.role, arrived }))
+            let message = "the token is unknown or revoked; ask an administrator for a new one";
+            let (name, token) = found.ok_or_else(|| Kind::Unauthenticated.says(message))?;
+            Ok(Caller::new(ledger, name, token.role, arrived))
         })
     };
-    match (holder().await?, freshness) {
-        (Some(caller), Freshness::Any) => return Ok(caller),
-        (Some(_), Freshness::Recent) => {
-            cluster.sync(arrived.checked_sub(REVOCATION_LAG).unwrap_or(arrived)).await?;
-        }
-        (Some(_), Freshness::Now) => cluster.sync(arrived).await?,
-        (None, _) => {
+    let caller = match holder().await {
+        Ok(caller) => caller,
+        Err(_) => {
             tokio::time::sleep(STRANGERS_WAIT).await;
             cluster.sync(arrived).await?;
+            holder().await?
         }
-    }
-    let message = "the token is unknown or revoked; ask an administrator for a new one";
-    holder().await?.ok_or_else(|| Kind::Unauthenticated.says(message))
+    };
+    let share = server.requests.reserve(&caller, 1).await?;
+    let fresh_at = match freshness {
+        Freshness::Any => return Ok((caller, share)),
+        Freshness::Recent => arrived.checked_sub(REVOCATION_LAG).unwrap_or(arrived),
+        Freshness::Now => arrived,
+    };
+    cluster.sync(fresh_at).await?;
+    Ok((holder().await?, share))
+}
+
+/// The hashes of the tokens that this node knows to be valid.
+pub(crate) async fn valid_tokens(server: &Server) -> Result<HashSet<Hash>> {
+    let valid = |ledger: &Ledger| {
+        Ok(ledger.tokens.values().filter(|token| !token.revoked).map(|token| token.hash).collect())
+    };
+    server.cluster.look(valid).await
 }

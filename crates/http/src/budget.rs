@@ -1,29 +1,46 @@
-//! Bounds the memory that requests hold, by making each reserve its share first.
+//! Bounds what requests hold at this node, by making each reserve its share first.
+//!
+//! A share counts against its user's limit, then against the pool of all ordinary users, and then
+//! against the total. The last quarter of the total is left for callers who are exempt.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
+use stratus_protocol::ledger::Resource;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
-use crate::error::{Error, Kind};
+use crate::access::Caller;
+use crate::error::{Error, Kind, Result};
 
-/// Even an empty request costs this much, which bounds how many there are.
-const LEAST_SHARE_BYTES: usize = 64 << 10;
-const STALL: Duration = Duration::from_secs(30);
+/// A body is given up after this much silence, or once it is this far behind the minimum rate.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+const MIN_BODY_BYTES_PER_S: f64 = 16_384.0;
 
-/// A number of bytes, handed out in order of asking.
+/// An amount of one resource, handed out in order of asking.
 pub(crate) struct Budget {
-    free: Arc<Semaphore>,
-    total_bytes: usize,
-    patience: Duration,
+    resource: Resource,
+    total: Account,
+    pool: Account,
+    /// The accounts of the users who hold or await a share, by user and limit.
+    users: Mutex<HashMap<(String, usize), Weak<Semaphore>>>,
+    timeout: Duration,
 }
 
-/// Bytes of a [`Budget`], returned on drop.
-pub(crate) struct Share(OwnedSemaphorePermit);
+#[derive(Clone)]
+struct Account {
+    free: Arc<Semaphore>,
+    limit: usize,
+    /// `None` if users share it.
+    user: Option<String>,
+}
+
+/// A part of a [`Budget`], returned on drop.
+pub(crate) struct Share(Vec<(Account, OwnedSemaphorePermit)>);
 
 /// A request's body, and the share that pays for it.
 pub(crate) struct Upload {
@@ -32,47 +49,94 @@ pub(crate) struct Upload {
 }
 
 impl Budget {
-    /// A request that cannot have its share within `patience` is told to come back later.
-    pub fn new(total_bytes: usize, patience: Duration) -> Budget {
-        Budget { free: Arc::new(Semaphore::new(total_bytes)), total_bytes, patience }
+    /// A request that cannot have its share within `timeout` is told to come back later.
+    pub fn new(resource: Resource, total: usize, timeout: Duration) -> Budget {
+        let shared = |limit| Account { free: Arc::new(Semaphore::new(limit)), limit, user: None };
+        let (total, pool) = (shared(total), shared(total - total / 4));
+        Budget { resource, total, pool, users: Mutex::default(), timeout }
     }
 
-    pub fn used_bytes(&self) -> usize {
-        self.total_bytes - self.free.available_permits()
+    pub fn used(&self) -> usize {
+        self.total.limit - self.total.free.available_permits()
     }
 
-    pub async fn reserve(&self, bytes: usize) -> Result<Share, Error> {
-        let permits = bytes.clamp(LEAST_SHARE_BYTES, self.total_bytes) as u32;
-        match timeout(self.patience, self.free.clone().acquire_many_owned(permits)).await {
-            Ok(Ok(permit)) => Ok(Share(permit)),
-            _ => Err(busy()),
+    pub async fn reserve(&self, caller: &Caller, amount: usize) -> Result<Share> {
+        let (deadline, mut share) = (Instant::now() + self.timeout, Share(Vec::new()));
+        for account in self.accounts(caller) {
+            let taking = account.free.clone().acquire_many_owned(self.fit(&account, amount)?);
+            let Ok(Ok(permit)) = timeout_at(deadline, taking).await else {
+                return Err(self.busy(&account));
+            };
+            share.0.push((account, permit));
         }
+        Ok(share)
     }
 
-    /// Makes `share` at least `bytes`. It never waits: two that waited could block each other.
-    pub fn grow(&self, share: &mut Share, bytes: usize) -> Result<(), Error> {
-        let more = bytes.saturating_sub(share.0.num_permits()) as u32;
-        share.0.merge(self.free.clone().try_acquire_many_owned(more).map_err(|_| busy())?);
+    /// Makes `share` at least `amount`. It never waits: two that waited could block each other.
+    pub fn grow(&self, share: &mut Share, amount: usize) -> Result<()> {
+        for (account, permit) in &mut share.0 {
+            let more = self.fit(account, amount)?.saturating_sub(permit.num_permits() as u32);
+            let taking = account.free.clone().try_acquire_many_owned(more);
+            permit.merge(taking.map_err(|_| self.busy(account))?);
+        }
         Ok(())
     }
 
     /// Reads `body`. One of a declared length is refused, if at all, before any of it is read.
-    pub async fn receive(&self, mut body: Body, most_bytes: usize) -> Result<Upload, Error> {
-        let within = |bytes: usize| match bytes <= most_bytes {
+    pub async fn receive(&self, caller: &Caller, mut body: Body, max: usize) -> Result<Upload> {
+        let within = |bytes: usize| match bytes <= max {
             true => Ok(bytes),
-            false => Err(Kind::TooLarge.says(format!("the body is over {most_bytes} bytes"))),
+            false => Err(Kind::TooLarge.says(format!("the body is over {max} bytes"))),
         };
-        let mut share = self.reserve(within(body.size_hint().lower() as usize)?).await?;
-        let (mut parts, mut bytes) = (Vec::new(), 0);
+        let mut share = self.reserve(caller, within(body.size_hint().lower() as usize)?).await?;
+        let (mut parts, mut bytes, started) = (Vec::new(), 0, Instant::now());
         let broken = || Kind::Unavailable.says("the body stopped arriving; send it again");
-        while let Some(frame) = timeout(STALL, body.frame()).await.map_err(|_| broken())? {
+        loop {
+            let due = started + Duration::from_secs_f64(bytes as f64 / MIN_BODY_BYTES_PER_S);
+            let frame = timeout_at(due.min(Instant::now()) + BODY_TIMEOUT, body.frame());
+            let Some(frame) = frame.await.map_err(|_| broken())? else { break };
             let Ok(part) = frame.map_err(|_| broken())?.into_data() else { continue };
             bytes = within(bytes + part.len())?;
             // A part has a cost of its own, which a body of one-byte chunks would multiply.
-            self.grow(&mut share, bytes.max(parts.len() * 256).min(self.total_bytes + 1))?;
+            self.grow(&mut share, bytes.max(parts.len() * 256))?;
             parts.push(part);
         }
         Ok(Upload { parts, share })
+    }
+
+    /// The user's own account comes first, so that one who is at the limit queues alone.
+    fn accounts(&self, caller: &Caller) -> Vec<Account> {
+        let Some(limits) = &caller.limits else { return vec![self.total.clone()] };
+        let limit = limits[&self.resource].min(self.pool.limit as u64) as usize;
+        let key = (caller.user().to_owned(), limit);
+        let mut users = self.users.lock().expect("a panic stops the node");
+        let free = users.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let free = Arc::new(Semaphore::new(limit));
+            users.retain(|_, account| account.strong_count() > 0);
+            users.insert(key.clone(), Arc::downgrade(&free));
+            free
+        });
+        vec![Account { free, limit, user: Some(key.0) }, self.pool.clone(), self.total.clone()]
+    }
+
+    /// Refuses an amount for which waiting would not help.
+    fn fit(&self, account: &Account, amount: usize) -> Result<u32> {
+        if amount <= account.limit {
+            return Ok(amount as u32);
+        }
+        let user = account.user.as_deref().unwrap_or("this node");
+        Err(Kind::TooLarge.says(self.resource.over_limit(
+            user,
+            amount as u64,
+            account.limit as u64,
+        )))
+    }
+
+    fn busy(&self, Account { limit, user, .. }: &Account) -> Error {
+        let (name, who) = (self.resource.name(), user.as_deref().unwrap_or("this node"));
+        Kind::Busy.says(format!(
+            "{who} is at the limit of {limit} for `{name}`; try again, or try another node"
+        ))
     }
 }
 
@@ -95,31 +159,62 @@ impl Share {
     }
 }
 
-fn busy() -> Error {
-    Kind::Busy.says("this node has too many requests in hand; try again, or try another node")
-}
-
 #[cfg(test)]
 mod tests {
+    use stratus_protocol::ledger::Role;
+
     use super::*;
 
-    const MIB: usize = 1 << 20;
+    fn budget(total: usize) -> Budget {
+        Budget::new(Resource::UploadBytes, total, Duration::ZERO)
+    }
+
+    fn caller(name: &str, limit: Option<u64>) -> Caller {
+        let limits = limit.map(|limit| [(Resource::UploadBytes, limit)].into());
+        Caller { name: name.into(), role: Role::Write, arrived: Instant::now().into(), limits }
+    }
 
     #[tokio::test]
     async fn an_upload_is_turned_away_until_an_answer_has_left() {
-        let budget = Budget::new(2 * MIB, Duration::ZERO);
-        let upload = || budget.receive(Body::from(vec![0; MIB]), MIB);
-        let answer = budget.reserve(MIB + 1).await.unwrap().attach(Bytes::from_static(b"cells"));
+        let (budget, admin) = (budget(2000), caller("admin", None));
+        let upload = || budget.receive(&admin, Body::from(vec![0; 1000]), 1000);
+        let answer = budget.reserve(&admin, 1001).await.unwrap().attach("cells".into());
         assert_eq!(upload().await.err().unwrap().kind, Kind::Busy);
         drop(answer);
         assert!(upload().await.is_ok());
-        assert_eq!(budget.used_bytes(), 0);
+        assert_eq!(budget.used(), 0);
     }
 
     #[tokio::test]
     async fn a_body_over_its_limit_is_refused() {
-        let budget = Budget::new(2 * MIB, Duration::ZERO);
-        let refused = budget.receive(Body::from(vec![0; MIB + 1]), MIB).await;
+        let (budget, admin) = (budget(2000), caller("admin", None));
+        let refused = budget.receive(&admin, Body::from(vec![0; 1001]), 1000).await;
         assert_eq!(refused.err().unwrap().kind, Kind::TooLarge);
+    }
+
+    #[tokio::test]
+    async fn users_are_held_to_their_limits_and_cannot_take_the_reserve() {
+        let budget = budget(400);
+        let reserve = async |name, amount| budget.reserve(&caller(name, Some(200)), amount).await;
+        let mut ada = reserve("ada:laptop", 150).await.unwrap();
+        let refusal = reserve("ada:plots", 51).await.err().unwrap().message;
+        assert!(refusal.starts_with("ada is at the limit of 200 for `upload_bytes`"));
+        assert_eq!(budget.grow(&mut ada, 201).unwrap_err().kind, Kind::TooLarge);
+        let _grace = reserve("grace", 150).await.unwrap();
+        assert!(reserve("alan", 1).await.err().unwrap().message.contains("limit of 300"));
+        assert!(budget.reserve(&caller("admin", None), 100).await.is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_body_that_trickles_is_given_up() {
+        let (mut sender, body) = http_body_util::channel::Channel::<Bytes>::new(1);
+        tokio::spawn(async move {
+            while sender.send_data(" ".into()).await.is_ok() {
+                tokio::time::sleep(BODY_TIMEOUT / 2).await;
+            }
+        });
+        let (budget, admin) = (budget(1 << 20), caller("admin", None));
+        let refused = budget.receive(&admin, Body::new(body), 100).await;
+        assert_eq!(refused.err().unwrap().kind, Kind::Unavailable);
     }
 }

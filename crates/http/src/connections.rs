@@ -1,59 +1,149 @@
-//! Accepts connections, and bounds how many there are and how long a silent one may stay.
+//! Accepts connections, and closes those that are silent, surplus, or used by a revoked token.
 
+use std::collections::HashMap;
 use std::convert::Infallible;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 
 use axum::Router;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::task::{AbortHandle, Id, JoinSet};
+use tokio::time::{interval, sleep, timeout};
 
-use crate::Tls;
+use crate::access::{Hash, valid_tokens};
+use crate::{Shared, Tls, routes};
 
 /// Clients may not use up the file descriptors that the node's links and disk need.
-const MOST_CONNECTIONS: usize = 2048;
+pub(crate) const MAX_CONNECTIONS: usize = 2048;
 const HANDSHAKE: Duration = Duration::from_secs(20);
 /// Longer than common clients keep an idle connection, so that they are the ones to close it.
 const IDLE: Duration = Duration::from_secs(75);
 const LINGER: Duration = Duration::from_secs(10);
+/// How often connections are checked for revoked tokens.
+const REVOCATION_PERIOD: Duration = Duration::from_millis(500);
 
-pub(crate) async fn accept(listener: TcpListener, tls: Option<Tls>, routes: Router) -> Infallible {
-    let mut connections = JoinSet::new();
-    loop {
-        let accepted = tokio::select! {
-            Some(_) = connections.join_next() => continue,
-            accepted = listener.accept(), if connections.len() < MOST_CONNECTIONS => accepted,
-        };
-        match accepted {
-            Ok((socket, _)) => drop(connections.spawn(open(socket, tls.clone(), routes.clone()))),
-            Err(error) => {
-                tracing::warn!(%error, "a client's connection could not be accepted");
-                sleep(Duration::from_millis(100)).await;
+/// What a connection is being used for. Each of its requests carries this as an extension.
+#[derive(Clone)]
+pub(crate) struct Connection(Arc<Mutex<Activity>>);
+
+struct Activity {
+    /// The named token of its latest request.
+    token: Option<Hash>,
+    /// `None` while a request is being served.
+    idle_since: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Connections {
+    tasks: JoinSet<()>,
+    by_task: HashMap<Id, (AbortHandle, Connection)>,
+}
+
+impl Connection {
+    pub fn set_token(&self, token: Option<Hash>) {
+        self.activity().token = token;
+    }
+
+    fn activity(&self) -> MutexGuard<'_, Activity> {
+        self.0.lock().expect("a panic stops the node")
+    }
+}
+
+impl Connections {
+    fn open(&mut self, socket: TcpStream, tls: Option<Tls>, routes: Router) {
+        let activity = Activity { token: None, idle_since: Some(Instant::now()) };
+        let connection = Connection(Arc::new(Mutex::new(activity)));
+        let task = self.tasks.spawn(open(socket, tls, routes, connection.clone()));
+        self.by_task.insert(task.id(), (task, connection));
+    }
+
+    /// At the limit, closes the connection that has been idle for longest, so that idle ones keep
+    /// nobody out. The limits on requests keep users from making all of them busy.
+    fn make_room(&mut self) -> bool {
+        if self.by_task.len() >= MAX_CONNECTIONS {
+            let all = self.by_task.iter();
+            let idle = all.filter_map(|(&id, (_, it))| Some((it.activity().idle_since?, id)));
+            let oldest = idle.min_by_key(|&(since, _)| since);
+            if let Some((task, _)) = oldest.and_then(|(_, id)| self.by_task.remove(&id)) {
+                task.abort();
             }
+        }
+        self.by_task.len() < MAX_CONNECTIONS
+    }
+
+    /// Closing a connection ends its upload, its wait, or an answer that is being read slowly.
+    async fn close_revoked(&self, server: &Shared) {
+        // The tokens are read first: one that is granted after the ledger is read is not revoked.
+        let all = self.by_task.values();
+        let used: Vec<_> =
+            all.filter_map(|(task, it)| Some((task, it.activity().token?))).collect();
+        if used.is_empty() {
+            return;
+        }
+        if let Ok(valid) = valid_tokens(server).await {
+            used.iter().filter(|(_, token)| !valid.contains(token)).for_each(|it| it.0.abort());
         }
     }
 }
 
-async fn open(socket: TcpStream, tls: Option<Tls>, routes: Router) {
+pub(crate) async fn accept(listener: TcpListener, tls: Option<Tls>, server: Shared) -> Infallible {
+    let (routes, mut connections) = (routes::all(server.clone()), Connections::default());
+    let mut period = interval(REVOCATION_PERIOD);
+    period.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    loop {
+        let has_room = connections.make_room();
+        tokio::select! {
+            Some(ended) = connections.tasks.join_next_with_id() => {
+                connections.by_task.remove(&ended.map_or_else(|error| error.id(), |(id, ())| id));
+            }
+            _ = period.tick() => connections.close_revoked(&server).await,
+            accepted = listener.accept(), if has_room => match accepted {
+                Ok((socket, _)) => connections.open(socket, tls.clone(), routes.clone()),
+                Err(error) => {
+                    tracing::warn!(%error, "a client's connection could not be accepted");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            },
+        }
+    }
+}
+
+async fn open(socket: TcpStream, tls: Option<Tls>, routes: Router, connection: Connection) {
     let _ = socket.set_nodelay(true);
     // A client that stops reading would otherwise hold its answer's memory for ever.
     #[cfg(target_os = "linux")]
     let _ = rustix::net::sockopt::set_tcp_user_timeout(&socket, IDLE.as_millis() as u32);
-    let Some(Tls(acceptor)) = tls else { return converse(socket, routes).await };
+    let Some(Tls(acceptor)) = tls else { return converse(socket, routes, connection).await };
     if let Ok(Ok(stream)) = timeout(HANDSHAKE, acceptor.accept(socket)).await {
-        converse(stream, routes).await;
+        converse(stream, routes, connection).await;
     }
 }
 
-async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router) {
+async fn converse(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    routes: Router,
+    connection: Connection,
+) {
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(|mut request: hyper::Request<_>| {
+        *connection.activity() = Activity { token: None, idle_since: None };
+        request.extensions_mut().insert(connection.clone());
+        let (answer, connection) = (routes.call(request), connection.clone());
+        async move {
+            let answer = answer.await;
+            connection.activity().idle_since = Some(Instant::now());
+            answer
+        }
+    });
     let conversation = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE)
-        .serve_connection(TokioIo::new(&mut stream), TowerToHyperService::new(routes));
+        .serve_connection(TokioIo::new(&mut stream), service);
     // An upload can be refused before it is read. Closing on the unread bytes would reset the
     // connection, and the client would see that in place of the reason.
     if conversation.await.is_ok() {

@@ -7,10 +7,13 @@ use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 
 use crate::Shared;
+use crate::access::Caller;
 use crate::aside::aside;
 use crate::error::{Error, Kind, Result};
 
 const MOST_JSON_BYTES: usize = 16 << 20;
+/// A value of two bytes in the body can take 32 once it is parsed.
+const MAX_JSON_VALUES: usize = 1 << 19;
 const LONGEST_NAME: usize = 128;
 
 pub(crate) struct Path<T>(pub T);
@@ -40,13 +43,18 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Shared> for Given<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, server: &Shared) -> Result<Self> {
-        let upload = server.uploads.receive(request.into_body(), MOST_JSON_BYTES).await?;
+        let (parts, body) = request.into_parts();
+        let caller = parts.extensions.get::<Caller>().expect("the route is guarded");
+        let upload = server.uploads.receive(caller, body, MOST_JSON_BYTES).await?;
         aside(move || parse(&upload.join()).map(Given)).await
     }
 }
 
 /// axum's parser names the key whose value is wrong, where serde's gives only a column.
 fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    if body.iter().filter(|byte| matches!(byte, b',' | b'[' | b'{')).count() > MAX_JSON_VALUES {
+        return Err(Kind::TooLarge.says(format!("the body has over {MAX_JSON_VALUES} values")));
+    }
     axum::Json::from_bytes(body).map(|json| json.0).map_err(|error| {
         let why = error.source().map_or_else(|| error.body_text(), ToString::to_string);
         Kind::Invalid.says(format!("the body is not what this route takes: {why:.500}"))
@@ -64,4 +72,25 @@ pub(crate) fn check_name(name: &str) -> Result<()> {
         "'{name:.200}' is not a name: use 1 to {LONGEST_NAME} of A-Z a-z 0-9 . _ - and :, \
          starting with a letter or digit"
     )))
+}
+
+/// Checks the name of a user.
+pub(crate) fn check_user(user: &str) -> Result<()> {
+    check_name(user)?;
+    match user.split_once(':') {
+        None => Ok(()),
+        Some((first, _)) => {
+            Err(Kind::Invalid.says(format!("{user:?} is a token; its user is {first:?}")))
+        }
+    }
+}
+
+/// Refuses a list in a request that has more than `max` entries.
+pub(crate) fn check_length(list: &str, length: usize, max: usize) -> Result<()> {
+    match length <= max {
+        true => Ok(()),
+        false => {
+            Err(Kind::TooLarge.says(format!("'{list}' has {length} entries; the limit is {max}")))
+        }
+    }
 }

@@ -26,11 +26,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratus_node::Handle;
+use stratus_protocol::ledger::Resource;
 use tokio::net::TcpListener;
 
 pub use tls::{Tls, TlsError};
 
-use crate::batch::{Decoder, MOST_BATCH_BYTES};
+use crate::batch::{Decoder, MAX_DECODERS, MOST_BATCH_BYTES};
 use crate::budget::Budget;
 
 /// How to serve a node.
@@ -51,6 +52,8 @@ struct Server {
     /// Uploads and answers have a budget each, so that readers cannot hold up a cycle's batches.
     uploads: Budget,
     answers: Budget,
+    requests: Budget,
+    decoders: Budget,
     traffic: traffic::Traffic,
 }
 
@@ -62,9 +65,15 @@ pub async fn serve(listener: TcpListener, node: Handle, config: Config) -> Infal
         cluster: cluster::Cluster::new(node),
         admin_hash: access::hash(&config.admin_token),
         decoder: config.decoder,
-        uploads: Budget::new(2 * MOST_BATCH_BYTES, Duration::from_secs(2)),
-        answers: Budget::new(2 * routes::MOST_WINDOW_BYTES, routes::READERS_PATIENCE),
+        uploads: Budget::new(Resource::UploadBytes, 2 * MOST_BATCH_BYTES, Duration::from_secs(2)),
+        answers: Budget::new(
+            Resource::AnswerBytes,
+            2 * routes::MOST_WINDOW_BYTES,
+            routes::READERS_PATIENCE,
+        ),
+        requests: Budget::new(Resource::Requests, connections::MAX_CONNECTIONS, Duration::ZERO),
+        decoders: Budget::new(Resource::Decoders, MAX_DECODERS, Duration::from_secs(120)),
         traffic: traffic::Traffic::default(),
     };
-    connections::accept(listener, config.tls, routes::all(Arc::new(server))).await
+    connections::accept(listener, config.tls, Arc::new(server)).await
 }

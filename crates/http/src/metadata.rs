@@ -2,19 +2,34 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Number, Value};
 use stratus_grid::{Dtype, Schema};
 
 /// Free-form attributes, such as those of the CF conventions.
 pub(crate) type Attributes = Map<String, Value>;
 
+/// Any JSON, read as plain data. `Value` gives a meaning to some keys that begin with
+/// `$serde_json`, so it cannot read back all that it can write.
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Plain {
+    Number(Number),
+    Text(String),
+    List(Vec<Plain>),
+    Object(BTreeMap<String, Plain>),
+    Bool(bool),
+    Null,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Metadata {
     /// One for each dimension, once it has been through [`Metadata::complete`].
     pub dimensions: Vec<String>,
+    #[serde(deserialize_with = "attributes")]
     pub attributes: Attributes,
+    #[serde(deserialize_with = "attributes_by_field")]
     pub fields: BTreeMap<String, Attributes>,
     pub coordinates: BTreeMap<String, Coordinate>,
     pub deadline_s: Option<f64>,
@@ -28,7 +43,7 @@ pub(crate) struct Coordinate {
     pub values: Vec<Number>,
     #[serde(default = "float64")]
     pub dtype: Dtype,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "attributes")]
     pub attributes: Attributes,
 }
 
@@ -36,7 +51,41 @@ fn float64() -> Dtype {
     Dtype::F8
 }
 
+fn attributes<'de, D: Deserializer<'de>>(from: D) -> Result<Attributes, D::Error> {
+    BTreeMap::deserialize(from).map(object)
+}
+
+fn attributes_by_field<'de, D: Deserializer<'de>>(
+    from: D,
+) -> Result<BTreeMap<String, Attributes>, D::Error> {
+    let fields = BTreeMap::<String, _>::deserialize(from)?;
+    Ok(fields.into_iter().map(|(field, entries)| (field, object(entries))).collect())
+}
+
+fn object(entries: BTreeMap<String, Plain>) -> Attributes {
+    entries.into_iter().map(|(key, value)| (key, value.into())).collect()
+}
+
+impl From<Plain> for Value {
+    fn from(plain: Plain) -> Value {
+        match plain {
+            Plain::Number(number) => number.into(),
+            Plain::Text(text) => text.into(),
+            Plain::List(items) => items.into(),
+            Plain::Object(entries) => object(entries).into(),
+            Plain::Bool(truth) => truth.into(),
+            Plain::Null => Value::Null,
+        }
+    }
+}
+
 impl Metadata {
+    /// The form that the ledger keeps. It is read back first, since every node will have to.
+    pub fn encode(&self) -> Result<String, serde_json::Error> {
+        let text = serde_json::to_string(self)?;
+        serde_json::from_str::<Metadata>(&text).map(|_| text)
+    }
+
     /// Fills in the defaults, and checks that it describes a store that readers can open.
     pub fn complete(mut self, shape: &[u32], state: &Schema) -> Result<Metadata, String> {
         if self.dimensions.is_empty() {

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde::Deserialize;
 use stratus_protocol::SimId;
 use stratus_protocol::ledger::{Definition, Simulation};
 
@@ -16,22 +14,12 @@ use crate::extract::Path;
 use crate::metadata::Metadata;
 use crate::{Server, Shared};
 
-/// The first line of a definition's `attributes`. The second is its [`Metadata`], which can be
-/// long and is seldom needed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Notes {
-    /// How many of the grid's three axes its owner sees.
-    pub dimensions: usize,
-    pub readers: Vec<String>,
-}
-
 /// What never changes about a simulation.
 #[derive(Clone, Debug)]
 pub(crate) struct Subject {
     pub id: SimId,
     pub name: String,
     pub definition: Arc<Definition>,
-    pub notes: Notes,
 }
 
 /// The simulation in the path, which the caller may read.
@@ -39,29 +27,22 @@ pub(crate) struct Readable(pub Subject);
 /// The simulation in the path, which the caller may change.
 pub(crate) struct Owned(pub Subject);
 
-impl Notes {
-    pub fn to_attributes(&self, metadata: &Metadata) -> String {
-        format!("{}\n{}", json!(self), json!(metadata))
-    }
-}
-
 impl Subject {
     pub fn of(sim: &Simulation) -> Subject {
-        let notes = line(sim.definition.attributes.lines().next());
-        Subject { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone(), notes }
+        Subject { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone() }
     }
 
     pub fn is_readable_by(&self, caller: &Caller) -> bool {
-        caller.may_read(&self.definition.owner, &self.notes.readers)
+        caller.may_read(&self.definition.owner, &self.definition.readers)
     }
 
     pub fn metadata(&self) -> Metadata {
-        line(self.definition.attributes.lines().nth(1))
+        serde_json::from_str(&self.definition.attributes).expect("it was read before it was logged")
     }
 
     /// The entries of `all` for the axes that the owner sees.
     pub fn seen<T: Clone>(&self, all: [T; 3]) -> Vec<T> {
-        all[3 - self.notes.dimensions..].to_vec()
+        all[3 - self.definition.dimensions..].to_vec()
     }
 
     pub fn refusal(&self, deed: &str) -> Error {
@@ -83,10 +64,6 @@ impl Subject {
         let missing = Kind::NotFound.says(format!("there is no simulation named '{name:.200}'"));
         cluster.look(move |ledger| ledger.named(&name).map(Subject::of).ok_or(missing)).await
     }
-}
-
-fn line<T: DeserializeOwned>(text: Option<&str>) -> T {
-    text.and_then(|text| serde_json::from_str(text).ok()).expect("this layer wrote the attributes")
 }
 
 /// Puts `value` on the axes that the owner of a grid does not see.

@@ -1,7 +1,7 @@
 //! What any node may propose. A command can be delayed or logged twice, so each is checked when
 //! it is applied, and a repeat changes nothing.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stratus_grid::Digest;
@@ -11,7 +11,7 @@ use super::{
     Ack, ArchiveChange, Crash, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome,
     Presence, Token, Witness,
 };
-use crate::{Applied, Error, Index, Iteration, Reader, SimId};
+use crate::{Applied, Error, Index, Iteration, Reader, Resource, SimId};
 
 /// A change that a node proposes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub enum Command {
         sim: SimId,
         iteration: Option<Iteration>,
         reader: Option<Reader>,
+        /// The user who asks, unless exempt from quotas.
+        user: Option<String>,
     },
     Release(SimId, BTreeSet<Reader>),
     Tag {
@@ -82,10 +84,32 @@ pub enum Command {
         token: Token,
     },
     Revoke(String),
+    SetLimits(String, BTreeMap<Resource, Option<u64>>),
+}
+
+impl Command {
+    /// The simulation whose use of its owner's quotas this may change.
+    fn resizes(&self) -> Option<SimId> {
+        match *self {
+            Command::Record(Manifest { sim, .. })
+            | Command::Run { sim, .. }
+            | Command::Tag { sim, .. }
+            | Command::Untag { sim, .. }
+            | Command::SetRetention { sim, .. } => Some(sim),
+            _ => None,
+        }
+    }
 }
 
 impl Ledger {
     pub(super) fn obey(&mut self, command: Command) -> Outcome {
+        let resized = command.resizes();
+        let outcome = self.execute(command);
+        resized.into_iter().for_each(|sim| self.recount(sim));
+        outcome
+    }
+
+    fn execute(&mut self, command: Command) -> Outcome {
         match command {
             Command::Sync => {}
             Command::Join(join) => self.join(*join),
@@ -120,7 +144,9 @@ impl Ledger {
             Command::SetRetention { sim, retention, saw } => {
                 return self.set_retention(sim, retention, saw);
             }
-            Command::Pin { sim, iteration, reader } => return self.pin(sim, iteration, reader),
+            Command::Pin { sim, iteration, reader, user } => {
+                return self.pin(sim, iteration, reader, user);
+            }
             Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
             Command::Untag { sim, tag } => drop(self.simulation_mut(sim)?.tags.remove(&tag)),
@@ -131,6 +157,7 @@ impl Ledger {
             Command::ClearFailure(sim) => self.clear_failure(sim)?,
             Command::Grant { name, token } => return self.grant(name, token),
             Command::Revoke(name) => return self.revoke_and_cancel(&name),
+            Command::SetLimits(user, changes) => self.set_limits(user, changes),
         }
         Ok(Applied::Done)
     }
@@ -158,6 +185,8 @@ impl Ledger {
         simulation.check_running()?;
         if until > simulation.until {
             self.check_durability()?;
+            let definition = &simulation.definition;
+            self.check_quota(definition, simulation.growth(until, definition.retention))?;
             self.check_space_to_run(simulation)?;
             self.simulation_mut(sim)?.until = until;
         }

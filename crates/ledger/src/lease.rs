@@ -18,6 +18,8 @@ const MOST_READERS: usize = 256;
 pub struct Lease {
     /// The entry that last renewed it.
     pub renewed: Index,
+    /// Whose quota it counts against while it waits for its commit.
+    pub(crate) user: Option<String>,
     readers: BTreeSet<Reader>,
     /// Whether it has a reader that will never say that it is done.
     has_stranger: bool,

@@ -22,6 +22,7 @@ mod members;
 mod news;
 mod outcome;
 mod parcel;
+mod quota;
 mod retention;
 mod run;
 mod runs;
@@ -58,13 +59,14 @@ pub use members::{MAX_DEPARTED, Members};
 pub use news::News;
 pub use outcome::{Applied, Error, Outcome};
 pub use parcel::{Ack, Manifest, NewBatch, Parcel, Portion};
+pub use quota::{ADMIN, EVERYONE, Limits, Resource};
 pub use retention::{ANCHOR_INTERVAL, FOR_EVER};
 pub use run::{Placement, Run};
 pub use runs::Runs;
 pub use simulation::{CommitRecord, Definition, Fork, Halt, Simulation, Summary};
 pub use simulations::{Simulations, Worklist};
 pub use stop::Crash;
-pub use token::{Role, Token};
+pub use token::{Role, Token, user_of};
 
 /// The cluster's metadata. Only entries of the log change it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -95,6 +97,7 @@ pub struct Ledger {
     pub tokens: BTreeMap<String, Token>,
     /// The sum of the `bytes` of the parcels and files.
     upload_bytes: u64,
+    limits: BTreeMap<String, Limits>,
     last_incarnation: Incarnation,
     /// The last entry that changed a member's presence, incarnation or draining.
     members_changed_at: Index,

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{Cause, Checkpoint, Definition, Ledger, Member, Outcome, Presence, Simulation};
-use crate::{Applied, Error, Index, Iteration, ParcelId, Reader, SimId};
+use crate::{Applied, Error, Index, Iteration, ParcelId, Reader, Resource, SimId};
 
 /// Every iteration that is a multiple of this becomes an anchor.
 pub const ANCHOR_INTERVAL: Iteration = 50;
@@ -113,8 +113,9 @@ impl Ledger {
         if sim.has_expired(iteration) { Err(sim.expired(iteration)) } else { Ok(()) }
     }
 
-    /// Refuses a simulation that cannot fit beside the others.
+    /// Refuses a simulation that cannot fit beside the others, or in its owner's quotas.
     pub fn check_room(&self, definition: &Definition) -> Result<(), Error> {
+        self.check_quota(definition, definition.initial_usage())?;
         let total = |of: fn(&Member) -> u64| -> u64 {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))
@@ -141,6 +142,7 @@ impl Ledger {
         id: SimId,
         iteration: Option<Iteration>,
         reader: Option<Reader>,
+        user: Option<String>,
     ) -> Outcome {
         let (sim, index) = (self.simulation(id)?, self.index);
         let iteration = iteration.or(sim.committed).unwrap_or(0);
@@ -154,7 +156,12 @@ impl Ledger {
         if is_new && iteration < sim.oldest_due() && (is_overstaying || self.is_cramped()) {
             return Err(sim.expired(iteration));
         }
-        self.simulation_mut(id)?.pins.entry(iteration).or_default().renew(reader, index);
+        if let Some(user) = user.as_ref().filter(|_| is_new) {
+            self.check_limit(user, Resource::Leases, 1).map_err(Error::Busy)?;
+        }
+        let lease = self.simulation_mut(id)?.pins.entry(iteration).or_default();
+        lease.user = lease.user.take().or(user);
+        lease.renew(reader, index);
         Ok(Applied::Iteration(iteration))
     }
 
@@ -166,6 +173,11 @@ impl Ledger {
     ) -> Result<(), Error> {
         let sim = self.simulation(id)?;
         self.check_retained(sim, iteration)?;
+        if !sim.tags.contains_key(&tag) {
+            let more =
+                [(Resource::Tags, 1), (Resource::DiskBytes, sim.definition.kept_commit_bytes(1))];
+            self.check_quota(&sim.definition, more)?;
+        }
         if sim.tags.values().all(|&tagged| tagged != iteration) {
             self.check_space(sim.commit_bytes())?;
         }
@@ -188,6 +200,8 @@ impl Ledger {
     /// A delayed repeat of an earlier change must not undo a later one: commits would expire that
     /// the owner wants to keep. So a change applies only to the retention that its sender `saw`.
     pub(crate) fn set_retention(&mut self, id: SimId, retention: u64, saw: Index) -> Outcome {
+        let sim = self.simulation(id)?;
+        self.check_quota(&sim.definition, sim.growth(sim.until, retention))?;
         let (index, sim) = (self.index, self.simulation_mut(id)?);
         if saw >= sim.retention_changed {
             Arc::make_mut(&mut sim.definition).retention = retention;
@@ -225,6 +239,7 @@ impl Ledger {
             released.extend(portions.iter().filter(|_| !is_kept).map(|portion| portion.parcel));
             is_kept
         });
+        sim.recount();
         self.drop_unused_parcels(released);
     }
 

@@ -12,6 +12,7 @@ use stratus_planner::{Capacity, Plan, Problem};
 use super::{
     Ack, Archive, Checkpoint, Crash, Exclusions, Lease, Ledger, Outcome, Portion, Witness,
 };
+use crate::quota::Usage;
 use crate::{Applied, Error, Index, Iteration, SimId, StateId};
 
 /// What a simulation is, for all its life.
@@ -19,6 +20,8 @@ use crate::{Applied, Error, Index, Iteration, SimId, StateId};
 pub struct Definition {
     /// Its grid.
     pub grid: Grid,
+    /// How many of the grid's three axes its owner sees.
+    pub dimensions: usize,
     /// Its model.
     pub model: Model,
     /// At least this many iterations before the newest stay readable; [`FOR_EVER`](crate::FOR_EVER)
@@ -26,8 +29,10 @@ pub struct Definition {
     pub retention: u64,
     /// A simulation of higher priority computes first.
     pub priority: i32,
-    /// The name of the token that made it.
+    /// The user who may change it, and whose quotas it counts against.
     pub owner: String,
+    /// The other users who may read it.
+    pub readers: Vec<String>,
     /// Whatever clients want to record about it.
     pub attributes: String,
 }
@@ -125,6 +130,7 @@ pub struct Simulation {
     pub next_sequence: u64,
     /// The entry that last changed its retention.
     pub(crate) retention_changed: Index,
+    pub(crate) usage: Usage,
     /// While loading: what each piece must hash to. It is logged before the piece is stored, so
     /// that two clients cannot store different cells under one name.
     pub declared: BTreeMap<usize, Digest>,
@@ -200,6 +206,7 @@ impl Simulation {
             cohorts: BTreeMap::new(),
             next_sequence: 0,
             retention_changed: Index::default(),
+            usage: Usage::default(),
             declared: BTreeMap::new(),
         }
     }
@@ -296,6 +303,7 @@ impl Ledger {
         let initial = Checkpoint::empty(self.place(Arc::new(plan), 0), self.index);
         self.checkpoints.insert(base, initial);
         self.simulations.insert(id, Simulation::new(id, name, definition, base));
+        self.recount(id);
         Ok(Applied::Simulation(id))
     }
 
@@ -361,7 +369,7 @@ impl Ledger {
         self.check_fork(parent, &fork)?;
         // A fork cannot recompute its first commit, so that has all its copies before it begins.
         if !self.has_copies(base, self.copies_wanted()) {
-            self.pin(fork.parent, Some(from), None)?;
+            self.pin(fork.parent, Some(from), None, None)?;
             self.simulation_mut(fork.parent)?.forking.insert(from);
             return Err(Error::Unavailable("the commit is being copied; try again".into()));
         }
@@ -372,6 +380,8 @@ impl Ledger {
         first_commit.summary.statistics.clear();
         child.history.insert(from, first_commit);
         child.inherit(parent, without, fork.later_batches)?;
+        child.recount();
+        self.check_quota(&child.definition, child.holdings())?;
         self.last_sim = id;
         self.simulations.insert(id, child);
         self.start_run(id, from, None);

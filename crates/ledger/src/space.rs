@@ -15,9 +15,9 @@ use super::{ANCHOR_INTERVAL, Definition, Ledger, Run, Simulation};
 use crate::{Error, Iteration, SimId};
 
 /// A run holds two copies each of its newest commit and of the next.
-const RUN_STATES: u64 = 4;
+pub(crate) const RUN_STATES: u64 = 4;
 /// The most copies that lasting data has. A simulation is created only if it would fit with these.
-const MAX_COPIES: u64 = 3;
+pub(crate) const MAX_COPIES: u64 = 3;
 /// One part in this many of the disks is left for uneven placement and for uploads under way.
 const SLACK_DIVISOR: u64 = 10;
 /// No two records share a page of the disk, so each record is charged one more.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Halt, Ledger, Outcome, Role};
-use crate::{Applied, Error, Iteration, RunId, SimId};
+use crate::{ADMIN, Applied, Error, Iteration, RunId, SimId, user_of};
 
 /// A simulation is marked failed at this many recent crashes.
 const MAX_CRASHES: usize = 3;
@@ -28,6 +28,7 @@ impl Ledger {
     pub(super) fn cancel(&mut self, id: SimId) -> Result<(), Error> {
         let sim = self.simulation_mut(id)?;
         sim.until = sim.committed.unwrap_or(sim.base.iteration);
+        sim.recount();
         let until = sim.until;
         let ahead = self.runs_of(id).filter(|(_, run)| run.opened() > until);
         self.restart_runs(ahead.map(|(run, _)| run).collect());
@@ -108,14 +109,6 @@ impl Ledger {
 
     fn may_write(&self, user: &str) -> bool {
         let mut tokens = self.tokens.iter().filter(|(name, _)| user_of(name) == user);
-        user == BUILT_IN_USER || tokens.any(|(_, it)| !it.revoked && it.role >= Role::Write)
+        user == ADMIN || tokens.any(|(_, it)| !it.revoked && it.role >= Role::Write)
     }
-}
-
-/// The user of the token in the cluster folder, which cannot be revoked.
-const BUILT_IN_USER: &str = "admin";
-
-/// A token is named `USER` or `USER:PURPOSE`.
-fn user_of(token: &str) -> &str {
-    token.split_once(':').map_or(token, |(user, _)| user)
 }

@@ -28,6 +28,11 @@ pub struct Token {
     pub revoked: bool,
 }
 
+/// The user whom a token belongs to: its name up to the first colon.
+pub fn user_of(token_name: &str) -> &str {
+    token_name.split_once(':').map_or(token_name, |(user, _)| user)
+}
+
 impl Ledger {
     pub(super) fn grant(&mut self, name: String, token: Token) -> Outcome {
         match self.tokens.get(&name) {

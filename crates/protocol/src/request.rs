@@ -1,13 +1,13 @@
 //! What clients can ask of any node. Every request is safe to repeat.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Token};
+use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Resource, Token};
 use crate::{Error, Iteration, Reader, SimId, Status};
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
@@ -34,7 +34,8 @@ pub enum Request {
     /// with the newest commit that this node knows.
     Wait { sim: SimId, iteration: Iteration },
     /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
-    Pin { sim: SimId, iteration: Option<Iteration>, reader: Option<Reader> },
+    /// It counts against the quota of `user`, if one is named.
+    Pin { sim: SimId, iteration: Option<Iteration>, reader: Option<Reader>, user: Option<String> },
     /// Give up the leases that these readers took.
     Release { sim: SimId, readers: BTreeSet<Reader> },
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
@@ -60,6 +61,8 @@ pub enum Request {
     Grant { name: String, token: Token },
     /// Stop accepting a token.
     Revoke { name: String },
+    /// Set some of a user's limits. `None` restores the default.
+    SetLimits { user: String, changes: BTreeMap<Resource, Option<u64>> },
     /// What the coordinator sees: [`Response::Status`].
     Status,
     /// The same, with the blocks of this simulation even if it is idle.

@@ -61,6 +61,8 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
         retention,
         priority,
         owner: "admin".into(),
+        dimensions: 3,
+        readers: Vec::new(),
         attributes: String::new(),
     }
 }

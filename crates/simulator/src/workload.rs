@@ -122,7 +122,12 @@ impl World {
             46..50 => Request::Wait { sim: id, iteration: sim.until },
             50..58 => {
                 let reader = (iteration % 2 == 1).then_some(Reader(iteration % 8));
-                Request::Pin { sim: id, iteration: self.rng.bool().then_some(iteration), reader }
+                Request::Pin {
+                    sim: id,
+                    iteration: self.rng.bool().then_some(iteration),
+                    reader,
+                    user: None,
+                }
             }
             58..61 => Request::Tag { sim: id, tag: self.new_name("tag"), iteration },
             61..64 => Request::Untag {

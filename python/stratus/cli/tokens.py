@@ -1,5 +1,7 @@
 """Commands that let people in."""
 
+import re
+
 import click
 
 from stratus.cli import login
@@ -9,7 +11,7 @@ from stratus.status import table
 
 @click.group()
 def token() -> None:
-    """Create, list and revoke tokens."""
+    """Create, list and revoke tokens, and set their users' limits."""
 
 
 @token.command()
@@ -35,3 +37,30 @@ def revoke(cluster: Cluster, name: str) -> None:
     """Make a token useless."""
     cluster.revoke_token(name)
     click.echo(f"{name} is revoked.")
+
+
+@token.command()
+@click.argument("user", required=False)
+@click.argument("changes", nargs=-1, metavar="[LIMIT=VALUE]...")
+@login.connected()
+def limits(cluster: Cluster, user: str | None, changes: tuple[str, ...]) -> None:
+    """Show or set the limits that all of USER's tokens share; by default, show your own.
+
+    For example: `limits ada simulations=500 disk_bytes=2TB priority=1 tags=default`. The user '*'
+    holds the defaults.
+    """
+    if user and changes:
+        cluster.set_limits(user, **dict(map(_change, changes)))
+    rows = [
+        [name, "" if quota["used"] is None else f"{quota['used']:,}", f"{quota['limit']:,}"]
+        for name, quota in cluster.limits(user).items()
+    ]
+    click.echo(table(["resource", "used", "limit"], rows))
+
+
+def _change(text: str) -> tuple[str, int | None]:
+    if not (found := re.fullmatch(r"(\w+)=(?:default|(\d+)(?:([kMGT])(i?)B)?)", text)):
+        raise click.UsageError(f"{text} is not like tags=500, disk_bytes=20GiB or tags=default.")
+    name, number, prefix, binary = found.groups()
+    unit = (1024 if binary else 1000) ** " kMGT".index(prefix or " ")
+    return name, None if number is None else int(number) * unit

@@ -138,7 +138,7 @@ class Cluster:
             periodic: Which axes wrap round, if `grid` does not say.
             retention: How many iterations behind the newest stay readable, or `None` to keep
                 every commit for ever. The default is 100, or what the simulation already has.
-            priority: Higher goes first. Only an administrator may go above 0.
+            priority: Higher goes first. Going above 0 needs an administrator's permission.
             readers: Other users who may read it; "*" is everyone.
             attributes: Global attributes for its Datasets.
             deadline_s: What the dashboard holds each cycle against.
@@ -211,6 +211,15 @@ class Cluster:
         with contextlib.suppress(errors.NotFoundError):
             self._transport.json("DELETE", f"/v1/tokens/{segment(name)}")
 
+    def limits(self, user: str | None = None) -> dict[str, dict[str, int | None]]:
+        """Each of a user's quotas, as its `limit` and what is `used`. By default, one's own."""
+        user = user or self._transport.json("GET", "/v1/whoami")["user"]
+        return self._transport.json("GET", _limits_path(user))["limits"]
+
+    def set_limits(self, user: str, **limits: int | None) -> None:
+        """Sets limits for all of a user's tokens, or the defaults with "*". `None` unsets one."""
+        self._transport.json("PUT", _limits_path(user), limits)
+
     def drain(self, node_id: int) -> None:
         """Starts moving a node's work and data to the others."""
         self._transport.json("POST", f"/v1/nodes/{int(node_id)}/drain")
@@ -233,3 +242,7 @@ class Cluster:
         counts = Counter(node["status"] for node in json.loads(body)["nodes"])
         nodes = ", ".join(f"{count} {status}" for status, count in counts.most_common())
         return f"nodes {nodes}; dashboard at {url}"
+
+
+def _limits_path(user_or_token: str) -> str:
+    return f"/v1/users/{segment(user_or_token.partition(':')[0])}/limits"

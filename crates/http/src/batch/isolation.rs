@@ -20,24 +20,21 @@ use stratus_node::isolation::{self, Limits, read_frame, write_frame};
 use stratus_protocol::SimId;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
-use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::{MOST_BATCH_BYTES, Refusal, Target, decode};
+use super::{MAX_DECODERS, MOST_BATCH_BYTES, Refusal, Target, decode};
 
 /// Room for the largest table as sent, as columns and as rows that grew by doubling.
 const LIMITS: Limits = Limits { memory_bytes: 5 * MOST_BATCH_BYTES as u64, cpu_s: 30 };
-const MOST_AT_ONCE: usize = 4;
 /// A process takes no more tables once it is this old, which leaves its last most of its limit.
 const LIFE: Duration = Duration::from_secs(2);
 /// A process that has seen more than this at once is not worth its memory.
 const SMALL_BYTES: usize = 1 << 20;
 
-/// Starts decoding processes, a few at a time.
+/// Starts decoding processes.
 #[derive(Debug)]
 pub struct Decoder {
     subcommand: &'static str,
-    turns: Semaphore,
     idle: Arc<Idle>,
 }
 
@@ -67,7 +64,7 @@ impl Idle {
 
     fn keep(&self, process: Process) {
         let mut all = self.living();
-        if all.len() == MOST_AT_ONCE {
+        if all.len() == MAX_DECODERS {
             all.remove(0);
         }
         all.extend((Instant::now() < process.ends).then_some(process));
@@ -77,7 +74,7 @@ impl Idle {
 impl Decoder {
     /// Runs this program again with `subcommand`, on which it must call [`run_decoder`].
     pub fn this_program(subcommand: &'static str) -> Decoder {
-        Decoder { subcommand, turns: Semaphore::new(MOST_AT_ONCE), idle: Arc::default() }
+        Decoder { subcommand, idle: Arc::default() }
     }
 
     /// The packed rows of `table`. The outer error is this machine's fault, not the table's.
@@ -87,7 +84,6 @@ impl Decoder {
         target: &Target,
         table: &[Bytes],
     ) -> io::Result<Result<Bytes, Refusal>> {
-        let _turn = self.turns.acquire().await.map_err(io::Error::other)?;
         let is_small = table.iter().map(Bytes::len).sum::<usize>() <= SMALL_BYTES;
         let mut process = match self.idle.take(sim) {
             Some(process) => process,

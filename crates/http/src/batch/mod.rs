@@ -17,6 +17,9 @@ pub use isolation::{Decoder, run_decoder};
 /// The most that a batch may take, both as sent and as packed rows.
 pub const MOST_BATCH_BYTES: usize = 256 << 20;
 
+/// How many tables a node decodes at once.
+pub(crate) const MAX_DECODERS: usize = 4;
+
 /// What a table has to become.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {

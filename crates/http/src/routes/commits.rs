@@ -18,7 +18,7 @@ use super::{Answer, brief, done};
 use crate::Shared;
 use crate::access::Caller;
 use crate::error::{Kind, Result};
-use crate::extract::{Given, Path, Query, check_name};
+use crate::extract::{Given, Path, Query, check_length, check_name};
 use crate::subject::{Owned, Readable, Subject, on_three_axes};
 use crate::zarr::{Chunk, Store};
 
@@ -97,7 +97,7 @@ pub(super) async fn pin(
             Some(tagged.await?)
         }
     };
-    let iteration = lease(&server, id, wanted, reader).await?;
+    let iteration = lease(&server, &caller, id, wanted, reader).await?;
     brief(json!({
         "iteration": iteration,
         "digest": digest(&server, &caller, id, iteration).await?.to_string(),
@@ -110,19 +110,19 @@ pub(super) async fn release(
     Readable(sim): Readable,
     Given(Releasing { readers }): Given<Releasing>,
 ) -> Answer {
-    if readers.len() > MOST_READERS {
-        return Err(Kind::TooLarge.says(format!("name {MOST_READERS} readers at most")));
-    }
+    check_length("readers", readers.len(), MOST_READERS)?;
     done(&server, Request::Release { sim: sim.id, readers }).await
 }
 
 pub(super) async fn lease(
     server: &Shared,
+    caller: &Caller,
     sim: SimId,
     iteration: Option<u64>,
     reader: Option<Reader>,
 ) -> Result<u64> {
-    match server.cluster.ask(Request::Pin { sim, iteration, reader }).await? {
+    let user = caller.limits.is_some().then(|| caller.user().into());
+    match server.cluster.ask(Request::Pin { sim, iteration, reader, user }).await? {
         Response::Iteration(iteration) => Ok(iteration),
         _ => unreachable!("a pin gives an iteration"),
     }
@@ -134,13 +134,13 @@ pub(super) async fn zarr(
     Readable(sim): Readable,
     Path((name, iteration, key)): Path<(String, Iteration, String)>,
 ) -> Answer {
-    let Subject { id, definition, notes, .. } = &sim;
+    let Subject { id, definition, .. } = &sim;
     if !name.starts_with('~') {
         let message = format!("a store's path has the simulation's id, ~{id}, and not its name");
         return Err(Kind::Invalid.says(message));
     }
     let (grid, state) = (&definition.grid, &definition.model.state);
-    let store = Store { grid, dimensions: notes.dimensions, state };
+    let store = Store { grid, dimensions: definition.dimensions, state };
     if let Some(chunk) = store.chunk(&key) {
         // A reader takes 404 to mean a chunk of fill values, and would show NaN without a word.
         let values = read_chunk(&server, &caller, &sim, iteration, &store, chunk).await;
@@ -169,8 +169,8 @@ async fn read_chunk(
     store: &Store<'_>,
     chunk: Chunk,
 ) -> Result<Bytes> {
-    digest(server, caller, sim.id, iteration).await?;
-    let share = server.answers.reserve(store.chunk_bytes(&chunk)).await?;
+    prepare_read(server, caller, sim.id, iteration, false).await?;
+    let share = server.answers.reserve(caller, store.chunk_bytes(&chunk)).await?;
     let (region, field) = (chunk.region, Some(chunk.field));
     let request = Request::Read { sim: sim.id, iteration, region, field, if_stored: false };
     let values = read(server, request).await?;
@@ -191,11 +191,32 @@ pub(super) async fn cells(
         let message = format!("the window has {bytes} bytes; ask for {MOST_WINDOW_BYTES} at most");
         return Err(Kind::TooLarge.says(message));
     }
-    digest(&server, &caller, sim.id, iteration).await?;
-    let share = server.answers.reserve(bytes).await?;
     let if_stored = window.if_stored;
+    prepare_read(&server, &caller, sim.id, iteration, if_stored).await?;
+    let share = server.answers.reserve(&caller, bytes).await?;
     let request = Request::Read { sim: sim.id, iteration, region, field, if_stored };
     Ok(binary(share.attach(read(&server, request).await?)))
+}
+
+/// Checks that a commit can be read. If that will recompute it, takes the lease in the caller's
+/// name, since the lease that a read takes for itself counts against no quota.
+async fn prepare_read(
+    server: &Shared,
+    caller: &Caller,
+    id: SimId,
+    iteration: Iteration,
+    if_stored: bool,
+) -> Result<()> {
+    let is_kept = server.cluster.find(caller.arrived, move |ledger| {
+        let sim = ledger.simulation(id)?;
+        ledger.check_kept(sim, iteration)?;
+        let is_stored = ledger.checkpoints.contains_key(&sim.state(iteration));
+        Ok(is_stored || sim.pins.contains_key(&iteration))
+    });
+    if !is_kept.await? && !if_stored && caller.limits.is_some() {
+        lease(server, caller, id, Some(iteration), None).await?;
+    }
+    Ok(())
 }
 
 /// The digest of a commit that can be read, or else why it cannot.
@@ -234,7 +255,7 @@ impl Window {
             let Some(given) = given else { return Some(default) };
             let indices: Vec<u32> =
                 given.split(',').map(|i| i.parse().ok()).collect::<Option<_>>()?;
-            on_three_axes(&indices, unseen).filter(|_| indices.len() == sim.notes.dimensions)
+            on_three_axes(&indices, unseen).filter(|_| indices.len() == sim.definition.dimensions)
         };
         let corners = corner(&self.low, whole.low, 0).zip(corner(&self.high, whole.high, 1));
         let region = corners.map(|(low, high)| Region { low, high });

@@ -1,25 +1,29 @@
 //! Making simulations: from nothing, or from another's commit.
 
+use std::collections::HashSet;
+
 use axum::Extension;
 use axum::extract::State;
 use serde::Deserialize;
 use stratus_grid::Grid;
 use stratus_kernel::Model;
-use stratus_protocol::ledger::{Definition, Fork};
+use stratus_protocol::ledger::{Definition, EVERYONE, Fork, Resource};
 use stratus_protocol::{Iteration, Request, Response};
 
 use super::retention::Retention;
-use super::{Answer, commits, simulations};
+use super::{Answer, commits, inputs, simulations};
 use crate::Shared;
 use crate::access::Caller;
 use crate::aside::aside;
 use crate::error::{Error, Kind, Result};
-use crate::extract::{Given, Path, check_name};
+use crate::extract::{Given, Path, check_length, check_name, check_user};
 use crate::metadata::Metadata;
-use crate::subject::{Notes, Readable, Subject, on_three_axes};
+use crate::subject::{Readable, Subject, on_three_axes};
 
 /// Every node keeps every definition in memory.
-const MOST_NOTES_BYTES: usize = 1 << 20;
+const MAX_METADATA_BYTES: usize = 1 << 20;
+const MAX_READERS: usize = 256;
+const MAX_BATCHES_LEFT_OUT: usize = 10_000;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -54,13 +58,14 @@ pub(super) async fn create(
     Given(creation): Given<Creation>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
-    let is_admin = caller.is_admin();
+    let (user, max_priority) = (caller.user().to_owned(), max_priority(&server, &caller).await?);
     let definition = aside(move || creation.define(&caller)).await?;
     match existing {
         // First, so that the owner of a simulation that an administrator favoured may resume it.
         Some((sim, _)) if *sim.definition == definition => simulations::show(&server, sim.id).await,
-        _ if definition.priority > 0 && !is_admin => {
-            Err(Kind::Forbidden.says("only an administrator may ask for a priority above 0"))
+        _ if definition.priority > max_priority => {
+            let (wanted, limit) = (definition.priority as u64, max_priority as u64);
+            Err(Kind::Forbidden.says(Resource::Priority.over_limit(&user, wanted, limit)))
         }
         _ => make(&server, Request::Create { name, definition }).await,
     }
@@ -73,11 +78,13 @@ pub(super) async fn fork(
     Given(Forking { name, iteration, without, later_batches, model }): Given<Forking>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
-    let definition = inherit(&parent, &caller, model);
+    check_length("without", without.len(), MAX_BATCHES_LEFT_OUT)?;
+    without.iter().try_for_each(|id| inputs::check_batch_id(id))?;
+    let definition = inherit(&parent, &caller, model, max_priority(&server, &caller).await?);
     let iteration = match existing {
         // A repeat must mean the same commit, though the parent may have a newer one by now.
         Some((_, base)) => iteration.unwrap_or(base),
-        None => commits::lease(&server, parent.id, iteration, None).await?,
+        None => commits::lease(&server, &caller, parent.id, iteration, None).await?,
     };
     let fork = Fork { parent: parent.id, iteration, name, without, later_batches, definition };
     make(&server, Request::Fork(fork)).await
@@ -104,17 +111,29 @@ async fn make(server: &Shared, request: Request) -> Answer {
     simulations::show(server, id).await
 }
 
-fn inherit(parent: &Subject, caller: &Caller, model: Option<Model>) -> Definition {
+/// The highest priority that the caller may give a simulation.
+async fn max_priority(server: &Shared, caller: &Caller) -> Result<i32> {
+    if caller.is_admin() {
+        return Ok(i32::MAX);
+    }
+    let user = caller.user().to_owned();
+    let limit = server.cluster.look(move |ledger| Ok(ledger.limit(&user, Resource::Priority)));
+    Ok(limit.await?.try_into().unwrap_or(i32::MAX))
+}
+
+fn inherit(
+    parent: &Subject,
+    caller: &Caller,
+    model: Option<Model>,
+    max_priority: i32,
+) -> Definition {
     let mut definition = Definition::clone(&parent.definition);
     definition.model = model.unwrap_or(definition.model);
     if !caller.may_change(&definition.owner) {
-        let notes = Notes { readers: Vec::new(), ..parent.notes };
         definition.owner = caller.user().into();
-        definition.attributes = notes.to_attributes(&parent.metadata());
+        definition.readers.clear();
     }
-    if !caller.is_admin() {
-        definition.priority = definition.priority.min(0);
-    }
+    definition.priority = definition.priority.min(max_priority);
     definition
 }
 
@@ -122,22 +141,25 @@ impl Creation {
     fn define(self, caller: &Caller) -> Result<Definition> {
         let grid = self.grid()?;
         let owner = self.owner.unwrap_or_else(|| caller.user().into());
-        let readers = self.readers.unwrap_or_default();
-        readers.iter().filter(|user| *user != "*").try_for_each(|user| check_user(user))?;
+        let (mut readers, mut seen) = (self.readers.unwrap_or_default(), HashSet::new());
+        readers.retain(|user| seen.insert(user.clone()));
+        readers.shrink_to_fit();
+        check_length("readers", readers.len(), MAX_READERS)?;
+        readers.iter().filter(|user| *user != EVERYONE).try_for_each(|user| check_user(user))?;
         check_user(&owner)?;
         if !caller.may_change(&owner) {
             return Err(Kind::Forbidden.says("only an administrator may name another owner"));
         }
         let metadata = self.metadata.unwrap_or_default().complete(&self.shape, &self.model.state);
-        let notes = Notes { dimensions: self.shape.len(), readers };
-        let attributes = notes.to_attributes(&metadata.map_err(invalid)?);
-        if attributes.len() > MOST_NOTES_BYTES {
+        let attributes = metadata.map_err(invalid)?.encode().map_err(invalid)?;
+        if attributes.len() > MAX_METADATA_BYTES {
             let message = "the metadata is over 1 MiB; describe coordinates by a projection";
             return Err(Kind::TooLarge.says(message));
         }
         let retention = self.retention.iterations();
         let priority = self.priority.unwrap_or(0);
-        Ok(Definition { grid, model: self.model, retention, priority, owner, attributes })
+        let (dimensions, model) = (self.shape.len(), self.model);
+        Ok(Definition { grid, dimensions, model, retention, priority, owner, readers, attributes })
     }
 
     fn grid(&self) -> Result<Grid> {
@@ -149,14 +171,6 @@ impl Creation {
             }
             _ => Err(invalid("'shape' needs 1 to 3 entries, and 'periodic' as many")),
         }
-    }
-}
-
-fn check_user(user: &str) -> Result<()> {
-    check_name(user)?;
-    match user.split_once(':') {
-        Some((first, _)) => Err(invalid(format!("{user:?} is a token; its user is {first:?}"))),
-        None => Ok(()),
     }
 }
 

@@ -83,7 +83,7 @@ pub(super) async fn page(
     Query(selection): Query<Selection>,
 ) -> Answer {
     server.cluster.sync(caller.arrived).await?;
-    let share = server.answers.reserve(PAGE_BYTES).await?;
+    let share = server.answers.reserve(&caller, PAGE_BYTES).await?;
     // Commits come first, so that no batch of theirs is newer than the list of batches.
     let (from, limit) = (selection.from_iteration, selection.commits.unwrap_or(u64::MAX));
     let request = Request::Commits { sim: sim.id, from, limit };

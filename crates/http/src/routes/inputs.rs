@@ -36,11 +36,14 @@ pub(super) async fn pieces(
 
 pub(super) async fn load(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Path((_, piece)): Path<(String, usize)>,
     body: Body,
 ) -> Answer {
-    let Upload { parts, share: _share } = server.uploads.receive(body, MOST_BATCH_BYTES).await?;
+    let caller = caller.sending_to(&sim);
+    let Upload { parts, share: _share } =
+        server.uploads.receive(&caller, body, MOST_BATCH_BYTES).await?;
     let region = server.cluster.look(move |ledger| {
         let sim = ledger.simulation(sim.id)?;
         let initial = ledger.checkpoints.get(&sim.base).filter(|_| sim.committed.is_none());
@@ -75,27 +78,36 @@ fn first_non_finite<'a>(state: &'a Schema, cells: &[u8]) -> Option<(&'a str, usi
     })
 }
 
-pub(super) async fn observe(
-    State(server): State<Shared>,
-    Owned(sim): Owned,
-    Path((_, id)): Path<(String, String)>,
-    body: Body,
-) -> Answer {
+pub(super) fn check_batch_id(id: &str) -> Result<()> {
     if id.len() > LONGEST_ID_BYTES || id.contains(char::is_control) {
         let message = format!("a batch id is up to {LONGEST_ID_BYTES} bytes of printable text");
         return Err(Kind::Invalid.says(message));
     }
-    let Upload { parts, mut share } = server.uploads.receive(body, MOST_BATCH_BYTES).await?;
+    Ok(())
+}
+
+pub(super) async fn observe(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Owned(sim): Owned,
+    Path((_, id)): Path<(String, String)>,
+    body: Body,
+) -> Answer {
+    check_batch_id(&id)?;
+    let caller = caller.sending_to(&sim);
+    let Upload { parts, mut share } =
+        server.uploads.receive(&caller, body, MOST_BATCH_BYTES).await?;
     let target = Target {
         grid: sim.definition.grid,
-        dimensions: sim.notes.dimensions,
+        dimensions: sim.definition.dimensions,
         schema: sim.definition.model.observation.clone(),
     };
+    let turn = server.decoders.reserve(&caller, 1).await?;
     let rows = server.decoder.decode(sim.id, &target, &parts).await.map_err(|error| {
         tracing::warn!(%error, "a decoder could not run");
         Kind::Unavailable.says(format!("this node could not run a decoder: {error}"))
     })??;
-    drop(parts);
+    drop((parts, turn));
     server.uploads.grow(&mut share, rows.len())?;
     let request = Request::Observe { sim: sim.id, id: id.clone(), rows };
     let Response::Ack(ack) = server.cluster.ask(request).await? else {

@@ -55,7 +55,7 @@ fn add_links(registry: &mut Registry, traffic: stratus_node::Traffic) {
 
 fn add_traffic(registry: &mut Registry, server: &Shared) {
     let Traffic { requests, durations_s } = &server.traffic;
-    let held = |budget: &crate::budget::Budget| ConstGauge::new(budget.used_bytes() as i64);
+    let held = |budget: &crate::budget::Budget| ConstGauge::new(budget.used() as i64);
     registry.register("http_requests", "Requests answered", requests.clone());
     registry.register("http_request_seconds", "Time until an answer began", durations_s.clone());
     registry.register("http_upload_bytes", "Memory held by uploads", held(&server.uploads));

@@ -6,6 +6,7 @@ mod dashboard;
 mod definitions;
 mod history;
 mod inputs;
+mod limits;
 mod metrics;
 mod nodes;
 mod retention;
@@ -69,6 +70,7 @@ fn reading() -> Router<Shared> {
         .route("/v1/simulations/{sim}/release", post(commits::release))
         .route("/v1/simulations/{sim}/pieces", get(inputs::pieces))
         .route("/v1/simulations/{sim}/wait", get(simulations::wait))
+        .route("/v1/users/{user}/limits", get(limits::show))
 }
 
 fn writing() -> Router<Shared> {
@@ -90,6 +92,7 @@ fn administering() -> Router<Shared> {
         .route("/v1/simulations/{sim}/failure", delete(simulations::clear_failure))
         .route("/v1/tokens", get(tokens::list).post(tokens::grant))
         .route("/v1/tokens/{name}", delete(tokens::revoke))
+        .route("/v1/users/{user}/limits", put(limits::set))
 }
 
 fn brief(answer: Value) -> Answer {

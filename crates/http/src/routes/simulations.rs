@@ -115,11 +115,11 @@ pub(super) async fn readable(server: &Shared, caller: &Caller) -> Result<Vec<(Su
 
 /// All of a simulation's description but its metadata.
 pub(super) fn outline(sim: &Subject, standing: &Standing) -> Value {
-    let Subject { id, name, definition, notes } = sim;
+    let Subject { id, name, definition } = sim;
     let (grid, model) = (&definition.grid, &definition.model);
     let mut outline = json!(standing);
     let fixed = json!({
-        "id": id, "name": name, "owner": definition.owner, "readers": notes.readers,
+        "id": id, "name": name, "owner": definition.owner, "readers": definition.readers,
         "priority": definition.priority, "retention": Retention::of(definition.retention),
         "shape": sim.seen(grid.shape()), "periodic": sim.seen(grid.periodic()),
         "model": {

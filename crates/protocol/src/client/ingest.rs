@@ -38,6 +38,8 @@ pub(crate) struct Intake {
     queues: RefCell<BTreeMap<SimId, Queue>>,
     /// The size of the requests that are being served.
     admitted_bytes: Cell<usize>,
+    /// Likewise for the inputs of simulations with a priority above 0, which nothing else delays.
+    reserved_bytes: Cell<usize>,
     next_serial: Cell<u64>,
     /// The serial numbers of the parcels that may still be recorded.
     uploading: RefCell<BTreeSet<u64>>,
@@ -80,14 +82,23 @@ impl Drop for UploadId {
 }
 
 impl Intake {
-    /// Counts a request against this node's memory until the guard is dropped.
-    pub(super) fn admit(&self, cx: &Cx, bytes: usize) -> Result<impl Drop, Error> {
-        let (before, bytes) = (self.admitted_bytes.get(), bytes.max(LEAST_REQUEST_BYTES));
+    /// Counts a request against this node's memory until the guard is dropped. `input_to` is the
+    /// simulation that it brings data for, if any.
+    pub(super) fn admit(
+        &self,
+        cx: &Cx,
+        bytes: usize,
+        input_to: Option<SimId>,
+    ) -> Result<impl Drop, Error> {
+        let priority = |sim| Some(cx.ledger().simulations.get(&sim)?.definition.priority);
+        let is_reserved = input_to.and_then(priority) > Some(0);
+        let held = if is_reserved { &self.reserved_bytes } else { &self.admitted_bytes };
+        let (before, bytes) = (held.get(), bytes.max(LEAST_REQUEST_BYTES));
         if before > 0 && (before + bytes) as u64 > cx.config.memory_bytes / 8 {
             return Err(Error::Busy("this node is serving all that it can; try again".into()));
         }
-        self.admitted_bytes.set(before + bytes);
-        Ok(OnDrop(move || self.admitted_bytes.set(self.admitted_bytes.get() - bytes)))
+        held.set(before + bytes);
+        Ok(OnDrop(move || held.set(held.get() - bytes)))
     }
 
     /// No parcel with a lower serial number will be recorded from now on.
@@ -122,7 +133,7 @@ pub(super) async fn observe(cx: &Cx, sim: SimId, id: String, rows: Bytes) -> Out
         let most = Origin::MOST_ROWS;
         return Err(Error::Invalid(format!("a batch is up to {most} whole rows of {size} bytes")));
     }
-    let _room = cx.intake.admit(cx, rows.len())?;
+    let _room = cx.intake.admit(cx, rows.len(), Some(sim))?;
     let fingerprint = fingerprint(cx, rows.clone()).await;
     if let Some(ack) = known {
         return acknowledge(&id, ack, fingerprint);

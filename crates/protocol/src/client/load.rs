@@ -40,7 +40,7 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
 }
 
 pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Outcome {
-    let _room = cx.intake.admit(cx, bytes.len())?;
+    let _room = cx.intake.admit(cx, bytes.len(), Some(sim))?;
     let find = |ledger: &Ledger| {
         let sim = ledger.simulation(sim)?;
         if sim.committed.is_some() {

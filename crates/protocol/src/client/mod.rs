@@ -54,7 +54,9 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
             log(cx, Command::Sync).await?;
             Command::SetRetention { sim, retention, saw: cx.ledger().index }
         }
-        Request::Pin { sim, iteration, reader } => Command::Pin { sim, iteration, reader },
+        Request::Pin { sim, iteration, reader, user } => {
+            Command::Pin { sim, iteration, reader, user }
+        }
         Request::Release { sim, readers } => Command::Release(sim, readers),
         Request::Untag { sim, tag } => Command::Untag { sim, tag },
         Request::Delete { sim } => Command::Delete(sim),
@@ -62,6 +64,7 @@ pub(crate) async fn respond(cx: &Cx, request: Request) -> Outcome {
         Request::Drain { node } => Command::Drain(node),
         Request::Remove { node } => Command::Remove(node),
         Request::Grant { name, token } => Command::Grant { name, token },
+        Request::SetLimits { user, changes } => Command::SetLimits(user, changes),
         Request::Revoke { name } => Command::Revoke(name),
     };
     log(cx, command).await

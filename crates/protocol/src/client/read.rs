@@ -49,7 +49,7 @@ pub(super) async fn read(
     let Some(cell_bytes) = cell_bytes.filter(|_| is_inside) else {
         return Err(Error::Invalid(format!("the state has no such field, or no cells {region}")));
     };
-    let _room = cx.intake.admit(cx, region.volume() * cell_bytes)?;
+    let _room = cx.intake.admit(cx, region.volume() * cell_bytes, None)?;
     let parts = loop {
         let (state, plan) = match if_stored {
             true => stored(&cx.ledger(), sim, iteration, region).ok_or_else(not_stored)?,
@@ -84,7 +84,7 @@ async fn await_stored(
     iteration: Iteration,
     region: Region,
 ) -> Result<(StateId, Arc<Plan>), Error> {
-    let pin = Command::Pin { sim, iteration: Some(iteration), reader: None };
+    let pin = Command::Pin { sim, iteration: Some(iteration), reader: None, user: None };
     loop {
         if let Some(found) = stored(&cx.ledger(), sim, iteration, region) {
             // A read that can be served does not wait for the log, which may be out of reach.

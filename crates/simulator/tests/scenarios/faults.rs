@@ -47,7 +47,10 @@ fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
         let sim = scene.sim;
         scene.observe("batch");
         scene.world.run(sim, 5).unwrap();
-        scene.world.call(Request::Pin { sim, iteration: Some(5), reader: None }).unwrap();
+        scene
+            .world
+            .call(Request::Pin { sim, iteration: Some(5), reader: None, user: None })
+            .unwrap();
         scene.world.run(sim, 50).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         scene.world.read(sim, 5).unwrap();

@@ -38,7 +38,7 @@ fn entries_that_nobody_else_waits_for_go_out_together_and_the_rest_at_once() {
         scene.world.pass(SECOND / 25);
         soon
     };
-    assert_eq!(told_soon_of(Request::Pin { sim, iteration: None, reader: None }), 1);
+    assert_eq!(told_soon_of(Request::Pin { sim, iteration: None, reader: None, user: None }), 1);
     assert_eq!(told_soon_of(Request::Release { sim, readers: [].into() }), 1);
     assert_eq!(told_soon_of(Request::Cancel { sim }), 56);
 }

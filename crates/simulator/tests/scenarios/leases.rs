@@ -5,7 +5,7 @@ use stratus_protocol::{Error, Iteration, Reader, Request};
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
     let (sim, reader) = (scene.sim, reader.map(Reader));
-    scene.world.call(Request::Pin { sim, iteration: None, reader }).unwrap();
+    scene.world.call(Request::Pin { sim, iteration: None, reader, user: None }).unwrap();
 }
 
 fn release(scene: &mut Scene, reader: u64) -> Vec<Iteration> {

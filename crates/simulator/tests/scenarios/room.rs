@@ -39,7 +39,7 @@ fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_compute
         let mut scene = Scene::new(seed, 3, |definition| definition.retention = FOR_EVER);
         let sim = scene.sim;
         scene.world.run(sim, 5).unwrap();
-        scene.world.call(Request::Pin { sim, iteration: None, reader: None }).unwrap();
+        scene.world.call(Request::Pin { sim, iteration: None, reader: None, user: None }).unwrap();
         scene.start_running(100_000);
         fill_every_disk(&mut scene);
         scene.world.until("no two work", |it| !it.ledger().has_machines(2, Member::works));

@@ -104,7 +104,7 @@ fn rule_5_a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_i
         scene.world.run(scene.sim, 4).unwrap();
         scene.world.cut(&all, &[host]);
         scene.world.start(host);
-        let newest = Request::Pin { sim: scene.sim, iteration: None, reader: None };
+        let newest = Request::Pin { sim: scene.sim, iteration: None, reader: None, user: None };
         let reply = scene.world.call_once(host, newest.clone(), 60 * SECOND);
         assert!(matches!(reply, Some(Err(Error::Unavailable(_)))) && !scene.world.is_ready(host));
         scene.world.heal();
@@ -167,7 +167,7 @@ fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expi
             scene.world.run(scene.sim, iteration).unwrap();
             scene
                 .world
-                .call(Request::Pin { sim: scene.sim, iteration: None, reader: None })
+                .call(Request::Pin { sim: scene.sim, iteration: None, reader: None, user: None })
                 .unwrap();
         }
         scene.world.pass(SECOND);
@@ -188,7 +188,10 @@ fn rule_8_a_replay_that_nobody_waits_for_is_given_up() {
         let sim = scene.sim;
         scene.world.run(sim, 45).unwrap();
         scene.world.set_times(SECOND / 1000, SECOND / 50);
-        scene.world.call(Request::Pin { sim, iteration: Some(44), reader: None }).unwrap();
+        scene
+            .world
+            .call(Request::Pin { sim, iteration: Some(44), reader: None, user: None })
+            .unwrap();
         scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
         scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
         assert!(scene.simulation().pins.is_empty());

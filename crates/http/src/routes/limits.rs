@@ -1,0 +1,49 @@
+//! Showing and setting users' limits.
+
+use std::collections::BTreeMap;
+
+use axum::Extension;
+use axum::extract::State;
+use serde_json::{Map, json};
+use stratus_protocol::Request;
+use stratus_protocol::ledger::{EVERYONE, Resource};
+
+use super::{Answer, brief};
+use crate::Shared;
+use crate::access::Caller;
+use crate::error::Kind;
+use crate::extract::{Given, Path, check_user};
+
+pub(super) async fn show(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Path(user): Path<String>,
+) -> Answer {
+    if !caller.may_change(&user) {
+        return Err(Kind::Forbidden.says("only an administrator may see another user's limits"));
+    }
+    server.cluster.sync(caller.arrived).await?;
+    let found = server.cluster.look(move |ledger| {
+        let all = Resource::COUNTED.into_iter().chain([Resource::Priority]);
+        let limits = all.chain(Resource::AT_EACH_NODE).map(|resource| {
+            let used = Resource::COUNTED.contains(&resource).then(|| ledger.usage(&user, resource));
+            (resource.name().into(), json!({"limit": ledger.limit(&user, resource), "used": used}))
+        });
+        let limits: Map<_, _> = limits.collect();
+        Ok(json!({"user": user, "exempt": ledger.is_admin(&user), "limits": limits}))
+    });
+    brief(found.await?)
+}
+
+pub(super) async fn set(
+    State(server): State<Shared>,
+    caller: Extension<Caller>,
+    Path(user): Path<String>,
+    Given(changes): Given<BTreeMap<Resource, Option<u64>>>,
+) -> Answer {
+    if user != EVERYONE {
+        check_user(&user)?;
+    }
+    server.cluster.ask(Request::SetLimits { user: user.clone(), changes }).await?;
+    show(State(server), caller, Path(user)).await
+}
