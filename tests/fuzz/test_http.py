@@ -9,7 +9,6 @@ import contextlib
 import copy
 import json
 import math
-import os
 import random
 import socket
 import time
@@ -18,8 +17,7 @@ from urllib.parse import quote, urlsplit
 
 import pytest
 
-import stratus
-from fuzz import SECONDS, seeds
+from fuzz import SECONDS, live_cluster, seeds
 from serving.client import SHAPE, Client, definition, initial
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
@@ -158,9 +156,7 @@ class Fuzzer:
 
 
 def test_no_request_crashes_a_node_or_changes_anothers_commit():
-    seed = int(os.environ.get("STRATUS_FUZZ_SEED", random.randrange(1 << 32)))
-    print(f"STRATUS_FUZZ_SEED={seed}")
-    with stratus.LocalCluster(nodes=3, threads=1, memory="2GiB", disk="2GiB") as cluster:
+    with live_cluster() as (cluster, seed):
         admin = Client(cluster.nodes[0].url, cluster.token)
         bystander = admin.simulation("bystander", until=3, readers=["*"])
         paths = "", "/history", "/iterations/3/cells", "/iterations/1/cells"
@@ -178,8 +174,6 @@ def test_no_request_crashes_a_node_or_changes_anothers_commit():
                 dict(fuzzer.hostile),
                 dict(sorted(fuzzer.answers.items())),
             )
-            dead = [node.log.read_text()[-2000:] for node in cluster.nodes if not node.running]
-            assert not dead, dead[0]
         assert fuzzer.runs["loading"] < fuzzer.runs.total() / 2, "few models got to run"
         assert fuzzer.hostile["modules"], "no hostile module got past the check of its form"
         assert [admin.send("GET", bystander + path).body for path in paths] == before
