@@ -1,9 +1,9 @@
 //! Collects a candidate's votes, and decides whether they may count.
 //!
-//! Votes are gathered, and then each giver is asked whether it is still the same incarnation.
-//! That shows a moment at which the whole quorum held its promise. Without it, a voter could vote,
-//! lose the vote with its disk, be proven by the old leader and commit entries with it, all before
-//! the vote that completes the quorum arrives.
+//! Votes are gathered, and then each giver is asked whether it is still the same incarnation, with
+//! the same vote. That shows a moment at which the whole quorum held its promise. Without it, a
+//! voter could vote, lose the vote with its disk, be proven by the old leader and commit entries
+//! with it, all before the vote that completes the quorum arrives.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -48,8 +48,7 @@ pub(crate) async fn hold(me: &Identity, request: VoteRequest<Types>) -> BTreeSet
     let held = |replies: &Replies| {
         count.tally(replies, |id, reply| {
             let before = first.get(&count.voters[&id])?.report()?;
-            let same = reply.report()?.incarnation == before.incarnation;
-            promised.answers.get(&id).copied().filter(|_| same)
+            promised.answers.get(&id)?.confirm(before, reply.report()?, request.vote)
         })
     };
     if promised.has_quorum() && me.log.flush_candidacy(request.vote).await {

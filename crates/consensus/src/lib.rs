@@ -28,6 +28,8 @@ mod leader;
 mod log;
 mod machine;
 mod message;
+#[cfg(test)]
+mod model;
 mod network;
 mod pages;
 mod peers;

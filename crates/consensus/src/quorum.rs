@@ -47,6 +47,16 @@ impl Answer {
         }
     }
 
+    /// This answer to a request for `vote`, if a later report shows that it still holds.
+    ///
+    /// A voter that has followed another leader since may be proven now. Its old disk then no
+    /// longer counts against the limit, so neither may the vote that it gave from that disk.
+    pub fn confirm(self, before: &Report, now: &Report, vote: Vote) -> Option<Self> {
+        let has_moved_on = matches!(self, Self::Proven | Self::Unproven)
+            && now.position.as_ref().is_none_or(|position| position.vote != vote);
+        (now.incarnation == before.incarnation && !has_moved_on).then_some(self)
+    }
+
     /// Whether a voter still follows `leader`, as its reply to the leader's check shows.
     pub fn to_leader(
         report: &Report,
@@ -118,12 +128,23 @@ impl Tally<'_> {
 mod tests {
     use super::Answer::{Against, Lost, Proven, Replaced, Unproven};
     use super::*;
+    use crate::model::Node;
 
     fn has_quorum(answers: &[Answer]) -> bool {
         let ids = (0..answers.len() as u64).map(|serial| VoterId { term: 1, serial });
         let nodes = ids.clone().map(|id| (id, ([127, 0, 0, 1], 1).into()));
         let membership = &Membership::from(BTreeMap::from_iter(nodes));
         Tally { membership, answers: ids.zip(answers.iter().copied()).collect() }.has_quorum()
+    }
+
+    #[test]
+    fn a_vote_stops_counting_once_its_giver_follows_another_leader() {
+        let vote = Vote::new(2, VoterId::FOUNDER);
+        let mut before = Node::default().report(0);
+        before.position.iter_mut().for_each(|position| position.vote = vote);
+        assert_eq!(Unproven.confirm(&before, &before, vote), Some(Unproven));
+        let now = Node { term: 2, ..Node::default() }.report(0);
+        assert_eq!(Unproven.confirm(&before, &now, vote), None);
     }
 
     #[test]

@@ -1,0 +1,123 @@
+//! A Stateright model of the rules for voters with old and empty disks.
+//!
+//! It visits every order of elections, appends, one change of membership, rollbacks and wipes,
+//! within small bounds. Reports are judged and counted by the crate's own `Answer` and `Tally`.
+//! The rest is Raft, reduced as [`cluster`] describes.
+
+mod cluster;
+mod rules;
+
+use stateright::{Checker, HasDiscoveries, Model, Path, Property};
+
+use self::cluster::Cluster;
+pub(crate) use self::cluster::Node;
+use self::rules::{Action, Flaw, Rules};
+
+const SAFE: &str = "no commit is lost, and no term has two leaders";
+
+/// One of five voters is replaced, as a lost disk or a dead machine is.
+const FIVE: Rules = Rules {
+    from: 0b01_1111,
+    to: 0b10_1111,
+    max_term: 2,
+    max_candidacies: 1,
+    max_rollbacks: 1,
+    max_old: 1,
+    max_empty: 1,
+    max_bad: 2,
+    flaw: None,
+};
+/// Two of three voters are replaced.
+const THREE: Rules = Rules { from: 0b0_0111, to: 0b1_1001, max_bad: 1, ..FIVE };
+const GROWING: Rules = Rules { from: 0b0_0111, to: 0b1_1111, ..THREE };
+const SHRINKING: Rules = Rules { from: 0b1_1111, to: 0b0_0111, ..THREE };
+const FIVE_UNCHANGED: Rules = Rules { to: FIVE.from, max_candidacies: 2, max_rollbacks: 2, ..FIVE };
+
+impl Model for Rules {
+    type State = Cluster;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        self.initial_clusters()
+    }
+
+    fn actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {
+        self.list_actions(cluster, actions);
+    }
+
+    fn next_state(&self, cluster: &Cluster, action: Action) -> Option<Cluster> {
+        self.apply(cluster, action)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(SAFE, |_, cluster: &Cluster| !cluster.is_broken),
+            // Rules that never let anything happen would be safe too.
+            Property::sometimes(
+                "a new leader commits beside bad disks",
+                |rules: &Self, cluster: &Cluster| {
+                    cluster.committed.last_term() == rules.max_term
+                        && cluster.count_bad() == rules.max_bad
+                        && cluster.committed.voter_sets(rules) == (rules.to, rules.to)
+                },
+            ),
+        ]
+    }
+}
+
+/// Searches breadth first, and prints a shortest history that is not safe, if there is one. Nodes
+/// are renumbered after each step.
+fn check(rules: Rules) -> impl Checker<Rules> {
+    let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(6));
+    let builder = rules.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    println!("{} states of {rules:?}", checker.unique_state_count());
+    for (cluster, action) in checker.discovery(SAFE).into_iter().flat_map(Path::into_vec) {
+        println!("  {cluster:?}\n{action:?}");
+    }
+    checker
+}
+
+fn assert_safe(rules: Rules) {
+    check(rules).assert_properties();
+}
+
+fn assert_unsafe(rules: Rules) {
+    check(rules).assert_any_discovery(SAFE);
+}
+
+#[test]
+fn five_voters_survive_one_old_disk_and_one_empty_while_one_is_replaced() {
+    assert_safe(FIVE);
+}
+
+#[test]
+fn five_voters_survive_any_two_bad_disks_but_two_old_ones() {
+    assert_safe(Rules { max_empty: 2, ..FIVE_UNCHANGED });
+    assert_unsafe(Rules { max_old: 2, ..FIVE_UNCHANGED });
+}
+
+#[test]
+fn three_voters_survive_one_bad_disk_and_no_more() {
+    assert_safe(THREE);
+    assert_unsafe(Rules { max_bad: 2, to: THREE.from, ..THREE });
+}
+
+#[test]
+fn each_rule_is_needed() {
+    assert_unsafe(Rules { flaw: Some(Flaw::LostDiskWidens), ..FIVE_UNCHANGED });
+    assert_unsafe(Rules { flaw: Some(Flaw::ReplacedIsLost), ..THREE });
+    assert_unsafe(Rules { flaw: Some(Flaw::VotesAreNotConfirmed), ..FIVE_UNCHANGED });
+    assert_unsafe(Rules { flaw: Some(Flaw::NoAdmission), ..FIVE_UNCHANGED });
+}
+
+#[test]
+#[ignore = "takes minutes; `make soak` runs it"]
+fn larger_models_are_safe() {
+    for rules in [THREE, GROWING, SHRINKING] {
+        assert_safe(Rules { max_candidacies: 2, max_rollbacks: 2, ..rules });
+    }
+    assert_safe(Rules { max_term: 3, max_candidacies: 3, max_empty: 2, ..FIVE_UNCHANGED });
+    assert_safe(Rules { max_term: 3, max_candidacies: 2, ..THREE });
+    assert_safe(Rules { max_candidacies: 2, max_empty: 2, ..FIVE });
+}

@@ -1,0 +1,252 @@
+//! The model's steps. Each names the code that it stands for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::model::cluster::{
+    CLUSTER, Cluster, Log, Node, Payload, Role, Set, leader_vote, nodes_in, voter_id,
+};
+use crate::quorum::{Answer, Tally, majority, wide};
+use crate::types::Membership;
+
+/// A cluster that changes its voters once, and the faults that it is to survive.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    pub from: Set,
+    pub to: Set,
+    pub max_term: u8,
+    pub max_candidacies: u8,
+    pub max_rollbacks: u8,
+    /// At once: a disk that has caught up makes room for another rollback.
+    pub max_old: usize,
+    pub max_empty: usize,
+    pub max_bad: usize,
+    pub flaw: Option<Flaw>,
+}
+
+/// A rule taken out, to show that the checker finds what that rule prevents.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    LostDiskWidens,
+    ReplacedIsLost,
+    VotesAreNotConfirmed,
+    NoAdmission,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Action {
+    Stand { node: usize, term: u8 },
+    Vote { candidate: usize, voter: usize },
+    Win { candidate: usize },
+    Propose { leader: usize, payload: Payload },
+    Admit { leader: usize, voter: usize },
+    Append { leader: usize, voter: usize },
+    Retire { leader: usize, voter: usize },
+    RollBack { node: usize, len: usize },
+    Wipe { node: usize },
+}
+
+impl Rules {
+    /// Any of the first voters leads in term 1. The new ones are learners already.
+    pub fn initial_clusters(&self) -> Vec<Cluster> {
+        let led_by = |leader: usize| {
+            let mut cluster = Cluster { terms_won: 1 << 1, ..Cluster::default() };
+            cluster.nodes.iter_mut().for_each(|node| node.term = 1);
+            cluster.nodes[leader].role = Role::IdleLeader;
+            cluster.sorted(self)
+        };
+        nodes_in(self.from).map(led_by).collect()
+    }
+
+    pub fn list_actions(&self, cluster: &Cluster, actions: &mut Vec<Action>) {
+        let members = nodes_in(self.from | self.to);
+        for node in members.clone().filter(|_| !cluster.is_broken) {
+            let (it, others) = (&cluster.nodes[node], members.clone().filter(|&n| n != node));
+            let voters = others.filter(|&other| cluster.nodes[other].votes());
+            if it.role == Role::Candidate {
+                actions.extend(voters.map(|voter| Action::Vote { candidate: node, voter }));
+                actions.push(Action::Win { candidate: node });
+            } else if it.leads() {
+                self.list_leader_actions(cluster, node, voters, actions);
+            }
+            // `Voter::may_stand`: one that is being removed may have to stand.
+            let may_stand = self.from & 1 << node != 0 || it.log.stage() >= Payload::Joint;
+            if it.votes() && may_stand && cluster.candidacies < self.max_candidacies {
+                actions
+                    .extend((it.term + 1..=self.max_term).map(|term| Action::Stand { node, term }));
+            }
+            self.list_faults(cluster, node, actions);
+        }
+    }
+
+    fn list_leader_actions(
+        &self,
+        cluster: &Cluster,
+        leader: usize,
+        voters: impl Iterator<Item = usize>,
+        actions: &mut Vec<Action>,
+    ) {
+        let Node { role, log, .. } = cluster.nodes[leader];
+        let stage = (role == Role::IdleLeader).then(|| log.stage());
+        for voter in voters {
+            actions.push(Action::Append { leader, voter });
+            if cluster.nodes[voter].is_unproven {
+                actions.push(Action::Admit { leader, voter });
+            }
+            if stage == Some(Payload::Final) && self.to & 1 << voter == 0 {
+                actions.push(Action::Retire { leader, voter });
+            }
+        }
+        let payloads = [
+            (Payload::Command, stage.is_some() && log.entries().is_empty() && self.from == self.to),
+            (Payload::Joint, stage == Some(Payload::Command) && self.from != self.to),
+            (Payload::Final, stage == Some(Payload::Joint)),
+        ];
+        let due = payloads.into_iter().filter(|&(_, is_due)| is_due);
+        actions.extend(due.map(|(payload, _)| Action::Propose { leader, payload }));
+    }
+
+    fn list_faults(&self, cluster: &Cluster, node: usize, actions: &mut Vec<Action>) {
+        let it = &cluster.nodes[node];
+        let was_bad = usize::from(it.is_unproven);
+        if it.role == Role::Empty || cluster.count_bad() - was_bad == self.max_bad {
+            return;
+        }
+        if cluster.count(|other| other.role == Role::Empty) < self.max_empty {
+            actions.push(Action::Wipe { node });
+        }
+        let old = cluster.count(|other| other.is_unproven) - was_bad;
+        if old < self.max_old && cluster.rollbacks < self.max_rollbacks {
+            let forgets_more = it.term > it.log.last_term() || !it.votes();
+            let lens = 0..it.log.entries().len() + usize::from(forgets_more);
+            actions.extend(lens.map(|len| Action::RollBack { node, len }));
+        }
+    }
+
+    /// The cluster after `action`, unless a rule forbids it.
+    pub fn apply(&self, before: &Cluster, action: Action) -> Option<Cluster> {
+        let (mut cluster, nodes) = (*before, &before.nodes);
+        match action {
+            Action::Stand { node, term } => {
+                cluster.candidacies += 1;
+                let candidate =
+                    Node { role: Role::Candidate, supporters: 1 << node, ..nodes[node] };
+                self.replace(&mut cluster, node, Node { term, ..candidate });
+            }
+            // `Voter::cast`
+            Action::Vote { candidate, voter } => {
+                let Node { term, log, .. } = nodes[candidate];
+                (term > nodes[voter].term && log.last() >= nodes[voter].log.last()).then_some(())?;
+                let follower = Node { role: Role::Follower, term, supporters: 0, ..nodes[voter] };
+                self.replace(&mut cluster, voter, follower);
+                cluster.nodes[candidate].supporters |= 1 << voter;
+            }
+            Action::Win { candidate } => self.win(&mut cluster, candidate)?,
+            Action::Propose { leader, payload } => cluster.nodes[leader].propose(leader, payload),
+            // `Leader::request_for`
+            Action::Admit { leader, voter } => {
+                let is_news = nodes[voter].admitted_in < nodes[leader].term;
+                (is_news && self.is_confirmed(before, leader)).then_some(())?;
+                cluster.nodes[voter].admitted_in = nodes[leader].term;
+            }
+            Action::Append { leader, voter } => self.append(&mut cluster, leader, voter)?,
+            Action::Retire { leader, voter } => {
+                self.is_confirmed(before, leader).then_some(())?;
+                // The old term and log stay only for a rollback to bring back.
+                let (role, Node { term, log, .. }) =
+                    (Role::Retired(nodes[leader].log), nodes[voter]);
+                self.replace(&mut cluster, voter, Node { role, term, log, ..Node::default() });
+            }
+            Action::RollBack { node, len } => {
+                cluster.rollbacks += 1;
+                let log = nodes[node].log.prefix(len);
+                let old = Node { term: log.last_term(), log, is_unproven: true, ..Node::default() };
+                self.replace(&mut cluster, node, old);
+            }
+            Action::Wipe { node } => {
+                self.replace(&mut cluster, node, Node { role: Role::Empty, ..Node::default() });
+            }
+        }
+        (cluster != *before).then(|| cluster.sorted(self))
+    }
+
+    /// Gives a node another vote or incarnation, so that `Answer::confirm` drops its earlier vote.
+    fn replace(&self, cluster: &mut Cluster, node: usize, new: Node) {
+        if self.flaw != Some(Flaw::VotesAreNotConfirmed) {
+            let candidates = cluster.nodes.iter_mut().filter(|it| it.role == Role::Candidate);
+            candidates.for_each(|candidate| candidate.supporters &= !(1 << node));
+        }
+        cluster.nodes[node] = new;
+    }
+
+    /// `ballot::hold`
+    fn win(&self, cluster: &mut Cluster, candidate: usize) -> Option<()> {
+        let Node { term, log, supporters, .. } = cluster.nodes[candidate];
+        let answer = |node: usize| {
+            let (report, agrees) = (cluster.nodes[node].report(node), supporters & 1 << node != 0);
+            Answer::of(&report, (CLUSTER, voter_id(node)), log.last(), |_| agrees)
+        };
+        self.has_quorum(&log, answer).then_some(())?;
+        cluster.is_broken |= cluster.terms_won & 1 << term != 0;
+        cluster.terms_won |= 1 << term;
+        cluster.nodes[candidate] = Node { term, log, ..Node::default() };
+        cluster.nodes[candidate].propose(candidate, Payload::Command);
+        Some(())
+    }
+
+    /// `Roll::confirmed`
+    fn is_confirmed(&self, cluster: &Cluster, leader: usize) -> bool {
+        let Node { term, log, .. } = cluster.nodes[leader];
+        self.has_quorum(&log, |node| {
+            let (report, voter) = (cluster.nodes[node].report(node), (CLUSTER, voter_id(node)));
+            Answer::to_leader(&report, voter, log.last(), leader_vote(term))
+        })
+    }
+
+    /// Every voter is heard: silence never makes a quorum where an answer would not.
+    fn has_quorum(&self, log: &Log, answer: impl Fn(usize) -> Answer) -> bool {
+        let (old, new) = log.voter_sets(self);
+        let sets = [old, new].map(|set| BTreeSet::from_iter(nodes_in(set).map(voter_id)));
+        let addresses = nodes_in(old | new).map(|node| (voter_id(node), ([0; 4], 0).into()));
+        let membership = &Membership::new(sets.to_vec(), BTreeMap::from_iter(addresses));
+        let answers = nodes_in(old | new).map(|node| match answer(node) {
+            Answer::Replaced if self.flaw == Some(Flaw::ReplacedIsLost) => {
+                (voter_id(node), Answer::Lost)
+            }
+            answer => (voter_id(node), answer),
+        });
+        let membership = membership.as_ref().expect("every voter is a member");
+        let tally = Tally { membership, answers: answers.collect() };
+        let is_widened = |voters: &BTreeSet<_>| {
+            let yes = tally.count(voters, &[Answer::Proven, Answer::Unproven]);
+            yes >= majority(voters.len())
+                && yes + tally.count(voters, &[Answer::Lost]) >= wide(voters.len())
+        };
+        tally.has_quorum() || self.flaw == Some(Flaw::LostDiskWidens) && sets.iter().all(is_widened)
+    }
+
+    /// `Voter::append`, and openraft's commit by a bare majority of each set.
+    fn append(&self, cluster: &mut Cluster, leader: usize, voter: usize) -> Option<()> {
+        let (Node { term, log, .. }, follower) = (cluster.nodes[leader], cluster.nodes[voter]);
+        let is_admitted = !follower.is_unproven || follower.admitted_in == term;
+        (term >= follower.term && (is_admitted || self.flaw == Some(Flaw::NoAdmission)))
+            .then_some(())?;
+        self.replace(cluster, voter, Node { term, log, ..Node::default() });
+
+        let leader = &mut cluster.nodes[leader];
+        if leader.role == Role::Leader {
+            leader.supporters |= 1 << voter;
+            let agrees = |set: Set| {
+                nodes_in(set & leader.supporters).count() >= majority(nodes_in(set).count())
+            };
+            let (old, new) = log.voter_sets(self);
+            if agrees(old) && agrees(new) {
+                (leader.role, leader.supporters) = (Role::IdleLeader, 0);
+                if log.entries().starts_with(cluster.committed.entries()) {
+                    cluster.committed = log;
+                }
+                cluster.is_broken |= !cluster.committed.entries().starts_with(log.entries());
+            }
+        }
+        Some(())
+    }
+}
