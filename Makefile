@@ -40,8 +40,9 @@ bench: setup
 ## The fault tests that run for minutes, and 2,000 random models.
 soak: random-models
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
-	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) \
-		cargo test --locked -p stratus-consensus --test simulation random_faults
+	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus random_faults
+	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
+	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	$(BIN)/pytest -m soak $(ARGS)
 
 ## Compare random models in Python, in the reference and on a cluster, under each installed Python.

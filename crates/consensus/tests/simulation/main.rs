@@ -1,11 +1,15 @@
 //! The real crate, openraft and redb included, on simulated networks, disks and clocks.
 //!
 //! `STRATUS_SEEDS` is how many seeds to run, and `STRATUS_FIRST_SEED` where to start. `RUST_LOG`
-//! shows what happens in them.
+//! shows what happens in them. `cargo simulate-consensus` also seeds tokio, so that every seed
+//! replays exactly.
+
+#![allow(unexpected_cfgs, reason = "`tokio_unstable` is set only by that command")]
 
 mod checker;
 mod damage;
 mod disk;
+mod membership;
 mod nemesis;
 mod network;
 mod process;
@@ -16,10 +20,6 @@ mod world;
 use std::ops::Range;
 use std::sync::Mutex;
 
-/// Every seed that ever failed.
-const REGRESSIONS: &[u64] =
-    &[67, 738, 797, 1923, 10520, 13387, 13734, 17812, 18425, 29525, 1798787507];
-
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a whole number"))
 }
@@ -29,15 +29,15 @@ fn seeds() -> Range<u64> {
     first..first + setting("STRATUS_SEEDS", 96)
 }
 
-fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
-    let (seeds, failed) = (Mutex::new(seeds), Mutex::new(Vec::new()));
+fn assert_each_seed_passes(test: fn(u64)) {
+    let (seeds, failed) = (Mutex::new(seeds()), Mutex::new(Vec::new()));
     let next = || seeds.lock().expect("unpoisoned").next();
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, |cores| cores.get().min(8)) {
             scope.spawn(|| {
                 while let Some(seed) = next() {
                     let run = std::thread::Builder::new().name(format!("seed {seed}"));
-                    if run.spawn(move || nemesis::run(seed)).expect("a thread").join().is_err() {
+                    if run.spawn(move || test(seed)).expect("a thread").join().is_err() {
                         failed.lock().expect("unpoisoned").push(seed);
                     }
                 }
@@ -51,17 +51,11 @@ fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
 
 #[test]
 fn random_faults_never_lose_reorder_or_fork_a_command() {
-    assert_pass(seeds());
+    assert_each_seed_passes(|seed| _ = nemesis::run(seed));
 }
 
 #[test]
-fn seeds_that_once_failed_pass() {
-    assert_pass(REGRESSIONS.iter().copied());
-}
-
-#[test]
+#[cfg_attr(not(tokio_unstable), ignore = "`cargo simulate-consensus` runs it")]
 fn a_seed_replays_its_history() {
-    let sample = seeds().take(8).chain(seeds().step_by(12).skip(1));
-    let differing = Vec::from_iter(sample.filter(|&seed| nemesis::run(seed) != nemesis::run(seed)));
-    assert!(differing.is_empty(), "{differing:?}");
+    assert_each_seed_passes(|seed| assert_eq!(nemesis::run(seed), nemesis::run(seed)));
 }

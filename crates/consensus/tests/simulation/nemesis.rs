@@ -75,6 +75,10 @@ pub fn run(seed: u64) -> u64 {
     nemesis.world.heal();
     nemesis.wake_deposed_leader();
     nemesis.world.heal();
+    nemesis.lose_two_disks();
+    nemesis.world.heal();
+    nemesis.wake_replaced_leader();
+    nemesis.world.heal();
     checker::fingerprint()
 }
 
@@ -216,6 +220,25 @@ impl Nemesis {
 
     /// Offers a leader that slept through its successor's commits an old disk that never knew.
     fn wake_deposed_leader(&mut self) {
+        self.wake_leader_after(|_, _| Vec::new());
+    }
+
+    /// The same, once the voters that elected its successor have been retired too.
+    fn wake_replaced_leader(&mut self) {
+        self.wake_leader_after(|world, traitor| {
+            let spares = (0..NODES).filter(|node| !world.wanted.contains(node));
+            let wanted = spares.take(2).chain([traitor]).collect();
+            let former = std::mem::replace(&mut world.wanted, wanted);
+            world.settle();
+            let ms = world.rng.random_range(0..2000);
+            world.run_for(ms);
+            former
+        });
+    }
+
+    /// `meanwhile` is given the node whose disk will go back, and returns others that the leader
+    /// will be able to reach.
+    fn wake_leader_after(&mut self, meanwhile: impl FnOnce(&mut World, usize) -> Vec<usize>) {
         self.world.settle();
         let (world, mut side) = (&mut self.world, Vec::new());
         let (Some(sleeper), 3..) = (world.leader(), world.wanted.len()) else { return };
@@ -228,6 +251,7 @@ impl Nemesis {
         world.isolate(&side);
         world.until("a successor", |world| world.leader() != Some(sleeper));
         world.commit();
+        side.extend(meanwhile(world, traitor));
         world.swap_disk(traitor, image);
         side.push(traitor);
         world.network.heal();
@@ -235,6 +259,30 @@ impl Nemesis {
         world.start(traitor);
         world.nodes[sleeper].paused_until_ms = 0;
         world.run_for(3000);
+    }
+
+    /// Lets three of five voters commit. The first loses its disk, the second loses it too or goes
+    /// back to an old copy, and the third, which alone has the commits, is slow to start again.
+    fn lose_two_disks(&mut self) {
+        let world = &mut self.world;
+        let (Some(leader), 5) = (world.leader(), world.wanted.len()) else { return };
+        let mut majority = world.followers();
+        majority.shuffle(&mut world.rng);
+        majority.splice(2.., [leader]);
+        majority.shuffle(&mut world.rng);
+        let [empty, old, slow] = majority[..] else { unreachable!("three voters") };
+        let image = world.copy_disk(old).filter(|_| world.rng.random_ratio(3, 4));
+        world.isolate(&majority);
+        world.commit();
+        match world.rng.random() {
+            true => world.cut_all_power(),
+            false => world.cut_power(slow),
+        }
+        world.swap_disk(empty, None);
+        world.swap_disk(old, image);
+        world.network.heal();
+        (0..NODES).filter(|&node| node != slow).for_each(|node| world.start(node));
+        self.wait(6000);
     }
 
     /// Lets a bare majority commit, turns back the disk of one of them, and offers it to the rest.

@@ -34,6 +34,9 @@ pub struct Process {
 impl Process {
     pub fn start(config: Config, disk: Disk, port: Port) -> Self {
         let mut builder = tokio::runtime::Builder::new_current_thread();
+        // tokio wakes the watchers of a channel in random order, unless it is given a seed.
+        #[cfg(tokio_unstable)]
+        builder.rng_seed(tokio::runtime::RngSeed::from_bytes(b"consensus"));
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime");
         let started = runtime.block_on(Consensus::start::<Chain>(config, disk, port.clone()));
         let (consensus, events) = started.expect("founding is not interrupted");

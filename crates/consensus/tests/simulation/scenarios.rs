@@ -272,9 +272,13 @@ fn five_voters_wait_for_the_last_when_one_disk_is_empty_and_another_may_be_old()
     world.heal();
 }
 
-/// Pauses node 0 of three voters, and replaces it and node 2. Then node 1's disk goes back, and
-/// node 0 wakes to find only that disk and node 2, which has been retired.
-fn wake_beside_an_old_disk_and_a_retired_voter(world: &mut World, old: Option<Vec<u8>>) {
+#[test]
+fn a_retired_voter_does_not_help_a_deposed_leader_to_admit_an_old_disk() {
+    let mut world = World::new(0, 3);
+    let old = world.copy_disk(1);
+    world.nodes[0].paused_until_ms = u64::MAX;
+    world.isolate(&[0]);
+    world.until("a successor", |world| world.leader() != Some(0));
     world.wanted = vec![1, 3, 4];
     world.settle();
     world.until("retirement", |world| world.status(2) == Some(Status::Idle));
@@ -284,16 +288,18 @@ fn wake_beside_an_old_disk_and_a_retired_voter(world: &mut World, old: Option<Ve
     world.kill(3);
     world.start(1);
     world.nodes[0].paused_until_ms = 0;
-    assert_stalls(world);
+    assert_stalls(&mut world);
     world.heal();
 }
 
 #[test]
-fn a_retired_voter_does_not_help_a_deposed_leader_to_admit_an_old_disk() {
-    let mut world = World::new(0, 3);
-    let old = world.copy_disk(1);
-    world.nodes[0].paused_until_ms = u64::MAX;
-    world.isolate(&[0]);
-    world.until("a successor", |world| world.leader() != Some(0));
-    wake_beside_an_old_disk_and_a_retired_voter(&mut world, old);
+fn five_voters_go_on_once_an_empty_node_answers_for_each_machine_that_is_gone() {
+    let mut world = World::new(0, 5);
+    commit_only_on(&mut world, &[0, 1, 2]);
+    world.swap_disk(0, None);
+    world.swap_disk(1, None);
+    (1..NODES).for_each(|node| world.start(node));
+    assert_stalls(&mut world);
+    world.start(0);
+    world.commit();
 }

@@ -11,7 +11,7 @@ use tracing_subscriber::EnvFilter;
 use crate::checker;
 use crate::disk::Disk;
 use crate::network::{Body, Network, Packet};
-use crate::process::Process;
+use crate::process::{Process, Reign};
 
 pub const NODES: usize = 7;
 const STEP_MS: u64 = 5;
@@ -166,6 +166,11 @@ impl World {
         (0..NODES).filter_map(term).max().map(|(_, number)| number)
     }
 
+    /// What the leader knows from its events.
+    pub fn reign(&self) -> Option<&Reign> {
+        self.nodes[self.leader()?].process.as_ref()?.reign.as_ref()
+    }
+
     /// The wanted voters other than the leader.
     pub fn followers(&self) -> Vec<usize> {
         self.wanted.iter().copied().filter(|&number| Some(number) != self.leader()).collect()
@@ -179,10 +184,9 @@ impl World {
 
     /// Whether the wanted nodes all vote in good standing, and the leader knows it.
     pub fn is_settled(&self) -> bool {
-        let reign = self.leader().and_then(|n| self.nodes[n].process.as_ref()?.reign.as_ref());
         let proven =
             |&n: &usize| matches!(self.status(n), Some(Status::Following | Status::Leading));
-        reign.is_some_and(|reign| {
+        self.reign().is_some_and(|reign| {
             reign.voters == self.wanted_addresses() && reign.seats == reign.voters
         }) && self.wanted.iter().all(proven)
     }
