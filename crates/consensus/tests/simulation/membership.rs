@@ -30,11 +30,16 @@ fn a_learner_with_uncommitted_entries_does_not_prevent_an_election() {
 #[test]
 fn a_restarted_voter_installs_a_snapshot_over_a_committed_change() {
     let mut world = World::new(0, 3);
-    world.wanted.push(3);
-    world.settle();
-    world.kill(1);
-    // Enough for the leader to drop the entries that the voter lacks.
-    world.run_for(20_000);
+    world.proposing = false;
+    world.run_for(100);
+    // The first leader is left with a tail that reaches beyond its successor's snapshot.
+    world.isolate(&[0]);
+    let leader = world.nodes[0].process.as_mut().expect("it runs");
+    (0..1000).for_each(|_| leader.propose(0));
+    world.run_for(100);
+    world.kill(0);
+    world.proposing = true;
+    world.run_for(15_000);
     world.heal();
 }
 
