@@ -29,6 +29,34 @@ def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, 
     assert len(simulation.blocks()) > 1
 
 
+def test_a_block_skips_no_turn_of_a_loop_that_advances_an_iterator(cluster, name):
+    model = stratus.Model({"t": "f8"}, {}, {"t": stratus.Sum()}, reach=1)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        weights = enumerate((1.0, 2.0, 1.0, 2.0, 4.0, 2.0, 1.0, 2.0, 1.0))
+        for j, i in stratus.nearby(obs):
+            weight = 0.0
+            for number, value in weights:
+                weight = number * value
+                if value > 0:
+                    break
+            emit(j, i, t=weight)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.t
+
+    initial = {"t": np.zeros((24, 24))}
+    batch = dict(zip("yx", np.random.default_rng(0).uniform(3, 20, (2, 60)), strict=True))
+    simulation = cluster.simulation(name, model, initial)
+    simulation.observe(batch)
+    simulation.run(1)
+    expected = stratus.reference(model, initial, [(1, batch)], compiled=False)
+    assert_same_bits(simulation.read(1), expected)
+    assert len(simulation.blocks()) > 1
+
+
 @pytest.mark.parametrize("specimen", ["ordered", "mixed"])
 def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
     model, shape = specimens.SPECIMENS[specimen].with_parameters(), np.array([6, 60, 70])

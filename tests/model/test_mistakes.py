@@ -38,7 +38,7 @@ def failure_of(function, compiled=True):
 def assert_cites(message, function):
     lines, first = inspect.getsourcelines(function)
     number, line = next((n, line) for n, line in enumerate(lines, first) if "# !" in line)
-    assert f'"{__file__}", line {number}' in message, message
+    assert f'"{inspect.getfile(function)}", line {number}' in message, message
     assert line.strip() in message
 
 

@@ -114,3 +114,15 @@ def test_the_reference_equals_numpy_bit_for_bit(shape, rows, seed):
 def test_the_storm_needs_a_halo_of_three_cells():
     reach = storm.compile().to_json()["reach"]
     assert reach == {"emit": [2, 2, 2], "read": [1, 1, 1], "neighbours": [0, 0, 0]}
+
+
+@pytest.mark.parametrize("model", [storm, storm_in_a_loop], ids=["spread", "loop"])
+def test_a_product_is_rounded_before_it_becomes_quanta(model):
+    """One weight times `dbz` rounds to exactly half a quantum. A fused multiply-add would see the
+    unrounded product and go the other way, which the published vectors do not notice."""
+    row = {"z": 4.140467, "y": 3.9998906, "x": 4.22859, "ez": 0, "ey": 0, "ex": 1, "vr": 0}
+    batch = {name: np.full(3, value, "f4") for name, value in (row | {"dbz": 0.70697796}).items()}
+    zeros = dict.fromkeys(FIELDS, np.zeros((8, 8, 8), "f4"))
+    found = stratus.reference(model, zeros, [(1, batch)], until=1)["dbz"].values[4, 4, 4]
+    assert found == iterate_in_numpy(zeros, batch)[0]["dbz"][4, 4, 4]
+    assert float(found) == float.fromhex("0x1.d492acp-5")

@@ -9,6 +9,7 @@ import dataclasses
 import dis
 import enum
 import importlib
+import inspect
 import io
 import marshal
 import pickle
@@ -93,11 +94,6 @@ class _Freezer:
         value = plain_function(value)
         if isinstance(value, enum.Enum):
             return value.value if isinstance(value, int | float | str) else value
-        if isinstance(value, np.ma.MaskedArray | np.matrix):
-            raise _Unfreezable(
-                f"The model uses `{label}`, a {type(value).__name__}, which would be compiled in "
-                "as a plain array. Convert it yourself, as with `.filled(0)` or `np.asarray`."
-            )
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
             return value
         if isinstance(value, np.ndarray) and not _is_plain(value):
@@ -129,7 +125,10 @@ class _Freezer:
         code = function.__code__
         frozen = self.functions[function] = Function(marshal.dumps(code, MARSHAL_VERSION))
         steps = [step for inner in _codes(code) for step in dis.get_instructions(inner)]
-        _check_steps(function, steps)
+        for inner in _codes(code):
+            if inner is not code and inner.co_flags & inspect.CO_VARARGS:
+                raise _refusal(inner, "a function inside another cannot take `*args`.")
+            _check_code(inner, function.__globals__.keys() | vars(builtins).keys())
         names = {name for inner in _codes(code) for name in inner.co_names}
         used = {step.argval for step in steps if step.opname == "LOAD_GLOBAL"}
 
@@ -188,13 +187,11 @@ def _fields(value: Any) -> list[str]:
     return list(vars(value)) if isinstance(value, SimpleNamespace) else []
 
 
-def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
+def _check_code(code: CodeType, defined: set[str]) -> None:
     """Refuses what Numba would accept wrongly, or would refuse without saying where."""
-    code, defined = function.__code__, function.__globals__.keys() | vars(builtins).keys()
-    for inner in _codes(code):
-        if inner.co_kwonlyargcount:
-            raise _refusal(inner, "it cannot have keyword-only parameters. Remove the `*`.")
-    for step in steps:
+    if code.co_kwonlyargcount:
+        raise _refusal(code, "it cannot have keyword-only parameters. Remove the `*`.")
+    for step in dis.get_instructions(code):
         if step.opname == "PUSH_EXC_INFO":
             complaint = "it cannot use `try` or `with`."
         elif step.opname == "YIELD_VALUE":
@@ -203,9 +200,9 @@ def _check_steps(function: FunctionType, steps: list[dis.Instruction]) -> None:
             complaint = "it cannot import. Do that outside the function."
         elif step.opname in ("DELETE_FAST", "DELETE_DEREF"):
             complaint = "it cannot `del` a variable."
-        elif step.opname == "STORE_GLOBAL" or (
-            step.opname == "STORE_DEREF" and step.argval in code.co_freevars
-        ):
+        elif step.opname == "STORE_DEREF" and step.argval in code.co_freevars:
+            complaint = "it cannot change a `nonlocal` variable. Return the new value."
+        elif step.opname == "STORE_GLOBAL":
             complaint = "it cannot change a global. Only the state lasts between calls."
         elif step.opname == "LOAD_GLOBAL" and step.argval not in defined:
             complaint = f"name {step.argval!r} is not defined."

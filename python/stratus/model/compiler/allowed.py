@@ -52,6 +52,7 @@ FUNCTIONS: dict[Any, tuple[int, str]] = {
     **{ufunc: (ufunc.nin, "") for ufunc in UFUNCS},
     **dict.fromkeys(_all(np, _REDUCTIONS), (1, "")),
     **dict.fromkeys(_all(np, "copy diag diff median ravel sort trace transpose"), (1, "")),
+    **dict.fromkeys(_all(np, "nanmax nanmean nanmin nansum"), (1, "")),
     **dict.fromkeys(_all(np, "array asarray empty identity ones zeros"), (2, "dtype")),
     **dict.fromkeys(_all(np, "empty_like ones_like zeros_like"), (1, "")),
     **dict.fromkeys(_all(np, "append full outer percentile quantile reshape round"), (2, "")),
@@ -82,6 +83,8 @@ LIST_METHODS: dict[str, tuple[int, str]] = {
     "sort": (0, "reverse"),
 }
 
+TAKE_A_DTYPE = {"astype", *(it for it, (_, keywords) in FUNCTIONS.items() if keywords == "dtype")}
+
 #: What takes a narrow number or table, such as float32, and treats it as NumPy does.
 TAKE_NARROW = MATH | TO_INTEGER | {bool, float, len, enumerate, zip, "astype", "copy"}
 
@@ -91,7 +94,7 @@ def identify(callee: types.Type) -> Any:
     if isinstance(callee, types.BoundFunction):
         key = callee.typing_key
         return (key[1] if isinstance(key, tuple) else str(key)).rpartition(".")[2]
-    return getattr(callee, "typing_key", None)
+    return getattr(callee, "typing_key", None if isinstance(callee, types.Type) else callee)
 
 
 def widens(callee: types.Type) -> bool:

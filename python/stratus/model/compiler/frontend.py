@@ -7,6 +7,7 @@ left out. LLVM does the same work later, soundly.
 from collections.abc import Callable
 from typing import Any
 
+from numba import types
 from numba.core import (
     bytecode,
     inline_closurecall,
@@ -15,12 +16,18 @@ from numba.core import (
     ir_utils,
     typed_passes,
     typeinfer,
+    untyped_passes,
 )
+from numba.core.utils import INPLACE_BINOPS_TO_OPERATORS
+from numba.extending import lower_cast
 
 from stratus.model.compiler import allowed
-from stratus.model.compiler.subset import check_subset
+from stratus.model.compiler.subset import check_array_update, check_subset
 from stratus.model.compiler.unbound import guard_unbound_reads
 from stratus.model.compiler.unit import is_users
+from stratus.model.compiler.views import Mistake
+
+DTYPES = {bool: types.boolean, int: types.int64, float: types.float64}
 
 
 def install() -> None:
@@ -30,9 +37,14 @@ def install() -> None:
     # This forgets that a value can be used twice, as it is in `if (d := f(x)) < 4`.
     _replace(interpreter.Interpreter, "_remove_unused_temporaries", _skip, _first)
     _replace(inline_closurecall.InlineClosureCallPass, "run", _inline_closures, _own)
+    _replace(inline_closurecall.InlineClosureCallPass, "_inline_closure", _bind_keywords, _own)
     _replace(inline_closurecall, "_inline_arraycall", _skip, _first)
     _replace(ir_utils, "remove_dead", _remove_inlined_closures, lambda *args: args[2])
-    _replace(typeinfer.TypeInferer, "resolve_call", _widen_arguments, _own)
+    _replace(untyped_passes.ReconstructSSA, "run_pass", _rename_once, _of_state)
+    # These look for features that a model cannot use, and crash on `settings.table.sum()`.
+    _replace(untyped_passes.InlineInlinables, "run_pass", _skip, _of_state)
+    _replace(untyped_passes.FindLiterallyCalls, "run_pass", _skip, _of_state)
+    _replace(typeinfer.TypeInferer, "resolve_call", _resolve_call, _own)
     _replace(typed_passes.PreLowerStripPhis, "run_pass", _check, _of_state)
     # These fuse array expressions, which moves a read past a later write.
     _replace(typed_passes.NopythonRewrites, "run_pass", _skip, _of_state)
@@ -99,6 +111,18 @@ def _inline_closures(original: Any, inliner: Any) -> None:
     guard_unbound_reads(inliner.func_ir)
 
 
+def _bind_keywords(original: Any, inliner: Any, work: Any, block: Any, i: int, callee: Any) -> Any:
+    """Numba inlines a closure only if its arguments are given by position."""
+    call = block.body[i].value
+    if getattr(callee, "op", None) == "make_function":
+        given, names = dict(call.kws), callee.code.co_varnames[: callee.code.co_argcount]
+        following = names[len(call.args) :][: len(given)]
+        if call.vararg or set(following) != given.keys():
+            raise Mistake("give an inner function its arguments one by one, with no gap.", call.loc)
+        call.args, call.kws = [*call.args, *(given[name] for name in following)], ()
+    return original(inliner, work, block, i, callee)
+
+
 def _remove_inlined_closures(_original: Any, blocks: Any, *_: Any) -> bool:
     """Removes what is unused and cannot have an effect. Returns whether there was any."""
     statements = [inst for block in blocks.values() for inst in block.body]
@@ -121,11 +145,32 @@ def _remove_inlined_closures(_original: Any, blocks: Any, *_: Any) -> bool:
     return any(map(is_dead, statements))
 
 
-def _widen_arguments(original: Any, inferer: Any, callee: Any, args: Any, kws: Any) -> Any:
-    """Python's `int`, `float` and `math` work in 64 bits. Numba's keep a narrower type."""
+def _rename_once(original: Any, to_ssa: Any, state: Any) -> Any:
+    """A closure in SSA form cannot be inlined if only some of its paths assign a variable."""
+    return state.typingctx is not None and original(to_ssa, state)
+
+
+def _resolve_call(original: Any, inferer: Any, callee: Any, args: Any, kws: Any) -> Any:
+    """Types a call or an operator. Lowering converts each argument to the type given here."""
+    function = allowed.identify(callee)
+    if function in INPLACE_BINOPS_TO_OPERATORS.values() and isinstance(args[0], types.Array):
+        check_array_update(function, *args)
+    if function in allowed.TAKE_A_DTYPE:
+        args, kws = tuple(map(_as_dtype, args)), {k: _as_dtype(kind) for k, kind in kws.items()}
     if allowed.widens(callee):
         args = tuple(map(allowed.widened, args))
     return original(inferer, callee, args, kws)
+
+
+def _as_dtype(kind: types.Type) -> types.Type:
+    """Numba knows `np.float64` as a dtype, but not `float`."""
+    dtype = DTYPES.get(allowed.identify(kind))
+    return kind if dtype is None else types.NumberClass(dtype)
+
+
+@lower_cast(types.Function, types.NumberClass)
+def _cast_to_dtype(context: Any, *_: Any) -> Any:
+    return context.get_dummy_value()
 
 
 def _check(original: Any, strip_phis: Any, state: Any) -> Any:

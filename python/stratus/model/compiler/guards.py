@@ -14,7 +14,7 @@ from numba.core import cgutils, ir
 
 from stratus.model.compiler import allowed, library
 from stratus.model.compiler.allowed import element, present
-from stratus.model.compiler.subset import READ_ONLY
+from stratus.model.compiler.subset import READ_ONLY, is_small_power
 from stratus.model.compiler.unbound import require_assigned
 from stratus.model.compiler.values import Value
 
@@ -106,8 +106,7 @@ class Guards:
             return as_numba()
         if function in (operator.lshift, operator.rshift):
             return self._cast(self._shift(function, expr.lhs, expr.rhs), types.int64, kind)
-        small = isinstance(expr.static_rhs, int) and 0 <= expr.static_rhs <= 8
-        if function is operator.pow and not small:
+        if function is operator.pow and not is_small_power(self.lower.typeof(expr.rhs.name)):
             return self._power(expr.lhs, expr.rhs, kind)
         return as_numba()
 

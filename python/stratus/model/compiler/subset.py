@@ -42,6 +42,7 @@ ARITHMETIC = FIELD_ARITHMETIC | _operators("floordiv mod pow")
 SHIFTS = _operators("lshift rshift")
 
 READ_ONLY = "tables and parameters are readonly. Change a `.copy()` of it."
+NOT_A_FLOAT_ARRAY = "an array of integers cannot hold a float. Use `int`, or an array of floats."
 #: Advice on the arguments that are not allowed.
 ALTERNATIVES = {
     round: " Python and NumPy round to digits differently. Write `round(x * 100) / 100`.",
@@ -58,6 +59,22 @@ def check_subset(func_ir: Any, typemap: Any, calltypes: Any) -> None:
                 checker.statement(inst)
             except _Refused as refused:
                 raise Mistake(str(refused), inst.loc) from None
+
+
+def is_small_power(exponent: types.Type) -> bool:
+    """Whether an exponent is a constant for which `**` is done by multiplying."""
+    return isinstance(exponent, types.IntegerLiteral) and 0 <= exponent.literal_value <= 8
+
+
+def check_array_update(function: Any, target: types.Array, value: types.Type) -> None:
+    """Checks `target += value` and the like before Numba types it, which these would crash."""
+    if not target.mutable:
+        raise Mistake(READ_ONLY)
+    floats = function is operator.itruediv or isinstance(element(value), types.Float)
+    if floats and not isinstance(target.dtype, types.Float):
+        raise Mistake(NOT_A_FLOAT_ARRAY)
+    if getattr(value, "ndim", 0) > target.ndim:
+        raise Mistake("an array cannot gain a dimension in place.")
 
 
 class _Refused(Exception):
@@ -84,6 +101,8 @@ class _Checker:
             index = inst.index if isinstance(inst, ir.SetItem) else inst.index_var
             _check_index(self.kind(inst.target), self.kind(index))
             _check_store(self.kind(inst.value), self.kind(inst.target))
+        elif isinstance(inst, ir.SetAttr):
+            _check_store(self.kind(inst.value), self.kind(inst.target))
         elif isinstance(inst, ir.Branch):
             _require(not isinstance(self.kind(inst.cond), types.Array), "use `.any()` or `.all()`.")
         elif isinstance(inst, ir.Return):
@@ -105,7 +124,9 @@ class _Checker:
         elif operation == "unary":
             _check_operator(value.fn, [self.kind(value.value)])
         elif operation == "binop":
-            _check_operator(value.fn, [self.kind(value.lhs), self.kind(value.rhs)])
+            product = value.fn is operator.pow and is_small_power(self.typemap[value.rhs.name])
+            function = operator.mul if product else value.fn
+            _check_operator(function, [self.kind(value.lhs), self.kind(value.rhs)])
         elif operation == "inplace_binop":
             _check_in_place(value.immutable_fn, self.kind(value.lhs), self.kind(value.rhs))
         elif operation == "getitem":
@@ -203,6 +224,7 @@ def _check_conversion(source: types.Type, target: types.Type) -> None:
 
 
 def _check_store(value: types.Type, container: types.Type) -> None:
+    _require(not isinstance(container, types.Record), "a record can only be read.")
     if isinstance(container, types.List):
         whole = isinstance(value, types.List) and not isinstance(container.dtype, types.List)
         _check_conversion(value.dtype if whole else value, container.dtype)
@@ -210,15 +232,12 @@ def _check_store(value: types.Type, container: types.Type) -> None:
         _require(container.mutable, READ_ONLY)
         if isinstance(container.dtype, types.Integer):
             _require_wide(container)
-            advice = "an array of integers cannot hold a float. Use `int`, or an array of floats."
-            _require(not isinstance(element(value), types.Float), advice)
+            _require(not isinstance(element(value), types.Float), NOT_A_FLOAT_ARRAY)
 
 
 def _check_in_place(function: Any, target: types.Type, value: types.Type) -> None:
     _check_operator(function, [target, value])
     if isinstance(target, types.Array):
-        divides = function is operator.truediv
-        _check_store(types.float64 if divides else value, target)
         logical = function in LOGIC and element(value) == types.boolean
         _require(target.dtype != types.boolean or logical, "use an array of numbers.")
 
@@ -348,6 +367,9 @@ def _check_arguments(function: Any, args: list[types.Type], result: types.Type) 
         _check_conversion(args[-1], args[0].dtype)
     elif function == "extend":
         _check_conversion(args[1].iterator_type.yield_type, args[0].dtype)
+    elif function in (np.ravel, "ravel"):
+        advice = "only NumPy knows whether this `ravel` would be a copy. Use `.flatten()`."
+        _require(getattr(args[0], "layout", "C") != "A", advice)
     elif function == "fill":
         _check_store(args[1], args[0])
     elif function == "sort" and isinstance(args[0], types.Array):
