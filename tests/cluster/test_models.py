@@ -57,6 +57,28 @@ def test_a_block_skips_no_turn_of_a_loop_that_advances_an_iterator(cluster, name
     assert len(simulation.blocks()) > 1
 
 
+def test_a_loop_that_makes_too_many_arrays_fails_however_blocks_divide_it(
+    cluster, name, monkeypatch
+):
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    model = stratus.Model({"t": "f8"}, {}, {"t": stratus.Sum()}, reach=12)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for j, i in stratus.nearby(obs):
+            # 576 turns make 35 MiB, and a block's share of them would fit in 32.
+            emit(j, i, t=np.full(8000, obs.x)[j * i])
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.t
+
+    simulation = cluster.simulation(name, model, {"t": np.zeros((24, 24))})
+    simulation.observe({"y": np.full(60, 12.0), "x": np.full(60, 12.0)})
+    with pytest.raises(stratus.ModelError, match="32 MiB"):
+        simulation.run(1)
+
+
 @pytest.mark.parametrize("specimen", ["ordered", "mixed"])
 def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
     model, shape = specimens.SPECIMENS[specimen].with_parameters(), np.array([6, 60, 70])

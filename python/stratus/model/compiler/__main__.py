@@ -14,8 +14,10 @@ from numba.core import compiler_lock, errors, typed_passes
 from numba.extending import typeof_impl
 
 from stratus.model.compiler import backend, entries, frontend, harness
+from stratus.model.compiler.loops import MAY_CLIP
 from stratus.model.compiler.lowering import ModelLower
 from stratus.model.compiler.unit import Unit
+from stratus.model.compiler.values import I64
 from stratus.model.compiler.views import KEYWORDS, Mistake, Views, compile_for
 from stratus.model.layout import Layout
 from stratus.model.site import Site
@@ -42,6 +44,11 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
     module = ir.Module("entries")
     entries.add_trigger(unit, module, compiled_trigger)
     entries.add_aggregate(unit, module, compiled_aggregate)
+    # A skipped turn of a loop would renumber ordered transitions. If turns make arrays, it would
+    # also let a block stay within the limit on their memory where the reference does not.
+    may_clip = not layout.ordered and "NRT_MemInfo_" not in trigger_text
+    flag = ir.GlobalVariable(module, I64, MAY_CLIP)
+    flag.initializer, flag.global_constant = I64(int(may_clip)), True
 
     parts = [str(module), trigger_text, compiled_aggregate.library.get_llvm_str()]
     return {

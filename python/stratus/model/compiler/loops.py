@@ -18,6 +18,9 @@ from stratus.model.compiler.turns import Turns
 from stratus.model.compiler.values import I64, Value
 from stratus.model.compiler.views import Mistake, Views
 
+#: Set once the whole trigger is compiled.
+MAY_CLIP = "may_clip"
+
 
 class NearbyLoop:
     """One loop's code. Its counters are offsets from the centre."""
@@ -41,9 +44,9 @@ class NearbyLoop:
     def _bounds(self, scope: Scope, axis: int) -> tuple[Value, Value]:
         first, last = scope.edges(axis)
         if self.clipped:
-            shift = scope[f"shift.{axis}"]
-            first = scope.frame(Slot.REGION_LOW + axis) - shift
-            last = scope.frame(Slot.REGION_HIGH + axis) - 1 - shift
+            may_clip, shift = _may_clip(scope), scope[f"shift.{axis}"]
+            first = (scope.frame(Slot.REGION_LOW + axis) - shift).where(may_clip, first)
+            last = (scope.frame(Slot.REGION_HIGH + axis) - 1 - shift).where(may_clip, last)
         centre, reach = scope[f"centre.{axis}"], scope.layout.emit[axis]
         return (first - centre).at_least(-reach), (last - centre).at_most(reach)
 
@@ -69,9 +72,11 @@ class NearbyLoop:
         first, last = self._bounds(scope, 2)
         with builder.if_else(more.raw) as (in_row, after_row):
             with in_row:
-                if not self.repeats:
-                    with builder.if_then(((offsets[2] < first) | (offsets[2] > last)).raw):
-                        builder.branch(self.latch)
+                skipped = (offsets[2] < first) | (offsets[2] > last)
+                if self.repeats:
+                    skipped &= ~_may_clip(scope)
+                with builder.if_then(skipped.raw):
+                    builder.branch(self.latch)
                 for box in self.boxes:
                     if box.sparse:
                         box.fill(scope, offsets, {})
@@ -87,6 +92,12 @@ class NearbyLoop:
         return [scope[f"centre.{axis}"] + offset for axis, offset in offsets.items()], more
 
 
+def _may_clip(scope: Scope) -> Value:
+    module = scope.builder.module
+    flag = module.globals.get(MAY_CLIP) or llvm.GlobalVariable(module, I64, MAY_CLIP)
+    return scope.value(scope.builder.load(flag)) > 0
+
+
 def find_loops(
     blocks: dict[int, ir.Block], typemap: Any, views: Views, cite: Callable[[ir.Loc], int]
 ) -> dict[int, NearbyLoop]:
@@ -99,9 +110,8 @@ def find_loops(
                     raise Mistake("this loop always ends in its first turn.", step.loc)
                 turns = Turns(blocks, graph, header, step)
                 emits = turns.own_emits(typemap, views)
-                # A turn that raises still does so in the block that holds its cell. But a
-                # skipped turn would renumber ordered transitions.
-                clipped = bool(emits) and not views.layout.ordered and turns.leave_nothing(typemap)
+                # A turn that raises still does so in the block that holds its cell.
+                clipped = bool(emits) and turns.leave_nothing(typemap)
                 boxes = plan_boxes(views.layout, turns, emits, cite)
                 found[header] = NearbyLoop(step.value, turns.body, clipped, boxes)
     return found
