@@ -91,8 +91,7 @@ impl Command {
     /// The simulation whose use of its owner's quotas this may change.
     fn resizes(&self) -> Option<SimId> {
         match *self {
-            Command::Record(Manifest { sim, .. })
-            | Command::Run { sim, .. }
+            Command::Run { sim, .. }
             | Command::Tag { sim, .. }
             | Command::Untag { sim, .. }
             | Command::SetRetention { sim, .. } => Some(sim),

@@ -124,6 +124,7 @@ impl Ledger {
         self.upload_bytes += bytes;
         self.parcels.insert(parcel, Parcel { holders, rows, bytes });
         let simulation = self.simulation_mut(sim)?;
+        simulation.count_parcel(rows);
         let sequences = batches.into_iter().map(|batch| simulation.admit(batch)).collect();
         let cohort = simulation.cohorts.entry(simulation.started + 1).or_default();
         cohort.push(Portion { parcel, sequences, rows });

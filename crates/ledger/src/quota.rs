@@ -126,6 +126,14 @@ impl Definition {
     }
 }
 
+impl Usage {
+    fn add_parcel(&mut self, definition: &Definition, rows: u64) {
+        let [(_, ledger_bytes), (_, disk_bytes)] = definition.parcel_usage(rows);
+        self.ledger_bytes += ledger_bytes;
+        self.disk_bytes = self.disk_bytes.saturating_add(disk_bytes);
+    }
+}
+
 impl Simulation {
     /// How much more disk its anchors will take if it runs to `until` with this `retention`.
     /// They are reserved when the run is asked for, so that a quota never stops a run halfway.
@@ -139,18 +147,21 @@ impl Simulation {
         until.saturating_sub(self.oldest()).min(retention) / ANCHOR_INTERVAL
     }
 
-    /// Counts what it holds again. Call this after any change to that.
+    /// Counts what it holds again. Call this after any change to that, other than a new parcel.
     pub(crate) fn recount(&mut self) {
         let definition = &self.definition;
         let [_, (_, ledger_bytes), (_, disk_bytes)] = definition.initial_usage();
-        let portions = self.cohorts.values().flatten();
-        let parcels = portions.clone().count() as u64;
-        let batch_bytes = sum(portions.map(|it| definition.parcel_bytes(it.rows) * MAX_COPIES));
         let commits = self.anchors_due(self.until, definition.retention) + self.tags.len() as u64;
-        self.usage = Usage {
-            ledger_bytes: ledger_bytes + parcels * LEDGER_BYTES_PER_PARCEL,
-            disk_bytes: sum([disk_bytes, batch_bytes, definition.kept_commit_bytes(commits)]),
-        };
+        let disk_bytes = sum([disk_bytes, definition.kept_commit_bytes(commits)]);
+        self.usage = Usage { ledger_bytes, disk_bytes };
+        for portion in self.cohorts.values().flatten() {
+            self.usage.add_parcel(definition, portion.rows);
+        }
+    }
+
+    /// Counts a new parcel. A cycle has too many of them to count everything again for each.
+    pub(crate) fn count_parcel(&mut self, rows: u64) {
+        self.usage.add_parcel(&self.definition, rows);
     }
 
     /// All that it holds.
