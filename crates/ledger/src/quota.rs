@@ -46,6 +46,8 @@ pub enum Resource {
     AnswerBytes,
     /// Batches that one node is decoding.
     Decoders,
+    /// JSON bodies and answers that one node is parsing or building.
+    JsonTasks,
 }
 
 /// The limits that an administrator has set for one user, or for [`EVERYONE`].
@@ -63,8 +65,8 @@ impl Resource {
     pub const COUNTED: [Resource; 5] =
         [Self::Simulations, Self::LedgerBytes, Self::DiskBytes, Self::Tags, Self::Leases];
     /// Those that each node counts for itself.
-    pub const AT_EACH_NODE: [Resource; 4] =
-        [Self::Requests, Self::UploadBytes, Self::AnswerBytes, Self::Decoders];
+    pub const AT_EACH_NODE: [Resource; 5] =
+        [Self::Requests, Self::UploadBytes, Self::AnswerBytes, Self::Decoders, Self::JsonTasks];
 
     /// The name of its limit.
     pub fn name(self) -> &'static str {
@@ -79,6 +81,7 @@ impl Resource {
             Resource::UploadBytes => "upload_bytes",
             Resource::AnswerBytes => "answer_bytes",
             Resource::Decoders => "decoders",
+            Resource::JsonTasks => "json_tasks",
         }
     }
 
@@ -191,7 +194,7 @@ impl Ledger {
             Resource::Priority => 0,
             // The largest batch or window.
             Resource::UploadBytes | Resource::AnswerBytes => 256 << 20,
-            Resource::Decoders => 2,
+            Resource::Decoders | Resource::JsonTasks => 2,
         })
     }
 
@@ -211,6 +214,15 @@ impl Ledger {
         let named = following.take_while(|(name, _)| name.starts_with(user));
         let mut own = named.filter(|(name, _)| crate::user_of(name) == user);
         user == ADMIN || own.any(|(_, token)| token.role == Role::Admin && !token.revoked)
+    }
+
+    /// Refuses a simulation whose owner has no quota left for it, unless `name` exists already.
+    /// Nodes check this too before they propose one, so that refusals do not fill the log.
+    pub fn check_quota_to_create(&self, name: &str, definition: &Definition) -> Result<(), Error> {
+        match self.named(name) {
+            Some(_) => Ok(()),
+            None => self.check_quota(definition, definition.initial_usage()),
+        }
     }
 
     /// Refuses to let a simulation take `more`, if that would pass its owner's limit or the pool.

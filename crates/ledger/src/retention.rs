@@ -113,9 +113,8 @@ impl Ledger {
         if sim.has_expired(iteration) { Err(sim.expired(iteration)) } else { Ok(()) }
     }
 
-    /// Refuses a simulation that cannot fit beside the others, or in its owner's quotas.
+    /// Refuses a simulation that cannot fit beside the others.
     pub fn check_room(&self, definition: &Definition) -> Result<(), Error> {
-        self.check_quota(definition, definition.initial_usage())?;
         let total = |of: fn(&Member) -> u64| -> u64 {
             let alive = self.members.iter().filter(|member| member.is_alive());
             alive.fold(0, |sum, member| sum.saturating_add(of(member)))

@@ -297,6 +297,7 @@ impl Ledger {
             return existing.resume(&definition);
         }
         self.check_durability()?;
+        self.check_quota_to_create(&name, &definition)?;
         self.check_room(&definition)?;
         self.last_sim.0 += 1;
         let (id, base) = (self.last_sim, StateId { sim: self.last_sim, iteration: 0 });

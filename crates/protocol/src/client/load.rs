@@ -14,6 +14,7 @@ use crate::{Error, Ledger, Name, Response, SimId};
 
 pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Outcome {
     check_name("simulation's name", &name)?;
+    look(cx, |ledger| ledger.check_quota_to_create(&name, &definition)).await?;
     let definition = Box::new(checked(cx, definition).await?);
     log(cx, Command::Sync).await?;
     let nodes = {

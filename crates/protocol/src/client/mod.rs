@@ -92,6 +92,7 @@ async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {
 
 async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
     check_name("simulation's name", &fork.name)?;
+    look(cx, |ledger| ledger.check_quota_to_create(&fork.name, &fork.definition)).await?;
     fork.definition = checked(cx, fork.definition).await?;
     let (parent, iteration) = (fork.parent, fork.iteration);
     let without = find_batches(cx, parent, &std::mem::take(&mut fork.without)).await?;
