@@ -50,6 +50,7 @@ each run also had to make progress round one node that *stays* broken.
 
 A seed replays only on the code that it ran on. All are kept in `tests/seeds.rs`, and all of the
 bugs but 5765, 7090 and 102755 have a test that builds the situation by hand.
+([Entry 120](120-seeds-that-guarded-nothing.md) later replaced the seeds.)
 
 ## Where the simulation itself was wrong
 

@@ -56,7 +56,8 @@ impl World {
         });
     }
 
-    fn missing_piece(&mut self, sim: &Simulation) -> Option<Request> {
+    /// A request that loads some piece of an initial state which is not yet in.
+    pub fn missing_piece(&mut self, sim: &Simulation) -> Option<Request> {
         let missing =
             self.ledger().pieces(sim).into_iter().enumerate().filter(|(_, (_, is_in))| !is_in);
         let (piece, (region, _)) = self.pick(missing)?;

@@ -227,6 +227,19 @@ fn a_disk_that_hangs_holds_up_neither_commits_nor_readers() {
 }
 
 #[test]
+fn what_a_disk_that_hangs_holds_is_copied_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let host = HostId(seed as usize % 4);
+        let node = scene.member(host).id;
+        scene.world.set_disk_hung(host, true);
+        scene.world.run(scene.sim, 10).unwrap();
+        scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+        scene.world.await_repair();
+    });
+}
+
+#[test]
 fn a_node_that_takes_seconds_over_each_flush_or_step_is_passed_over() {
     each_seed(|seed| {
         let (disk, processor) = (

@@ -1,0 +1,66 @@
+//! Work that has to move to other nodes, or start from another commit.
+
+use std::collections::BTreeSet;
+
+use stratus_protocol::Request;
+use stratus_protocol::ledger::Presence;
+use stratus_simulator::World;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+#[test]
+fn a_node_takes_over_blocks_when_other_nodes_are_absent_though_as_many() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        let followers = scene.world.hosts().into_iter().filter(|&host| host != leader);
+        let (voters, others): (Vec<_>, Vec<_>) =
+            followers.partition(|host| scene.world.ledger().voters.contains(&host.address()));
+        scene.world.set_times(SECOND / 1000, SECOND / 50);
+        scene.start_running(1);
+        let absent = |world: &World| world.ledger().head(sim).unwrap().1.open[0].absent.clone();
+        for &host in &voters[..2] {
+            let node = scene.member(host).id;
+            scene.world.kill(host);
+            scene.world.until("it is passed over", |world| absent(world).contains(&node));
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        scene.world.until("all know", |it| voters.iter().all(|&host| it.is_up_to_date(host)));
+
+        // This entry answers the paused node's request for news, so it gets the later ones together.
+        scene.world.set_paused(voters[2], true);
+        scene.world.call_once(leader, Request::Untag { sim, tag: "none".into() }, SECOND);
+        let killed: BTreeSet<_> = others.iter().map(|&host| scene.member(host).id).collect();
+        others.iter().for_each(|&host| scene.world.kill(host));
+        scene.world.until("it is placed again", |world| absent(world) == killed);
+        scene.world.set_paused(voters[2], false);
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        scene.world.run(sim, 1).unwrap();
+    });
+}
+
+#[test]
+fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_off() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |definition| definition.retention = 100);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        scene.world.run(sim, 10).unwrap();
+        scene.world.call(Request::Pin { sim, iteration: Some(10), reader: None }).unwrap();
+        scene.world.run(sim, 20).unwrap();
+        let (leased, leading) = (scene.simulation().state(10), scene.member(leader).id);
+        let holders = scene.world.ledger().checkpoints[&leased].all_holders().collect::<Vec<_>>();
+        let holders = holders.into_iter().find(|holders| !holders.contains(&leading)).unwrap();
+        scene.world.destroy(scene.host_of(holders[0]));
+        scene
+            .world
+            .until("it is down", |it| it.ledger().member(holders[0]).presence == Presence::Down);
+        scene.world.await_repair();
+
+        let (cut_off, mut others) = ([scene.host_of(holders[1])], scene.world.hosts());
+        others.retain(|&host| host != leader && host != cut_off[0]);
+        scene.world.cut(&cut_off, &others);
+        scene.world.cut(&others, &cut_off);
+        scene.world.read(sim, 15).unwrap();
+    });
+}
