@@ -35,6 +35,9 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
 - [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
 - [93](93-out-of-full-disks.md) Getting a run out of disks that are all full
+- [117](117-a-folder-deleted-under-a-running-node.md) Noticing a folder that is deleted under a running node
+- [118](118-the-size-of-a-cluster.md) Machines that are down still count when choosing the number of copies
+- [119](119-reserving-disk-for-reads.md) Reserving the disk that retained commits need to be read
 - [72](72-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
 - [26](26-allocator.md) jemalloc, in one arena, without huge pages
 
@@ -68,6 +71,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 ## Testing
 
 - [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
+- [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
 - [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
 - [32](32-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
 - [5](05-power-cuts.md) Power cuts on separate machines
