@@ -46,7 +46,10 @@ fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_o
         let mut scene = Scene::new(seed, 7, |definition| definition.retention = 100);
         let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
         scene.world.run(sim, 10).unwrap();
-        scene.world.call(Request::Pin { sim, iteration: Some(10), reader: None }).unwrap();
+        scene
+            .world
+            .call(Request::Pin { sim, iteration: Some(10), reader: None, user: None })
+            .unwrap();
         scene.world.run(sim, 20).unwrap();
         let (leased, leading) = (scene.simulation().state(10), scene.member(leader).id);
         let holders = scene.world.ledger().checkpoints[&leased].all_holders().collect::<Vec<_>>();
