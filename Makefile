@@ -43,6 +43,7 @@ soak: random-models
 	STRATUS_SEEDS=10000 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus random_faults
 	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
+	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture
 	$(BIN)/pytest -m soak $(ARGS)
 
 ## Compare random models in Python, in the reference and on a cluster, under each installed Python.

@@ -135,7 +135,8 @@ impl Segments {
 impl Simulation {
     /// The files that it needs.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
-        self.archive.tables.iter().flat_map(|table| &table.all).map(|segment| segment.file)
+        let segments = self.archive.tables.iter().flat_map(|table| &table.all);
+        segments.map(|segment| segment.file).chain([self.module_file])
     }
 
     /// Drops the records of sealed commits, but for those that can still be read.

@@ -8,8 +8,8 @@ use stratus_grid::Digest;
 use stratus_planner::{NodeId, Plan};
 
 use super::{
-    Ack, ArchiveChange, Crash, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, Outcome,
-    Presence, Token, Witness,
+    Ack, ArchiveChange, Crash, Definition, Fork, Holdings, Join, Ledger, Manifest, Member, NewFile,
+    Outcome, Presence, Token, Witness,
 };
 use crate::{Applied, Error, Index, Iteration, Reader, Resource, SimId};
 
@@ -31,6 +31,8 @@ pub enum Command {
     Create {
         name: String,
         definition: Box<Definition>,
+        /// The file with the definition's module.
+        module: NewFile,
         plan: Plan,
     },
     Declare {
@@ -72,8 +74,9 @@ pub enum Command {
         sim: SimId,
         tag: String,
     },
-    /// With the acknowledgments of the batches that the fork leaves out.
-    Fork(Box<Fork>, Vec<Ack>),
+    /// With the acknowledgments of the batches that the fork leaves out, and the file with its
+    /// module if it has a model of its own.
+    Fork(Box<Fork>, Vec<Ack>, Option<NewFile>),
     /// Records new segments of a simulation's archive.
     Archive(SimId, Box<ArchiveChange>),
     Delete(SimId),
@@ -132,8 +135,8 @@ impl Ledger {
                 self.set_presence(node, Presence::Gone);
             }
             Command::Remove(node) => self.remove(node)?,
-            Command::Create { name, definition, plan } => {
-                return self.create(name, *definition, plan);
+            Command::Create { name, definition, module, plan } => {
+                return self.create(name, *definition, &module, plan);
             }
             Command::Declare { sim, piece, digest } => return self.declare(sim, piece, digest),
             Command::Load { sim, piece, witnesses } => return self.load(sim, piece, &witnesses),
@@ -149,7 +152,9 @@ impl Ledger {
             Command::Release(sim, readers) => self.release(sim, &readers),
             Command::Tag { sim, tag, iteration } => self.tag(sim, tag, iteration)?,
             Command::Untag { sim, tag } => drop(self.simulation_mut(sim)?.tags.remove(&tag)),
-            Command::Fork(fork, without) => return self.fork(*fork, &without),
+            Command::Fork(fork, without, module) => {
+                return self.fork(*fork, &without, module.as_ref());
+            }
             Command::Archive(sim, change) => self.change_archive(sim, *change)?,
             Command::Delete(sim) => self.delete(sim),
             Command::Crashed(crash) => self.count_crash(crash)?,

@@ -13,7 +13,7 @@ use super::{
     Ack, Archive, Checkpoint, Crash, Exclusions, Lease, Ledger, Outcome, Portion, Witness,
 };
 use crate::quota::Usage;
-use crate::{Applied, Error, Index, Iteration, SimId, StateId};
+use crate::{Applied, Error, FileId, Index, Iteration, NewFile, SimId, StateId, StoredModule};
 
 /// What a simulation is, for all its life.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,8 +22,10 @@ pub struct Definition {
     pub grid: Grid,
     /// How many of the grid's three axes its owner sees.
     pub dimensions: usize,
-    /// Its model.
+    /// Its model. In the ledger, the model's module and source lines are empty.
     pub model: Model,
+    /// In the ledger, and in a fork that keeps its parent's model: which module the model has.
+    pub stored_module: Option<StoredModule>,
     /// At least this many iterations before the newest stay readable; [`FOR_EVER`](crate::FOR_EVER)
     /// keeps them all. Its owner can change it.
     pub retention: u64,
@@ -91,6 +93,8 @@ pub struct Simulation {
     pub name: String,
     /// What it is.
     pub definition: Arc<Definition>,
+    /// The file with its model's module, which its forks share unless they have another model.
+    pub module_file: FileId,
     /// Its first commit: its own iteration 0, or the commit that it was forked from.
     pub base: StateId,
     /// Its newest commit; `None` while the initial state is being loaded.
@@ -182,11 +186,18 @@ impl Summary {
 }
 
 impl Simulation {
-    fn new(id: SimId, name: String, definition: Definition, base: StateId) -> Simulation {
+    fn new(
+        id: SimId,
+        name: String,
+        definition: Definition,
+        module_file: FileId,
+        base: StateId,
+    ) -> Simulation {
         Simulation {
             id,
             name,
             definition: Arc::new(definition),
+            module_file,
             base,
             committed: None,
             started: base.iteration,
@@ -239,7 +250,11 @@ impl Simulation {
         match () {
             () if old.owner != definition.owner => Err(taken(name, "owner")),
             () if old.grid != definition.grid => Err(taken(name, "grid")),
-            () if old.model != definition.model => Err(taken(name, "model")),
+            () if (&old.model, old.stored_module)
+                != (&definition.model, definition.stored_module) =>
+            {
+                Err(taken(name, "model"))
+            }
             () if old.retention != definition.retention => Err(Error::Conflict(format!(
                 "a simulation named {name:?} exists with another retention; leave the retention \
                  out to resume it, and then change it with `set_retention`"
@@ -292,18 +307,25 @@ impl Ledger {
     }
 
     /// The initial state is loaded as the blocks of `plan`, so that it lies where it will be run.
-    pub(super) fn create(&mut self, name: String, definition: Definition, plan: Plan) -> Outcome {
+    pub(super) fn create(
+        &mut self,
+        name: String,
+        definition: Definition,
+        module: &NewFile,
+        plan: Plan,
+    ) -> Outcome {
         if let Some(existing) = self.named(&name) {
             return existing.resume(&definition);
         }
         self.check_durability()?;
         self.check_quota_to_create(&name, &definition)?;
         self.check_room(&definition)?;
+        self.add_files(&[module])?;
         self.last_sim.0 += 1;
         let (id, base) = (self.last_sim, StateId { sim: self.last_sim, iteration: 0 });
         let initial = Checkpoint::empty(self.place(Arc::new(plan), 0), self.index);
         self.checkpoints.insert(base, initial);
-        self.simulations.insert(id, Simulation::new(id, name, definition, base));
+        self.simulations.insert(id, Simulation::new(id, name, definition, module.id, base));
         self.recount(id);
         Ok(Applied::Simulation(id))
     }
@@ -356,8 +378,14 @@ impl Ledger {
         }
     }
 
-    /// `without` has the acknowledgments of the batches in `fork.without`.
-    pub(super) fn fork(&mut self, fork: Fork, without: &[Ack]) -> Outcome {
+    /// `without` has the acknowledgments of the batches in `fork.without`. A fork with no
+    /// `module` has its parent's model.
+    pub(super) fn fork(
+        &mut self,
+        fork: Fork,
+        without: &[Ack],
+        module: Option<&NewFile>,
+    ) -> Outcome {
         let parent = self.simulation(fork.parent)?;
         let (base, from) = (parent.state(fork.iteration), fork.iteration);
         if let Some(existing) = self.named(&fork.name) {
@@ -367,6 +395,12 @@ impl Ledger {
                 false => Err(taken(&fork.name, "starting point")),
             };
         }
+        let (old, new) = (&parent.definition, &fork.definition);
+        if module.is_none() && (&old.model, old.stored_module) != (&new.model, new.stored_module) {
+            return Err(Error::Invalid(
+                "a fork with another model needs that model's module".into(),
+            ));
+        }
         self.check_fork(parent, &fork)?;
         // A fork cannot recompute its first commit, so that has all its copies before it begins.
         if !self.has_copies(base, self.copies_wanted()) {
@@ -375,7 +409,8 @@ impl Ledger {
             return Err(Error::Unavailable("the commit is being copied; try again".into()));
         }
         let id = SimId(self.last_sim.0 + 1);
-        let mut child = Simulation::new(id, fork.name, fork.definition, base);
+        let module_file = module.map_or(parent.module_file, |file| file.id);
+        let mut child = Simulation::new(id, fork.name, fork.definition, module_file, base);
         (child.committed, child.blocks) = (Some(from), parent.blocks);
         let mut first_commit = parent.history[&from].clone();
         first_commit.summary.statistics.clear();
@@ -383,6 +418,7 @@ impl Ledger {
         child.inherit(parent, without, fork.later_batches)?;
         child.recount();
         self.check_quota(&child.definition, child.holdings())?;
+        self.add_files(module.as_slice())?;
         self.last_sim = id;
         self.simulations.insert(id, child);
         self.start_run(id, from, None);

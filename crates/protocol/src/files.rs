@@ -16,6 +16,8 @@ use crate::{Error, FileId, Name, NodeId};
 
 /// Pages that are uploaded together, and so can share a flush.
 const PAGES_AT_ONCE: usize = 8;
+/// The size of the pages of a file that is written whole.
+const PAGE_BYTES: usize = 256 << 10;
 /// Long enough for the leader to notice a silent holder, so that another is asked.
 const READ_TIMEOUT: Duration = Duration::from_secs(12);
 
@@ -66,6 +68,14 @@ impl FileWriter {
         if self.waiting.len() == PAGES_AT_ONCE { self.flush().await } else { Ok(()) }
     }
 
+    /// Writes all of a file.
+    pub async fn write(&mut self, contents: Bytes) -> Result<NewFile, Error> {
+        for page in contents.chunks(PAGE_BYTES) {
+            self.push(contents.slice_ref(page)).await?;
+        }
+        self.finish().await
+    }
+
     pub async fn finish(&mut self) -> Result<NewFile, Error> {
         self.flush().await?;
         Ok(NewFile {
@@ -96,6 +106,15 @@ impl FileWriter {
     ) -> Result<Vec<Witness>, Error> {
         upload(&self.cx, Name::Page(self.id(), number), Label::default(), page, nodes).await
     }
+}
+
+/// All of a file. `None` as for [`ask_holders`].
+pub(crate) async fn read_file(cx: &Cx, file: FileId) -> Option<Vec<u8>> {
+    let (pages, mut contents) = (cx.ledger().files.get(&file)?.pages, Vec::new());
+    for page in 0..pages {
+        contents.extend_from_slice(&read_page(cx, file, page).await?);
+    }
+    Some(contents)
 }
 
 /// One page of a file. `None` as for [`ask_holders`].

@@ -56,6 +56,7 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
     };
     let (retention, priority) = ([0, 5, 60][rng.usize(..3)], rng.i32(0..2));
     Definition {
+        stored_module: None,
         grid,
         model,
         retention,

@@ -24,6 +24,11 @@ impl World {
         sim
     }
 
+    /// A simulation's definition, with its module.
+    pub fn definition(&self, sim: SimId) -> Definition {
+        self.oracle.as_sent(&self.ledger().simulations[&sim].definition)
+    }
+
     /// Has a batch acknowledged.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
         match self.call(Request::Observe { sim, id: id.into(), rows: rows.into() })? {
@@ -61,7 +66,10 @@ impl World {
         let missing =
             self.ledger().pieces(sim).into_iter().enumerate().filter(|(_, (_, is_in))| !is_in);
         let (piece, (region, _)) = self.pick(missing)?;
-        let whole = Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
+        let whole = Cells::new(
+            sim.definition.grid.whole(),
+            model::initial_state(&self.oracle.as_sent(&sim.definition)),
+        );
         let cells = Cells::assemble(region, whole.cell_bytes(), &[whole]).bytes().clone();
         Some(Request::Load { sim: sim.id, piece, cells })
     }
@@ -185,7 +193,10 @@ impl World {
 
     fn random_fork(&mut self, parent: &Simulation, iteration: Iteration) -> Request {
         let mut definition = (*parent.definition).clone();
-        definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
+        if !self.one_in(3) {
+            definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
+            definition.stored_module = None;
+        }
         let mut without = Vec::from_iter(self.oracle.batches(parent.id).keys().cloned());
         without.retain(|_| self.one_in(5));
         let (name, later_batches) = (self.new_name("fork"), self.one_in(3));

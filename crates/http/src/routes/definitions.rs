@@ -59,10 +59,16 @@ pub(super) async fn create(
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
     let (user, max_priority) = (caller.user().to_owned(), max_priority(&server, &caller).await?);
-    let definition = aside(move || creation.define(&caller)).await?;
+    let (definition, as_stored) = aside(move || {
+        let definition = creation.define(&caller)?;
+        let mut as_stored = definition.clone();
+        as_stored.take_module();
+        Ok((definition, as_stored))
+    })
+    .await?;
     match existing {
         // First, so that the owner of a simulation that an administrator favoured may resume it.
-        Some((sim, _)) if *sim.definition == definition => simulations::show(&server, sim.id).await,
+        Some((sim, _)) if *sim.definition == as_stored => simulations::show(&server, sim.id).await,
         _ if definition.priority > max_priority => {
             let (wanted, limit) = (definition.priority as u64, max_priority as u64);
             Err(Kind::Forbidden.says(Resource::Priority.over_limit(&user, wanted, limit)))
@@ -128,7 +134,9 @@ fn inherit(
     max_priority: i32,
 ) -> Definition {
     let mut definition = Definition::clone(&parent.definition);
-    definition.model = model.unwrap_or(definition.model);
+    if let Some(model) = model {
+        (definition.model, definition.stored_module) = (model, None);
+    }
     if !caller.may_change(&definition.owner) {
         definition.owner = caller.user().into();
         definition.readers.clear();
@@ -159,7 +167,17 @@ impl Creation {
         let retention = self.retention.iterations();
         let priority = self.priority.unwrap_or(0);
         let (dimensions, model) = (self.shape.len(), self.model);
-        Ok(Definition { grid, dimensions, model, retention, priority, owner, readers, attributes })
+        Ok(Definition {
+            grid,
+            dimensions,
+            model,
+            stored_module: None,
+            retention,
+            priority,
+            owner,
+            readers,
+            attributes,
+        })
     }
 
     fn grid(&self) -> Result<Grid> {

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod age;
 mod cluster;
 mod feeds;
 mod members;

@@ -7,6 +7,7 @@ use stratus_planner::{Capacity, Plan};
 use super::upload::upload;
 use super::{check_name, checked, log, look};
 use crate::context::Cx;
+use crate::files::FileWriter;
 use crate::ledger::{Command, Definition, Summary};
 use crate::request::Outcome;
 use crate::shelf::History;
@@ -15,7 +16,7 @@ use crate::{Error, Ledger, Name, Response, SimId};
 pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Outcome {
     check_name("simulation's name", &name)?;
     look(cx, |ledger| ledger.check_quota_to_create(&name, &definition)).await?;
-    let definition = Box::new(checked(cx, definition).await?);
+    let (definition, module) = checked(cx, definition).await?;
     log(cx, Command::Sync).await?;
     let nodes = {
         let ledger = cx.ledger();
@@ -37,7 +38,9 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
     if let Some(existing) = cx.ledger().named(&name) {
         return existing.resume(&definition).map(Response::from);
     }
-    log(cx, Command::Create { name, definition, plan }).await
+    let mut file = FileWriter::new(cx).await;
+    let (definition, module) = (Box::new(definition), file.write(module).await?);
+    log(cx, Command::Create { name, definition, module, plan }).await
 }
 
 pub(super) async fn load(cx: &Cx, sim: SimId, piece: usize, bytes: Bytes) -> Outcome {

@@ -8,11 +8,15 @@ mod upload;
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use stratus_kernel::Failure;
+
 pub(crate) use ingest::{Intake, UploadId, close_uploads};
 pub(crate) use read::Leases;
 pub(crate) use upload::upload;
 
 use crate::context::Cx;
+use crate::files::FileWriter;
 use crate::ledger::{Ack, Command, Definition, Fork};
 use crate::member::{petition, propose};
 use crate::message::{Answer, Petition};
@@ -93,10 +97,15 @@ async fn wait(cx: &Cx, sim: SimId, iteration: Iteration) -> Outcome {
 async fn fork(cx: &Cx, mut fork: Fork) -> Outcome {
     check_name("simulation's name", &fork.name)?;
     look(cx, |ledger| ledger.check_quota_to_create(&fork.name, &fork.definition)).await?;
-    fork.definition = checked(cx, fork.definition).await?;
+    let (mut file, mut module) = (None, None);
+    if fork.definition.stored_module.is_none() {
+        let contents;
+        (fork.definition, contents) = checked(cx, fork.definition).await?;
+        module = Some(file.insert(FileWriter::new(cx).await).write(contents).await?);
+    }
     let (parent, iteration) = (fork.parent, fork.iteration);
     let without = find_batches(cx, parent, &std::mem::take(&mut fork.without)).await?;
-    let command = Command::Fork(Box::new(fork), without);
+    let command = Command::Fork(Box::new(fork), without, module);
     match log(cx, command.clone()).await {
         // The ledger has ordered the copies that the commit lacks.
         Err(Error::Unavailable(_))
@@ -129,11 +138,15 @@ async fn find_batches(cx: &Cx, sim: SimId, ids: &[String]) -> Result<Vec<Ack>, E
     Ok(acks)
 }
 
-/// Refuses a model that no node could run, before it is in the log.
-async fn checked(cx: &Cx, definition: Definition) -> Result<Definition, Error> {
+/// Refuses a model that no node could run, before it is in the log. Takes out its module.
+async fn checked(cx: &Cx, mut definition: Definition) -> Result<(Definition, Bytes), Error> {
     let (checker, priority) = (cx.config.checker, Priority::of_compile(&definition));
-    let check = move || checker(&definition.model).map(|()| definition);
-    cx.compute(priority, check).await.map_err(|failure| match failure.certain {
+    let check = move || {
+        checker(&definition.model)?;
+        let module = definition.take_module().expect("a valid model has a module");
+        Ok((definition, module))
+    };
+    cx.compute(priority, check).await.map_err(|failure: Failure| match failure.certain {
         true => Error::Invalid(failure.message),
         false => Error::Busy(failure.message),
     })

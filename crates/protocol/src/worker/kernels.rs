@@ -9,6 +9,7 @@ use stratus_planner::NodeId;
 
 use crate::attribution::attribute;
 use crate::context::Cx;
+use crate::files::read_file;
 use crate::ledger::{Definition, Simulation, Worklist};
 use crate::runtime::{Signal, Task};
 use crate::{Ledger, Priority, SimId};
@@ -82,12 +83,26 @@ impl Kernels {
             (cx.clone(), cx.config.loader.clone(), definition.clone());
         let task = cx.rt.spawn(async move {
             let priority = Priority::of_compile(&definition);
-            let loaded = task_cx.compute(priority, move || loader(&definition.model)).await;
+            let file = module_file(&task_cx, sim).await;
+            let load = move || {
+                loader(&definition.model_with(&file).expect("records and messages have checksums"))
+            };
+            let loaded = task_cx.compute(priority, load).await;
             if let Some(slot) = task_cx.kernels.slots.borrow_mut().get_mut(&sim) {
                 slot.kernel = Some(loaded);
             }
             task_cx.kernels.loaded.notify();
         });
         self.slots.borrow_mut().insert(sim, Slot { kernel: None, _compiling: task });
+    }
+}
+
+/// Reads a simulation's module, however long its holders take to come back.
+async fn module_file(cx: &Cx, sim: SimId) -> Vec<u8> {
+    loop {
+        let file = cx.until(|ledger| Some(ledger.simulations.get(&sim)?.module_file)).await;
+        if let Some(contents) = read_file(cx, file).await {
+            return contents;
+        }
     }
 }

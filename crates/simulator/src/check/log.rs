@@ -56,8 +56,10 @@ impl World {
         self.oracle.origins.insert(sim.id, sim.clone());
         let Some(Fork { parent, without, later_batches, .. }) = self.oracle.forks.get(&sim.name)
         else {
-            let cells =
-                Cells::new(sim.definition.grid.whole(), model::initial_state(&sim.definition));
+            let cells = Cells::new(
+                sim.definition.grid.whole(),
+                model::initial_state(&self.oracle.as_sent(&sim.definition)),
+            );
             self.oracle.states.insert(sim.base, cells);
             return Seen::default();
         };
@@ -159,7 +161,7 @@ impl World {
         let with_rows = |(id, &ack): (&String, &Ack)| (ack, self.oracle.rows[id].clone());
         let before = &self.oracle.states[&sim.state(iteration - 1)];
         let batches = batches.iter().map(with_rows).collect();
-        reference::iterate(&sim.definition, before, iteration, batches)
+        reference::iterate(&self.oracle.as_sent(&sim.definition), before, iteration, batches)
     }
 
     fn mark_ledger(&mut self) {

@@ -20,7 +20,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use stratus_grid::Cells;
-use stratus_protocol::ledger::{Ack, Fork, Member, Simulation};
+use stratus_protocol::ledger::{Ack, Definition, Fork, Member, Simulation, StoredModule};
 use stratus_protocol::{Iteration, SimId, StateId};
 
 pub(crate) use replies::Circumstances;
@@ -54,6 +54,8 @@ pub(crate) struct Oracle {
     origins: BTreeMap<SimId, Simulation>,
     /// The rows that clients have sent under each batch id.
     pub rows: BTreeMap<String, Bytes>,
+    /// The modules that clients have sent.
+    modules: BTreeMap<StoredModule, Bytes>,
     /// The furthest that clients have asked each simulation to run.
     asked_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
@@ -83,6 +85,20 @@ struct Seen {
 type Batches = BTreeMap<String, Ack>;
 
 impl Oracle {
+    fn note_module(&mut self, definition: &Definition) {
+        let mut stored = definition.clone();
+        if let Some(id) = stored.take_module().and(stored.stored_module) {
+            self.modules.insert(id, definition.model.module.clone());
+        }
+    }
+
+    /// A definition from the ledger, as its client sent it.
+    pub fn as_sent(&self, definition: &Definition) -> Definition {
+        let mut sent = definition.clone();
+        sent.model.module = self.modules[&sent.stored_module.take().expect("it is stored")].clone();
+        sent
+    }
+
     /// Every batch of a simulation that is in the ledger, sealed or not.
     pub fn batches(&self, sim: SimId) -> &Batches {
         &self.simulations[&sim].batches

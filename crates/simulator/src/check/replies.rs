@@ -48,7 +48,11 @@ impl World {
                 *asked = *until.max(asked);
             }
             Request::Delete { sim } => oracle.doomed.push(*sim),
-            Request::Fork(fork) => _ = oracle.forks.insert(fork.name.clone(), fork.clone()),
+            Request::Create { definition, .. } => oracle.note_module(definition),
+            Request::Fork(fork) => {
+                oracle.note_module(&fork.definition);
+                oracle.forks.insert(fork.name.clone(), fork.clone());
+            }
             _ => {}
         }
         let sim = subject(request).0.and_then(|sim| self.ledger().simulations.get(&sim));

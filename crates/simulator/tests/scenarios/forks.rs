@@ -101,7 +101,7 @@ fn a_fork_with_an_ordered_model_does_not_inherit_shards() {
         let mut scene = Scene::new(seed, 5, |_| {});
         scene.observe_a_crowd();
         scene.world.run(scene.sim, 2).unwrap();
-        let mut fork = scene.fork(2);
+        let mut fork = Fork { definition: scene.world.definition(scene.sim), ..scene.fork(2) };
         let model = &mut fork.definition.model;
         (model.ordered, model.transition[0].fold) = (true, Fold::Ordered);
         let child = make(&mut scene, fork).unwrap();

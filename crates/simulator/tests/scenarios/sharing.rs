@@ -8,7 +8,7 @@ use stratus_protocol::{Request, SimId};
 fn experiments_make_way_for_the_forecast_and_never_stop() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |it| it.priority = 1);
-        let experiment = Definition { priority: 0, ..(*scene.simulation().definition).clone() };
+        let experiment = Definition { priority: 0, ..scene.world.definition(scene.sim) };
         let sims: Vec<SimId> = (0..4).map(|_| scene.world.create(experiment.clone())).collect();
         let opened = |scene: &Scene| -> u64 {
             let heads = sims.iter().map(|&sim| scene.world.ledger().head(sim).unwrap().1);
@@ -34,7 +34,7 @@ fn experiments_make_way_for_the_forecast_and_never_stop() {
 fn a_crowd_of_runs_opens_one_iteration_each() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
-        let definition = (*scene.simulation().definition).clone();
+        let definition = scene.world.definition(scene.sim);
         let sims: Vec<SimId> = (0..12).map(|_| scene.world.create(definition.clone())).collect();
         for sim in sims {
             scene.world.call(Request::Run { sim, until: 1_000_000 }).unwrap();

@@ -104,7 +104,7 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
 fn a_mended_disk_gets_its_share_back_where_speeds_cannot_be_compared() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
-        let other = scene.world.create((*scene.simulation().definition).clone());
+        let other = scene.world.create(scene.world.definition(scene.sim));
         scene.world.set_times(SECOND / 10, SECOND / 1000);
         for sim in [scene.sim, other] {
             scene.world.call(Request::Run { sim, until: 1_000_000 }).unwrap();

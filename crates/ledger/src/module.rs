@@ -1,0 +1,35 @@
+//! A model's module, which is kept in a file. The ledger has only its hash.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_kernel::{Model, Source};
+use twox_hash::XxHash3_128;
+
+use crate::Definition;
+
+/// Stands for a module that has been taken out of a [`Definition`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StoredModule {
+    hash: u128,
+    /// The module's size.
+    pub bytes: u64,
+}
+
+impl Definition {
+    /// Takes the module and its source lines out of the model, as the contents of a file. Gives
+    /// `None` if the model has no module.
+    pub fn take_module(&mut self) -> Option<Bytes> {
+        let module = Some(std::mem::take(&mut self.model.module)).filter(|it| !it.is_empty())?;
+        let (hash, bytes) = (XxHash3_128::oneshot(&module), module.len() as u64);
+        self.stored_module = Some(StoredModule { hash, bytes });
+        let contents = (module, std::mem::take(&mut self.model.source));
+        Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
+    }
+
+    /// The whole model, given what [`Definition::take_module`] gave; or `None` if given other bytes.
+    pub fn model_with(&self, file: &[u8]) -> Option<Model> {
+        let (module, source): (Bytes, Source) = postcard::from_bytes(file).ok()?;
+        let is_its = self.stored_module?.hash == XxHash3_128::oneshot(&module);
+        is_its.then(|| Model { module, source, ..self.model.clone() })
+    }
+}

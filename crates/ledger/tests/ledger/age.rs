@@ -1,0 +1,219 @@
+//! A forecast that takes a cycle of batches and iterations every two minutes, for weeks.
+
+use std::ops::Range;
+
+use stratus_grid::{Dtype, Field, Grid, Schema};
+use stratus_kernel::{Model, Reach};
+use stratus_ledger::{
+    Applied, ArchiveChange, ArchiveConfig, Command, Commit, Decision, Definition, FileId, Fork,
+    Manifest, NewBatch, NewFile, NewSegment, ParcelId, Segment, SimId, Simulation, Summary, Table,
+    Witness,
+};
+use stratus_planner::Capacity;
+
+use crate::cluster::Cluster;
+
+const CYCLES_IN_A_DAY: u64 = 720;
+const ITERATIONS: u64 = 50;
+
+struct Forecast {
+    cluster: Cluster,
+    sim: SimId,
+    uploads: u64,
+    /// The bytes of records that were sealed, and of those that merges wrote again.
+    sealed: u64,
+    merged: u64,
+}
+
+impl Forecast {
+    fn new(module_bytes: usize) -> Forecast {
+        let cluster = Cluster::of(3);
+        let mut forecast = Forecast { cluster, sim: SimId(0), uploads: 0, sealed: 0, merged: 0 };
+        let definition = Box::new(definition(module_bytes));
+        let nodes = forecast.cluster.ledger().members.iter();
+        let nodes = nodes.map(|it| Capacity { node: it.id, machine: it.machine_id, speed: 1.0 });
+        let plan = stratus_planner::plan(&definition.problem("a", &Vec::from_iter(nodes))).unwrap();
+        let (pieces, module) = (plan.assignments.len(), forecast.file());
+        let create = Command::Create { name: "forecast".into(), definition, module, plan };
+        let Ok(Applied::Simulation(sim)) = forecast.cluster.command(create) else { panic!() };
+        for piece in 0..pieces {
+            let (digest, witnesses) = (<_>::default(), forecast.witnesses());
+            forecast.cluster.command(Command::Declare { sim, piece, digest }).unwrap();
+            forecast.cluster.command(Command::Load { sim, piece, witnesses }).unwrap();
+        }
+        Forecast { sim, ..forecast }
+    }
+
+    fn simulation(&self) -> &Simulation {
+        &self.cluster.ledger().simulations[&self.sim]
+    }
+
+    fn witnesses(&self) -> Vec<Witness> {
+        self.cluster.ledger().members.iter().map(|it| (it.id, it.incarnation)).collect()
+    }
+
+    fn upload_id(&mut self) -> ParcelId {
+        self.uploads += 1;
+        ParcelId { origin: self.witnesses()[0].1, serial: self.uploads }
+    }
+
+    fn file(&mut self) -> NewFile {
+        NewFile { id: FileId(self.upload_id()), pages: 1, witnesses: self.witnesses() }
+    }
+
+    fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
+        let file = self.file();
+        (Segment { file: file.id, pages: 1, keys: keys.start..=keys.end - 1, bytes }, file)
+    }
+
+    fn record(&mut self, id: String, checked_below: u64) -> Command {
+        let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
+        let (sim, parcel, witnesses) = (self.sim, self.upload_id(), self.witnesses());
+        Command::Record(Manifest { sim, parcel, batches: vec![batch], checked_below, witnesses })
+    }
+
+    fn cycle(&mut self, batches: u64) {
+        let (sim, first) = (self.sim, self.simulation().next_sequence);
+        let until = self.simulation().until + ITERATIONS;
+        let records = (first..first + batches).map(|n| self.record(format!("{n:032}"), first));
+        let commands = records.chain([Command::Run { sim, until }]).collect();
+        let outcomes = self.cluster.append(&self.cluster.entry(Vec::new(), commands));
+        assert!(outcomes.iter().all(Result::is_ok));
+
+        let (run, head) = self.cluster.ledger().head(sim).unwrap();
+        let everywhere = || self.witnesses().iter().map(|it| it.0).collect();
+        let blocks = 0..head.plan.as_ref().unwrap().assignments.len();
+        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
+        let commit = Commit { summary, exceptions: blocks.map(|at| (at, everywhere())).collect() };
+        let iteration = |k| {
+            let open = Decision::Open { run, chain_blocks: 0 };
+            [open, Decision::StartIterations(run, k), Decision::Commit(run, commit.clone())]
+        };
+        let decisions = (until - ITERATIONS + 1..=until).flat_map(iteration).collect();
+        self.cluster.append(&self.cluster.entry(decisions, Vec::new()));
+        while let Some(change) = self.due_change() {
+            self.cluster.command(Command::Archive(sim, Box::new(change))).unwrap();
+        }
+    }
+
+    /// What a node would propose next. Each record counts as one byte.
+    fn due_change(&mut self) -> Option<ArchiveChange> {
+        let config = ArchiveConfig::default();
+        if let Some(sequences) = config.due_batches(self.simulation()) {
+            let count = sequences.end - sequences.start;
+            let (ids, batches) =
+                (self.segment(0..u64::MAX, count), self.segment(sequences.clone(), count));
+            self.sealed += 2 * count;
+            return Some(ArchiveChange::SealBatches { sequences, ids, batches });
+        }
+        if let Some(iterations) = config.due_commits(self.simulation()) {
+            let commits = self.segment(iterations.clone(), iterations.end - iterations.start);
+            self.sealed += commits.0.bytes;
+            return Some(ArchiveChange::SealCommits { iterations, commits });
+        }
+        let (table, [old, new]) = config.due_merge(self.simulation())?;
+        let output = self.segment(*old.keys.start()..new.keys.end() + 1, old.bytes + new.bytes);
+        self.merged += output.0.bytes;
+        Some(ArchiveChange::Merge { table, inputs: [old.file, new.file], output })
+    }
+
+    /// The ledger's largest size in the last cycles of that many more days.
+    fn run_for(&mut self, days: u64, batches: u64) -> usize {
+        (0..days * CYCLES_IN_A_DAY - 4).for_each(|_| self.cycle(batches));
+        let size = |_| (self.cycle(batches), self.cluster.encoded_bytes()).1;
+        (0..4).map(size).max().unwrap()
+    }
+
+    fn fork(&mut self, name: String) -> SimId {
+        let parent = self.simulation();
+        let fork = Fork {
+            parent: parent.id,
+            iteration: parent.until,
+            name,
+            without: Vec::new(),
+            later_batches: false,
+            definition: (*parent.definition).clone(),
+        };
+        match self.cluster.command(Command::Fork(Box::new(fork), Vec::new(), None)) {
+            Ok(Applied::Simulation(child)) => child,
+            other => panic!("a fork gave {other:?}"),
+        }
+    }
+}
+
+fn definition(module_bytes: usize) -> Definition {
+    let fields = |names: &[&str]| {
+        Schema(names.iter().map(|&name| Field { name: name.into(), dtype: Dtype::F4 }).collect())
+    };
+    let model = Model {
+        state: fields(&["t"]),
+        observation: fields(&["z", "y", "x"]),
+        transition: Vec::new(),
+        reach: Reach { emit: [0; 3], read: [0; 3], neighbours: [0; 3] },
+        lifetime: Some(ITERATIONS),
+        ordered: false,
+        statistics: Vec::new(),
+        module: vec![1; module_bytes].into(),
+        source: <_>::default(),
+    };
+    let mut definition = Definition {
+        grid: Grid::new([1, 1, 8], [false; 3]).unwrap(),
+        model,
+        stored_module: None,
+        retention: 100,
+        priority: 1,
+        owner: "admin".into(),
+        attributes: String::new(),
+    };
+    definition.take_module();
+    definition
+}
+
+/// Numbers are encoded in as few bytes as they need, which allows for a few percent.
+fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
+    let mut forecast = Forecast::new(1);
+    let (first, last) = (forecast.run_for(1, batches), forecast.run_for(29, batches));
+    let rewrites = forecast.merged as f64 / forecast.sealed as f64;
+    println!(
+        "{first} B after a day, {last} B after 30; each record was rewritten {rewrites:.1} times"
+    );
+    assert_eq!(forecast.simulation().next_sequence, 30 * CYCLES_IN_A_DAY * batches);
+    assert!(last < first * 11 / 10, "{first} B grew to {last} B");
+    assert!(rewrites < 30.0, "merges write each record {rewrites} times");
+}
+
+#[test]
+fn the_size_is_the_same_after_thirty_days_as_after_one() {
+    assert_the_size_is_the_same_after_thirty_days(40);
+}
+
+#[test]
+#[ignore = "26 million batches; `make soak` runs it"]
+fn the_size_is_the_same_after_thirty_days_of_1200_batches_a_cycle() {
+    assert_the_size_is_the_same_after_thirty_days(1200);
+}
+
+#[test]
+fn a_fork_copies_neither_its_parents_ids_nor_its_module() {
+    let mut forecast = Forecast::new(8 << 20);
+    let before = forecast.run_for(1, 40);
+    let files = forecast.cluster.ledger().files.len();
+    (0..100).for_each(|n| _ = forecast.fork(n.to_string()));
+    assert!(forecast.cluster.encoded_bytes() < before + 100 * 1000);
+    assert_eq!(forecast.cluster.ledger().files.len(), files);
+}
+
+#[test]
+fn a_long_line_of_forks_lists_few_segments() {
+    let mut forecast = Forecast::new(1);
+    for generation in 0..100 {
+        (0..3).for_each(|_| forecast.cycle(40));
+        let (parent, child) = (forecast.sim, forecast.fork(generation.to_string()));
+        forecast.cluster.command(Command::Delete(parent)).unwrap();
+        forecast.sim = child;
+    }
+    forecast.cycle(40);
+    let most = 2 * ArchiveConfig::default().max_segments;
+    assert!(forecast.simulation().archive[Table::Ids].all.len() <= most);
+    assert!(forecast.cluster.ledger().files.len() <= 2 * most + 1);
+}

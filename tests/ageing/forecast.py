@@ -1,0 +1,115 @@
+"""A forecast whose state counts its batches, and the users and machines that come and go."""
+
+import asyncio
+import hashlib
+import re
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+
+import stratus
+
+CYCLE_ITERATIONS = 50
+CYCLE_BATCHES = 1000
+SENDERS = 128
+#: Nodes that are wiped and join again, side by side.
+PASSING_NODES = 6
+
+counter = stratus.Model(
+    state={"count": "i8"},
+    observation={"weight": "f4"},
+    transition={"count": stratus.Sum(quantum=1)},
+    lifetime=CYCLE_ITERATIONS,
+)
+
+
+@counter.trigger
+def _(obs, state, emit):
+    emit(0, count=obs.weight)
+
+
+@counter.aggregate
+def _(cell, total):
+    cell.count += int(total.count)
+
+
+BATCH = pa.table({"x": [0.0], "weight": [1.0]})
+
+
+def batch_id(number: int) -> str:
+    """Ids in no order are the most costly to look up."""
+    return hashlib.md5(str(number).encode()).hexdigest()
+
+
+class Forecast:
+    def __init__(self, cluster: stratus.LocalCluster) -> None:
+        self.cluster, self.nodes = cluster, list(cluster.nodes)
+        self.simulation = cluster.simulation("forecast", counter, {"count": np.zeros(8, "i8")})
+        self.cycles = self.forks = self.departures = 0
+        self._passing: list[stratus.local.LocalNode] = []
+
+    def cycle(self) -> None:
+        """Sends a cycle's batches, and a few old ones again, and runs its iterations."""
+        first = self.cycles * CYCLE_BATCHES
+        resent = np.random.default_rng(first).integers(first + 1, size=10)
+        asyncio.run(self._send([*range(first, first + CYCLE_BATCHES), *map(int, resent)]))
+        self.cycles += 1
+        self.simulation.run(self.cycles * CYCLE_ITERATIONS, progress=False)
+
+    def fork(self) -> None:
+        """Makes an experiment, which is sent the oldest batch again and is then left idle."""
+        fork = self.simulation.fork(f"experiment-{self.forks}")
+        self.forks += 1
+        assert fork.observe(BATCH, id=batch_id(0)).first_iteration == 1
+
+    def replace_nodes(self, count: int) -> None:
+        """Has at least `count` members join and depart."""
+        self._passing = self._passing or [self.cluster.add_node() for _ in range(PASSING_NODES)]
+        each = -(-count // PASSING_NODES)
+
+        def replace(node: stratus.local.LocalNode) -> None:
+            for _ in range(each):
+                node.wipe()
+                node.spawn(found=False)
+                node.wait()
+
+        # A node that holds data or votes must not lose its disk together with five others.
+        with ThreadPoolExecutor(PASSING_NODES) as pool:
+            list(pool.map(replace, self._passing))
+            list(pool.map(lambda node: node.stop(drain=True), self._passing))
+        self.departures += each * PASSING_NODES
+
+    def check(self) -> None:
+        """Every batch has counted once in each of its iterations, and all are listed."""
+        batches = self.cycles * CYCLE_BATCHES
+        assert self.simulation.read()["count"][0] == batches * CYCLE_ITERATIONS
+        assert [ack.sequence for ack in self.simulation.batches(batches - 1)] == [batches - 1]
+        oldest = self.simulation.history(stop=2)
+        assert {*oldest.commits[1].inputs} == {*map(batch_id, range(CYCLE_BATCHES))}
+
+    async def _send(self, numbers: Iterable[int]) -> None:
+        """The Python client sends a few hundred batches a second, which would take hours."""
+        sink = pa.BufferOutputStream()
+        with pa.ipc.new_stream(sink, BATCH.schema) as writer:
+            writer.write_table(BATCH)
+        body, waiting = sink.getvalue().to_pybytes(), iter(numbers)
+        login = self.cluster.storage_options["headers"]["Authorization"]
+        headers = f"Host: stratus\r\nAuthorization: {login}\r\nContent-Length: {len(body)}\r\n\r\n"
+
+        async def sender(port: int) -> None:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            for number in waiting:
+                line = f"POST /v1/simulations/forecast/batches/{batch_id(number)} HTTP/1.1\r\n"
+                status = 503
+                while status in (429, 503):
+                    writer.write((line + headers).encode() + body)
+                    head = (await reader.readuntil(b"\r\n\r\n")).decode()
+                    length = re.findall(r"content-length: (\d+)", head)[0]
+                    status, answer = int(head.split()[1]), await reader.readexactly(int(length))
+                assert status == 200, answer
+            writer.close()
+
+        ports = [node.http_port for node in self.nodes[:2]]
+        await asyncio.gather(*(sender(ports[n % 2]) for n in range(SENDERS)))
