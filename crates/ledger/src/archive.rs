@@ -52,6 +52,8 @@ pub struct Segment {
     pub keys: RangeInclusive<u64>,
     /// The size of its records.
     pub bytes: u64,
+    /// Records with higher keys are an ancestor's, from after this simulation was forked.
+    pub last_visible_key: u64,
 }
 
 /// A change to an archive, whose files have been stored.
@@ -105,12 +107,30 @@ impl Archive {
 }
 
 impl Segment {
-    /// The page that has `key`, if any does.
-    pub fn page_of(&self, key: u64) -> Option<u32> {
-        let offset = u128::from(self.keys.contains(&key).then(|| key - self.keys.start())?);
-        let width = u128::from(self.keys.end() - self.keys.start()) + 1;
-        Some((offset * u128::from(self.pages) / width) as u32)
+    /// One whose records are all visible.
+    pub fn new(file: FileId, pages: u32, keys: RangeInclusive<u64>, bytes: u64) -> Segment {
+        Segment { file, pages, last_visible_key: *keys.end(), keys, bytes }
     }
+
+    /// The keys of the records that belong to the simulation.
+    pub fn visible_keys(&self) -> RangeInclusive<u64> {
+        *self.keys.start()..=self.last_visible_key
+    }
+
+    /// About the size of those records.
+    pub fn visible_bytes(&self) -> u64 {
+        (u128::from(self.bytes) * width(&self.visible_keys())).div_ceil(width(&self.keys)) as u64
+    }
+
+    /// The page that has `key`, if the key is visible.
+    pub fn page_of(&self, key: u64) -> Option<u32> {
+        let offset = self.visible_keys().contains(&key).then(|| key - self.keys.start())?;
+        Some((u128::from(offset) * u128::from(self.pages) / width(&self.keys)) as u32)
+    }
+}
+
+fn width(keys: &RangeInclusive<u64>) -> u128 {
+    u128::from(keys.end() - keys.start()) + 1
 }
 
 impl Segments {
@@ -122,13 +142,25 @@ impl Segments {
     pub(crate) fn next_merge(&self, limit: usize) -> Option<[&Segment; 2]> {
         let (inherited, own) = self.all.split_at(self.inherited);
         let candidates = [own, inherited].into_iter().find(|it| it.len() > limit)?;
-        let ratio = |pair: &&[Segment]| pair[0].bytes as f64 / pair[1].bytes as f64;
+        let ratio =
+            |pair: &&[Segment]| pair[0].visible_bytes() as f64 / pair[1].visible_bytes() as f64;
         let pair = candidates.windows(2).min_by(|a, b| ratio(a).total_cmp(&ratio(b)))?;
         Some([&pair[0], &pair[1]])
     }
 
     fn position(&self, inputs: [FileId; 2]) -> Option<usize> {
         self.all.windows(2).position(|pair| [pair[0].file, pair[1].file] == inputs)
+    }
+
+    /// Puts `output` in the place of the segment at `first`, and of the next if it is `second`.
+    fn replace(&mut self, table: Table, first: usize, second: FileId, mut output: Segment) {
+        let last = first + usize::from(self.all.get(first + 1).is_some_and(|it| it.file == second));
+        // An extra id does no harm, since only the table of batches can confirm it.
+        if table != Table::Ids {
+            output.last_visible_key = self.all[last].last_visible_key;
+        }
+        self.all.splice(first..=last, [output]);
+        self.inherited -= if first < self.inherited { last - first } else { 0 };
     }
 }
 
@@ -174,13 +206,31 @@ impl Ledger {
             ArchiveChange::Merge { table, inputs, output } => {
                 if let Some(first) = archive[table].position(inputs) {
                     self.add_files(&[&output.1])?;
-                    let segments = &mut self.simulation_mut(id)?.archive[table];
-                    segments.all.splice(first..first + 2, [output.0]);
-                    segments.inherited -= usize::from(first < segments.inherited);
-                    self.drop_unused_files();
+                    self.replace_segments(id, table, first, inputs, &output.0);
                 }
             }
         }
         Ok(())
+    }
+
+    /// Moves the simulation's forks to the merged segment too. Otherwise each would keep on disk
+    /// the segments that its parent had when it was made.
+    fn replace_segments(
+        &mut self,
+        id: SimId,
+        table: Table,
+        first: usize,
+        [old, new]: [FileId; 2],
+        output: &Segment,
+    ) {
+        // A merge of inherited segments leaves out records that other simulations can see.
+        let is_complete = first >= self.simulations[&id].archive[table].inherited;
+        let users = self.simulations.values().filter(|sim| is_complete || sim.id == id);
+        let place = |sim: &Simulation| sim.archive[table].all.iter().position(|it| it.file == old);
+        for (user, first) in Vec::from_iter(users.filter_map(|sim| Some((sim.id, place(sim)?)))) {
+            let sim = self.simulations.get_mut(&user).expect("it was just read");
+            sim.archive[table].replace(table, first, new, output.clone());
+        }
+        self.drop_unused_files();
     }
 }

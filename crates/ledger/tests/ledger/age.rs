@@ -58,12 +58,12 @@ impl Forecast {
     }
 
     fn file(&mut self) -> NewFile {
-        NewFile { id: FileId(self.upload_id()), pages: 1, witnesses: self.witnesses() }
+        NewFile { id: FileId(self.upload_id()), pages: 1, bytes: 1, witnesses: self.witnesses() }
     }
 
     fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
         let file = self.file();
-        (Segment { file: file.id, pages: 1, keys: keys.start..=keys.end - 1, bytes }, file)
+        (Segment::new(file.id, 1, keys.start..=keys.end - 1, bytes), file)
     }
 
     fn record(&mut self, id: String, checked_below: u64) -> Command {
@@ -82,7 +82,7 @@ impl Forecast {
 
         let (run, head) = self.cluster.ledger().head(sim).unwrap();
         let everywhere = || self.witnesses().iter().map(|it| it.0).collect();
-        let blocks = 0..head.plan.as_ref().unwrap().assignments.len();
+        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
         let commit = Commit { summary, exceptions: blocks.map(|at| (at, everywhere())).collect() };
         let iteration = |k| {
@@ -112,7 +112,10 @@ impl Forecast {
             return Some(ArchiveChange::SealCommits { iterations, commits });
         }
         let (table, [old, new]) = config.due_merge(self.simulation())?;
-        let output = self.segment(*old.keys.start()..new.keys.end() + 1, old.bytes + new.bytes);
+        let output = self.segment(
+            *old.keys.start()..new.last_visible_key + 1,
+            old.visible_bytes() + new.visible_bytes(),
+        );
         self.merged += output.0.bytes;
         Some(ArchiveChange::Merge { table, inputs: [old.file, new.file], output })
     }
@@ -201,6 +204,16 @@ fn a_fork_copies_neither_its_parents_ids_nor_its_module() {
     (0..100).for_each(|n| _ = forecast.fork(n.to_string()));
     assert!(forecast.cluster.encoded_bytes() < before + 100 * 1000);
     assert_eq!(forecast.cluster.ledger().files.len(), files);
+}
+
+#[test]
+fn forks_keep_no_segments_that_their_parent_has_merged() {
+    let mut forecast = Forecast::new(1);
+    for n in 0..100 {
+        (0..3).for_each(|_| forecast.cycle(40));
+        forecast.fork(n.to_string());
+    }
+    assert_eq!(forecast.cluster.ledger().files.len(), forecast.simulation().files().count());
 }
 
 #[test]

@@ -111,10 +111,12 @@ async fn write(
 }
 
 async fn merge(cx: &Cx, sim: SimId, (table, [old, new]): (Table, [Segment; 2])) -> Option<()> {
-    let keys = *old.keys.start().min(new.keys.start())..=*old.keys.end().max(new.keys.end());
+    let keys =
+        *old.keys.start().min(new.keys.start())..=old.last_visible_key.max(new.last_visible_key);
     let mut readers = (SegmentReader::new(&old, &keys)?, SegmentReader::new(&new, &keys)?);
     let mut file = FileWriter::new(cx).await;
-    let mut writer = SegmentWriter::new(cx, &mut file, table, keys, old.bytes + new.bytes);
+    let mut writer =
+        SegmentWriter::new(cx, &mut file, table, keys, old.visible_bytes() + new.visible_bytes());
     loop {
         let inputs = [readers.0.fill(cx).await?, readers.1.fill(cx).await?];
         let next = inputs.into_iter().filter(|rows| !rows.is_empty()).min_by_key(|rows| rows[0].0);

@@ -38,7 +38,7 @@ impl<'a> SegmentWriter<'a> {
     ) -> SegmentWriter<'a> {
         let scale = if table == Table::Ids { 1 } else { LARGE_PAGE };
         let pages = bytes.div_ceil(cx.config.archive.page_bytes * scale) as u32;
-        let segment = Segment { file: file.id(), pages, keys, bytes };
+        let segment = Segment::new(file.id(), pages, keys, bytes);
         SegmentWriter { file, segment, rows: Vec::new() }
     }
 
@@ -64,9 +64,10 @@ impl<'a> SegmentWriter<'a> {
 impl SegmentReader {
     /// `None` if the segment has none of `keys`.
     pub fn new(segment: &Segment, keys: &RangeInclusive<u64>) -> Option<SegmentReader> {
-        let first = segment.page_of(*keys.start().max(segment.keys.start()))?;
-        let last = segment.page_of(*keys.end().min(segment.keys.end()))?;
-        let (segment, keys) = (segment.clone(), keys.clone());
+        let visible = segment.visible_keys();
+        let keys = *keys.start().max(visible.start())..=*keys.end().min(visible.end());
+        let (first, last) = (segment.page_of(*keys.start())?, segment.page_of(*keys.end())?);
+        let segment = segment.clone();
         Some(SegmentReader { segment, keys, unread_pages: first..=last, rows: VecDeque::new() })
     }
 

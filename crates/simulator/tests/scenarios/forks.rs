@@ -1,8 +1,9 @@
 //! What a fork takes from its parent.
 
 use stratus_kernel::Fold;
-use stratus_protocol::ledger::Fork;
+use stratus_protocol::ledger::{Fork, Table};
 use stratus_protocol::{Error, Request, Response, SimId};
+use stratus_simulator::World;
 
 use crate::scene::{Scene, each_seed};
 
@@ -14,6 +15,7 @@ fn make(scene: &mut Scene, fork: Fork) -> Result<SimId, Error> {
 }
 
 fn batches(scene: &mut Scene, sim: SimId) -> Vec<String> {
+    scene.world.until("all know", |world| world.hosts().iter().all(|&it| world.is_up_to_date(it)));
     match scene.world.call(Request::Batches { sim, from: 0, limit: u64::MAX }) {
         Ok(Response::Batches(page)) => page.items.into_iter().map(|(id, _)| id).collect(),
         other => panic!("a list of batches was {other:?}"),
@@ -46,6 +48,35 @@ fn a_fork_shares_its_parents_archive_and_can_take_again_what_it_left_out() {
             it.ledger().simulations[&child].archive.batches_end > again.sequence
         });
         assert_eq!(scene.world.observe(child, "left out", rows), Ok(again));
+    });
+}
+
+#[test]
+fn a_fork_does_not_see_the_batches_that_its_parent_merges_into_their_shared_segment() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, rows) = (scene.sim, scene.rows(3));
+        let send = |scene: &mut Scene, sim, numbers: std::ops::Range<u32>| {
+            Vec::from_iter(numbers.map(|n| scene.world.observe(sim, &n.to_string(), rows.clone())))
+        };
+        let inherited = send(&mut scene, sim, 0..2);
+        scene.world.run(sim, 1).unwrap();
+        scene.await_sealing();
+        let fork = scene.fork(1);
+        let child = make(&mut scene, fork).unwrap();
+        let first_segment = |world: &World, sim| {
+            world.ledger().simulations[&sim].archive[Table::Batches].all[0].clone()
+        };
+        let mut sent = 2;
+        while first_segment(&scene.world, sim).last_visible_key < 2 {
+            send(&mut scene, sim, sent..sent + 5);
+            sent += 5;
+        }
+        assert_eq!(first_segment(&scene.world, child).file, first_segment(&scene.world, sim).file);
+        assert_eq!(batches(&mut scene, child), ["0", "1"]);
+        assert_eq!(send(&mut scene, child, 0..2), inherited);
+        send(&mut scene, child, 2..3);
+        assert_eq!(batches(&mut scene, child), ["0", "1", "2"]);
     });
 }
 
