@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import re
+import time
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 
@@ -10,11 +11,12 @@ import numpy as np
 import pyarrow as pa
 
 import stratus
+from stratus.local import LocalNode
 
 CYCLE_ITERATIONS = 50
 CYCLE_BATCHES = 1000
 SENDERS = 128
-#: Nodes that are wiped and join again, side by side.
+#: Nodes that are wiped and join again. They share a machine, so they never hold two copies.
 PASSING_NODES = 6
 
 counter = stratus.Model(
@@ -48,7 +50,26 @@ class Forecast:
         self.cluster, self.nodes = cluster, list(cluster.nodes)
         self.simulation = cluster.simulation("forecast", counter, {"count": np.zeros(8, "i8")})
         self.cycles = self.forks = self.departures = 0
-        self._passing: list[stratus.local.LocalNode] = []
+        self.passing = [cluster.add_node("passing") for _ in range(PASSING_NODES)]
+        self._drain()
+
+    def age(self) -> dict[str, int]:
+        return {
+            "batches": self.cycles * CYCLE_BATCHES,
+            "iterations": self.simulation.committed,
+            "forks": self.forks,
+            "departures": self.departures,
+        }
+
+    def run(self, iterations: int) -> float:
+        """Gives the time that they took."""
+        until, began = self.simulation.committed + iterations, time.monotonic()
+        self.simulation.run(until, progress=False)
+        return time.monotonic() - began
+
+    def await_repair(self) -> None:
+        while self.cluster.status()["lacking_copies"] != 0:
+            time.sleep(0.1)
 
     def cycle(self) -> None:
         """Sends a cycle's batches, and a few old ones again, and runs its iterations."""
@@ -56,7 +77,7 @@ class Forecast:
         resent = np.random.default_rng(first).integers(first + 1, size=10)
         asyncio.run(self._send([*range(first, first + CYCLE_BATCHES), *map(int, resent)]))
         self.cycles += 1
-        self.simulation.run(self.cycles * CYCLE_ITERATIONS, progress=False)
+        self.run(CYCLE_ITERATIONS)
 
     def fork(self) -> None:
         """Makes an experiment, which is sent the oldest batch again and is then left idle."""
@@ -66,20 +87,22 @@ class Forecast:
 
     def replace_nodes(self, count: int) -> None:
         """Has at least `count` members join and depart."""
-        self._passing = self._passing or [self.cluster.add_node() for _ in range(PASSING_NODES)]
         each = -(-count // PASSING_NODES)
 
-        def replace(node: stratus.local.LocalNode) -> None:
+        def replace(node: LocalNode) -> None:
             for _ in range(each):
                 node.wipe()
                 node.spawn(found=False)
                 node.wait()
 
-        # A node that holds data or votes must not lose its disk together with five others.
         with ThreadPoolExecutor(PASSING_NODES) as pool:
-            list(pool.map(replace, self._passing))
-            list(pool.map(lambda node: node.stop(drain=True), self._passing))
+            list(pool.map(replace, self.passing))
+        self._drain()
         self.departures += each * PASSING_NODES
+
+    def _drain(self) -> None:
+        with ThreadPoolExecutor(PASSING_NODES) as pool:
+            list(pool.map(lambda node: node.stop(drain=True), self.passing))
 
     def check(self) -> None:
         """Every batch has counted once in each of its iterations, and all are listed."""

@@ -162,7 +162,8 @@ fn rule_7_one_machine_that_runs_out_of_time_stops_nothing() {
 #[test]
 fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
     each_seed(|seed| {
-        let mut scene = Scene::with_disk(seed, 3, 3 * Scene::STATE_BYTES, |_| {});
+        let mut scene =
+            Scene::with_disk(seed, 3, 3 * Scene::STATE_BYTES + Scene::MODULE_BYTES, |_| {});
         for iteration in 1..=8 {
             scene.world.run(scene.sim, iteration).unwrap();
             scene
@@ -229,7 +230,7 @@ fn rule_9_the_window_shrinks_to_fit_the_disk() {
             });
             widest
         };
-        assert_eq!(widest_window(3 * Scene::STATE_BYTES), 1);
+        assert_eq!(widest_window(3 * Scene::STATE_BYTES + Scene::MODULE_BYTES), 1);
         assert!(widest_window(1 << 30) > 1);
     });
 }

@@ -27,6 +27,8 @@ pub fn each_seed(scenario: impl Fn(u64)) {
 
 impl Scene {
     pub const STATE_BYTES: u64 = 24 * 24 * 8;
+    /// What the ledger counts for a copy of the module: its file, and a page of the disk.
+    pub const MODULE_BYTES: u64 = 12 + 4096;
 
     pub fn new(seed: u64, machines: usize, adjust: impl Fn(&mut Definition)) -> Scene {
         Scene::with_disk(seed, machines, 1 << 30, adjust)
