@@ -11,7 +11,7 @@ from dataclasses import replace
 import pytest
 
 import stratus
-from serving.client import SHAPE, Client, arrow, definition, table
+from serving.client import SHAPE, Client, arrow, definition, model, table
 
 CELL_BYTES = 12
 STATE_BYTES = SHAPE[0] * SHAPE[1] * CELL_BYTES
@@ -97,9 +97,10 @@ def test_empty_simulations_leave_room_for_other_users_and_for_the_forecast(admin
 
 
 def test_runs_retention_tags_and_batches_count_against_the_disk(user):
-    ada = user(disk_bytes=17 * STATE_BYTES)
+    module = 3 * len(model.compile(len(SHAPE)).module)
+    ada = user(disk_bytes=17 * STATE_BYTES + module)
     path = ada.simulation("growing", retention=None)
-    assert used(ada, "disk_bytes") == 11 * STATE_BYTES
+    assert used(ada, "disk_bytes") == 11 * STATE_BYTES + module
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
     ada.ok("PUT", f"{path}/retention", {"retention": 50})
     ada.run(path, 150)
@@ -108,9 +109,9 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(user):
     assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
     ada.ok("DELETE", f"{path}/tags/a")
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
-    assert used(ada, "disk_bytes") == 14 * STATE_BYTES + 3 * (100 * 24 + 4096)
+    assert used(ada, "disk_bytes") == 14 * STATE_BYTES + module + 3 * (100 * 24 + 4096)
     ada.run(path, 300)
-    while used(ada, "disk_bytes") > 14 * STATE_BYTES:
+    while used(ada, "disk_bytes") > 14 * STATE_BYTES + module:
         time.sleep(0.05)
     ada.ok("POST", f"{path}/run", {"until": 10**9})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")

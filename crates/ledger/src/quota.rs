@@ -110,10 +110,12 @@ impl Definition {
     /// What a simulation with this definition holds before it has run.
     pub(crate) fn initial_usage(&self) -> [(Resource, u64); 3] {
         let ledger_bytes = postcard::experimental::serialized_size(self).unwrap_or(usize::MAX);
+        let module_bytes = self.stored_module.map_or(0, |module| module.bytes * MAX_COPIES);
+        let state_bytes = self.state_bytes().saturating_mul(INITIAL_STATES);
         [
             (Resource::Simulations, 1),
             (Resource::LedgerBytes, ledger_bytes as u64),
-            (Resource::DiskBytes, self.state_bytes().saturating_mul(INITIAL_STATES)),
+            (Resource::DiskBytes, state_bytes.saturating_add(module_bytes)),
         ]
     }
 

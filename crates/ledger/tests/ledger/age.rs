@@ -164,6 +164,8 @@ fn definition(module_bytes: usize) -> Definition {
         model,
         stored_module: None,
         retention: 100,
+        dimensions: 1,
+        readers: Vec::new(),
         priority: 1,
         owner: "admin".into(),
         attributes: String::new(),
