@@ -110,11 +110,13 @@ impl Definition {
     /// What a simulation with this definition holds before it has run.
     pub(crate) fn initial_usage(&self) -> [(Resource, u64); 3] {
         let ledger_bytes = postcard::experimental::serialized_size(self).unwrap_or(usize::MAX);
-        let module_bytes = self.stored_module.map_or(0, |module| module.bytes * MAX_COPIES);
+        // A request's definition still has its module, which will not be in the ledger.
+        let inline_bytes = self.model.module.len() as u64;
+        let module_bytes = self.stored_module.map_or(inline_bytes, |it| it.bytes) * MAX_COPIES;
         let state_bytes = self.state_bytes().saturating_mul(INITIAL_STATES);
         [
             (Resource::Simulations, 1),
-            (Resource::LedgerBytes, ledger_bytes as u64),
+            (Resource::LedgerBytes, ledger_bytes as u64 - inline_bytes),
             (Resource::DiskBytes, state_bytes.saturating_add(module_bytes)),
         ]
     }
