@@ -94,3 +94,5 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
 - [91](91-the-first-five-minutes.md) The first five minutes
 - [92](92-a-second-walk.md) A second walk: reading the newest code for bugs
+- [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
+- [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change

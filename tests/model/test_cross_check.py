@@ -116,6 +116,17 @@ def test_a_constant_that_changed_after_compiling_is_no_disagreement():
     check.run(0, initial["t"].astype("f4").view([("t", "f4")]).__getitem__)
 
 
+def test_an_integer_that_wraps_round_is_no_disagreement(trials):
+    model = stratus.Model(state={"h": "i8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.h = cell.h * 6364136223846793005 + 1
+
+    stratus.reference(model, {"h": np.arange(1, 50) << 40}, [], until=1)
+    assert any(trial.new for trial in trials)
+
+
 def test_slow_python_is_stopped(trials):
     model = stratus.Model(state={"t": "f8"})
 

@@ -118,4 +118,12 @@ class _OneCell:
         return self._cell[0]
 
     def __setitem__(self, _: Index, fields: Any) -> None:
-        self._cell[0] = fields
+        self._cell[0] = tuple(
+            _wrapped(value) if self._cell.dtype[number] == "i8" else value
+            for number, value in enumerate(fields)
+        )
+
+
+def _wrapped(value: Any) -> Any:
+    """Compiled integers wrap round at 64 bits. That is documented, so it is no disagreement."""
+    return (value + 2**63) % 2**64 - 2**63 if type(value) is int else value
