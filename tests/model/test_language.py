@@ -367,3 +367,33 @@ def test_a_comprehension_may_have_a_condition():
         cell.t = [n / 2 for n in range(6) if n != 1][cell.x]
 
     assert stratus.reference(model, {"t": [0.0, 0.0]})["t"].values.tolist() == [0, 1]
+
+
+def test_a_starred_emit_may_have_a_branch_in_its_only_value():
+    model = Model({"t": "f8"}, {"t": "f8"}, {"t": Sum()}, reach=1)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        for at in nearby(obs):
+            emit(*at, t=obs.t if obs.t > 0 else 0.5)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += total.t
+
+    assert_same_as_python(model, (5, 6), (False, False))
+
+
+def test_a_spread_may_leave_out_an_ordered_field():
+    model = Model({"t": "f8"}, {"t": "f8"}, {"t": Ordered(), "unsent": Ordered()}, reach=2)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit.spread(obs, specimens.slope, t=obs.t)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        for record in total:
+            cell.t += record.t + math.copysign(1.0, record.unsent)
+
+    assert_same_as_python(model, (9,), (False,))

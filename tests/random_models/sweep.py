@@ -18,7 +18,7 @@ from random_models.writer import write
 
 #: Of the models that Python can run, at most this share may be refused. Only a doubtful line may
 #: be, so this bounds how many of those the compiler can give up on. A small run is not held to it.
-MAX_REFUSED_SHARE, MIN_MODELS_FOR_SHARE = 0.2, 300
+MAX_REFUSED_SHARE, MIN_MODELS_FOR_SHARE = 0.17, 600
 
 _connect = functools.cache(stratus.connect)
 

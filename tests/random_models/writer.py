@@ -24,7 +24,8 @@ from random_models.statements import Template
 
 #: It ends each line of a doubtful statement.
 MAY_FAIL = "# may fail:"
-DOUBTFUL_SHARE = 0.3
+#: One seed in this many has a doubtful statement. They take turns, so each gets as many models.
+DOUBTFUL_EVERY = 4
 
 HEAD = '''\
 """Random model {seed}."""
@@ -115,7 +116,8 @@ class Writer:
 
     def script(self, seed: int, wanted: str | None) -> str:
         draw = self.random
-        doubtful = draw.choice(statements.DOUBTFUL) if draw.random() < DOUBTFUL_SHARE else None
+        turn, rest = divmod(seed, DOUBTFUL_EVERY)
+        doubtful = None if rest else statements.DOUBTFUL[turn % len(statements.DOUBTFUL)]
         doubtful = {t.name: t for t in statements.DOUBTFUL}[wanted] if wanted else doubtful
         needs = doubtful and (doubtful.needs or draw.choice(["trigger", "aggregate"]))
         declaration = self.declare(ordered=needs == "ordered" or draw.random() < 0.12)

@@ -96,6 +96,9 @@ class _Emit:
             self._step.receive(self._near.wrap(cell), values)
 
     def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
+        if self._step.layout.ordered:
+            # The zero of a field that is left out is weighted too, so it may be -0.0.
+            values = dict.fromkeys(self._step.model.transition, 0.0) | values
         for cell in self._near.cells():
             along = zip(itertools.cycle(windows), cell, obs._position)
             weight = math.prod(float(window(abs(index - p))) for window, index, p in along)

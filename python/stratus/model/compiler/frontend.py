@@ -92,6 +92,7 @@ def _drop_handlers(original: Any, code: Any, entries: Any) -> list[Any]:
 def _keep_starred(original: Any, func_ir: Any) -> Any:
     """Numba drops the starred argument of `f(*cell, name=1)`, so it is taken out and put back."""
     starred = {}
+    _name_keywords(func_ir)
     for inst in _assignments(func_ir):
         if getattr(inst.value, "op", None) == "call" and inst.value.varkwarg and inst.value.vararg:
             made = func_ir._definitions[inst.value.vararg.name]
@@ -102,6 +103,23 @@ def _keep_starred(original: Any, func_ir: Any) -> Any:
         if inst.target.name in starred:
             inst.value.vararg = starred[inst.target.name]
     return func_ir
+
+
+def _name_keywords(func_ir: Any) -> None:
+    """In `f(*cell, name=a if b else c)`, Numba loses the name at the branch."""
+
+    def constants(value: Any, seen: frozenset[str]) -> set[Any]:
+        if not isinstance(value, ir.Var):
+            return {value.value if isinstance(value, ir.Const) else None}
+        made = [] if value.name in seen else func_ir._definitions[value.name]
+        return {found for it in made for found in constants(it, seen | {value.name})}
+
+    for inst in _assignments(func_ir):
+        if getattr(inst.value, "op", None) == "build_map":
+            for index, (key, _) in enumerate(inst.value.items):
+                name, *others = constants(key, frozenset()) or [None]
+                if isinstance(name, str) and not others:
+                    inst.value.value_indexes[name] = index
 
 
 def _inline_closures(original: Any, inliner: Any) -> None:

@@ -166,8 +166,6 @@ class Views:
             result = compile_for(window.dispatcher, types.float64).signature.return_type
             if not _is_number(result):
                 raise Mistake(f"a window must always return a number, not {result}.")
-        if self.layout.ordered and self.layout.transition.keys() - kws.keys():
-            raise Mistake("emit.spread needs a value for every field that is `Ordered`.")
         return _check_values("transition", kws, self.layout.transition)
 
     def _statistics(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
