@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use stratus_node::{Handle, Quit};
+use stratus_node::{Handle, Quit, VoterId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{clients, cluster_folder, logs};
@@ -37,6 +37,10 @@ pub struct Options {
     /// ignored if --dir, or a running node named by --join, belongs to a cluster already.
     #[arg(long)]
     found: bool,
+    /// Voters whose disks are gone for good, by the ids that /v1/health gives while the cluster
+    /// waits for them. Each counts as a destroyed disk. Give it to every other voter.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    lost_voter: Vec<VoterId>,
     /// Compute threads [default: the cores that this process may use].
     #[arg(long, value_name = "N")]
     threads: Option<std::num::NonZeroUsize>,
@@ -95,6 +99,7 @@ async fn serve(options: Options) -> Result<()> {
         machine: options.machine,
         join: options.join,
         found: options.found,
+        lost_voters: options.lost_voter,
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,

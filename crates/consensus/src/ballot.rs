@@ -97,7 +97,10 @@ impl<'a> Count<'a> {
         let answer = |id: VoterId, address: SocketAddr| match address == peers.address {
             true if id == peers.id => Some(Answer::yes(lock(&self.me.standing).proven)),
             true => Some(Answer::Lost),
-            false => judge(id, replies.get(&address)?),
+            false => match replies.get(&address) {
+                Some(reply) => judge(id, reply),
+                None => self.me.answer_if_silent(id),
+            },
         };
         let answers = self.voters.iter().filter_map(|(&id, &at)| Some((id, answer(id, at)?)));
         Tally { membership: self.membership, answers: answers.collect() }

@@ -177,7 +177,7 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
     let addresses = voter.me.peers.locate_all(tally.membership);
     let list = |voters: &BTreeSet<VoterId>, answer: Option<&Answer>| {
         let those = voters.iter().filter(|id| tally.answers.get(id) == answer);
-        Vec::from_iter(those.map(|id| addresses[id].to_string())).join(", ")
+        Vec::from_iter(those.map(|id| format!("voter {id} at {}", addresses[id]))).join(", ")
     };
     tally.membership.get_joint_config().iter().find_map(|voters| {
         let (all, lost) = (voters.len(), tally.count(voters, &[Lost]));
@@ -196,9 +196,11 @@ fn obstacle(voter: &Voter, tally: &Tally, outdated: bool) -> Option<Status> {
         } else if heard < needed && !tally.has_quorum() {
             Some(Status::Waiting(format!(
                 "{heard} of {all} voters answer and {needed} must, because the others may hold \
-                 the only copies of the newest commits. Start the nodes at {}. Only if one's disk \
-                 is gone for good, start a node with an empty folder at its address",
+                 the only copies of the newest commits. Start {}. Only if a voter's disk is gone \
+                 for good, start a node with an empty folder at its address{}",
                 list(voters, None),
+                // The survivor of a pair is no majority, and needs a node to give the lost id to.
+                if all > 2 { ", or restart the others with --lost-voter and its id" } else { "" },
             )))
         } else {
             None

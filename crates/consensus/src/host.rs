@@ -36,6 +36,15 @@ pub struct Config {
     pub found: bool,
     /// Where a restarted voter also looks for the others, in case they have moved.
     pub seeds: Vec<SocketAddr>,
+    /// Voters whose disks the operator knows to be gone. Their silence counts as an empty disk.
+    pub lost_voters: Vec<VoterId>,
+}
+
+impl Config {
+    /// A node that waits to be recruited, or goes on with the log on its disk.
+    pub fn new(address: SocketAddr) -> Self {
+        Self { address, found: false, seeds: Vec::new(), lost_voters: Vec::new() }
+    }
 }
 
 #[derive(Clone)]
@@ -152,7 +161,7 @@ impl Host {
         };
         let database = on_disk(&self.disk, move |disk| copy.write(disk)).await?;
         let peers = Peers::new(seat.cluster, id, self.config.address, Arc::clone(&self.dial));
-        let me = Identity::new(Incarnation(rand::random()), contents, peers, proven);
+        let me = Identity::new(contents, peers, proven, self.config.lost_voters.clone());
         let (herald, seeds) = (Arc::clone(&self.herald), self.config.seeds.clone());
         let voter = Arc::new(Voter::new(me, (self.new_state)(), herald, seeds).await?);
         *lock(&self.role) = Role::Voting(Arc::clone(&voter));

@@ -5,8 +5,9 @@ use std::sync::Mutex;
 use crate::file::Contents;
 use crate::log::Log;
 use crate::peers::Peers;
+use crate::quorum::Answer;
 use crate::standing::Standing;
-use crate::types::{Incarnation, Seat};
+use crate::types::{Incarnation, Seat, VoterId};
 
 pub(crate) struct Identity {
     pub incarnation: Incarnation,
@@ -14,12 +15,19 @@ pub(crate) struct Identity {
     pub peers: Peers,
     pub log: Log,
     pub standing: Mutex<Standing>,
+    lost_voters: Vec<VoterId>,
 }
 
 impl Identity {
-    pub fn new(incarnation: Incarnation, contents: Contents, peers: Peers, proven: bool) -> Self {
-        let seat = contents.seat;
+    pub fn new(contents: Contents, peers: Peers, proven: bool, lost_voters: Vec<VoterId>) -> Self {
+        let (incarnation, seat) = (Incarnation(rand::random()), contents.seat);
         let standing = Mutex::new(Standing::new(proven, seat.since));
-        Self { incarnation, seat, peers, log: Log::new(contents), standing }
+        Self { incarnation, seat, peers, log: Log::new(contents), standing, lost_voters }
+    }
+
+    /// What to count for a voter that has not answered. Ids are not used again, so a declaration
+    /// that is left in place means nothing once its voter has been replaced.
+    pub fn answer_if_silent(&self, id: VoterId) -> Option<Answer> {
+        self.lost_voters.contains(&id).then_some(Answer::Lost)
     }
 }

@@ -9,7 +9,8 @@
 //!
 //! - A disk holds a *seat*: a cluster and a voter id. An empty or damaged disk holds none.
 //! - Each opening of the disk is an *incarnation*, which starts out *unproven*.
-//! - An unproven voter counts only in a quorum so large that it overlaps every majority twice.
+//! - An unproven voter counts only in a quorum so large that it overlaps every majority twice,
+//!   or in a majority beside which every other disk is known to be lost.
 //! - It takes entries only once it is *admitted*, by a leader that such a quorum, or a proven
 //!   majority, confirmed after the incarnation began. It is proven when it has caught up.
 //!
@@ -51,3 +52,4 @@ pub use host::Config;
 pub use machine::StateMachine;
 pub use peers::Transport;
 pub use status::Status;
+pub use types::VoterId;

@@ -105,8 +105,10 @@ impl<'a> Roll<'a> {
                 return leads
                     .then(|| if self.is_lost(id, at) { Answer::Lost } else { Answer::Proven });
             }
+            let Some(Heard { report, .. }) = self.heard.get(&at) else {
+                return self.me.answer_if_silent(id);
+            };
             self.asked_of(id, at).filter(|asked| *asked > since)?;
-            let report = &self.heard.get(&at)?.report;
             Some(Answer::to_leader(report, (self.me.peers.cluster, id), last, self.vote))
         };
         let members = self.me.peers.locate_all(membership).into_iter();

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -26,22 +27,33 @@ pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
-/// Unique because a term has one leader, which numbers its recruits.
+/// A voter's id, such as `3.1`. It is unique because a term has one leader, which numbers its recruits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct VoterId {
-    pub term: u64,
-    pub serial: u64,
+pub struct VoterId {
+    pub(crate) term: u64,
+    pub(crate) serial: u64,
 }
 
 impl VoterId {
     /// A vote for nobody raises a voter's term, and promises nothing.
-    pub const NOBODY: Self = Self { term: 0, serial: 0 };
-    pub const FOUNDER: Self = Self { term: 0, serial: 1 };
+    pub(crate) const NOBODY: Self = Self { term: 0, serial: 0 };
+    pub(crate) const FOUNDER: Self = Self { term: 0, serial: 1 };
 }
 
 impl fmt::Display for VoterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.term, self.serial)
+    }
+}
+
+impl FromStr for VoterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(term, serial): (&str, &str)| {
+            Some(Self { term: term.parse().ok()?, serial: serial.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("a voter's id is two numbers, such as 3.1")
     }
 }
 

@@ -69,7 +69,7 @@ impl Cluster {
     }
 
     async fn start(&self, node: u16, found: bool) {
-        let config = Config { address: address(node), found, seeds: Vec::new() };
+        let config = Config { found, ..Config::new(address(node)) };
         let started =
             Consensus::start::<Tail>(config, Folder::new(self.folder(node)), self.nodes.clone());
         let (consensus, mut events) = started.await.expect("a working disk");
@@ -120,7 +120,7 @@ impl Cluster {
 #[tokio::test]
 async fn a_node_that_is_not_recruited_has_no_file_and_no_task() {
     let cluster = Cluster::new();
-    let config = Config { address: address(1), found: false, seeds: vec![address(2)] };
+    let config = Config { seeds: vec![address(2)], ..Config::new(address(1)) };
     let started =
         Consensus::start::<Tail>(config, Folder::new(cluster.folder(1)), cluster.nodes.clone());
     let (consensus, _events) = started.await.unwrap();

@@ -41,7 +41,8 @@ struct Shared {
 impl Binding {
     pub fn load(dir: &Path) -> io::Result<Self> {
         let header = OnceLock::new();
-        for entry in fs::read_dir(dir)? {
+        // A new folder does not exist yet, and the store reports any other trouble with it.
+        for entry in fs::read_dir(dir).into_iter().flatten() {
             let name = entry?.file_name();
             let digits = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX));
             let id = digits.filter(|it| it.len() == 16).and_then(parse_id);

@@ -19,7 +19,7 @@ const SIGNALS: [c_int; 5] =
 /// The `si_code` of a signal from `kill`, which goes to whichever thread the system chooses.
 const SENT_TO_THE_PROCESS: c_int = if cfg!(target_os = "linux") { 0 } else { 0x10001 };
 /// The simulation and the process. No simulation has the id 0.
-const BLANK: [u8; 16] = [0; 16];
+pub(crate) const BLANK: [u8; 16] = [0; 16];
 
 static RECORDER: OnceLock<Recorder> = OnceLock::new();
 

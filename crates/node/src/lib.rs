@@ -40,5 +40,6 @@ pub use handle::Handle;
 pub use inbox::View;
 pub use machine::host_name;
 pub use start::{Config, StartError, runtime, start};
+pub use stratus_consensus::VoterId;
 pub use stratus_link::Traffic;
 pub use stratus_protocol::Quit;

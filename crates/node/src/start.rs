@@ -1,14 +1,15 @@
 //! Opens a node's disk and sockets, and puts its parts together.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use stratus_consensus::Folder;
+use stratus_consensus::{Folder, VoterId};
 use stratus_link::{Authority, IdentityError, Lane, Link};
 use stratus_protocol::{DiskId, Found, Node};
 use stratus_store::{Entry, FileDisk, Store};
@@ -52,6 +53,8 @@ pub struct Config {
     pub join: Vec<String>,
     /// Whether to start a new cluster, unless the folder or a seed belongs to one already.
     pub found: bool,
+    /// Voters whose disks the operator knows to be gone for good.
+    pub lost_voters: Vec<VoterId>,
     /// How many steps to run at once.
     pub threads: Option<NonZeroUsize>,
     /// How much memory it may use.
@@ -71,6 +74,9 @@ pub enum StartError {
     /// The node's folder is in use, unreadable, or not this cluster's.
     #[error("cannot use {}: {}", .0.display(), .1)]
     Folder(PathBuf, stratus_store::Error),
+    /// The folder is not a node's, and holds a file that a node would overwrite.
+    #[error("{} was not written by a node, and would be overwritten: check --dir", .0.display())]
+    OtherFile(PathBuf),
     /// The address is taken, or is not this machine's.
     #[error("cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
@@ -107,8 +113,11 @@ fn threads_or_cores(threads: Option<NonZeroUsize>) -> usize {
 /// that until then its peers know it to be gone and do not wait for it.
 pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     machine::raise_file_limit();
-    let (store, found, disk_bytes) = open_store(&config)?;
     let binding = Binding::load(&config.dir)?;
+    if !binding.is_bound() {
+        check_for_other_files(&config.dir)?;
+    }
+    let (store, found, disk_bytes) = open_store(&config)?;
     let chamber = Chamber::open()?;
     let (desk, ballots) = chamber.desk();
     let links = stratus_link::Config {
@@ -144,8 +153,12 @@ pub async fn start(config: Config) -> Result<(Driver, Handle), StartError> {
     if config.found && !founds {
         tracing::warn!("ignoring --found: this folder or a seed belongs to a cluster already");
     }
-    let voting =
-        stratus_consensus::Config { address, found: founds, seeds: protocol.seeds.clone() };
+    let voting = stratus_consensus::Config {
+        address,
+        found: founds,
+        seeds: protocol.seeds.clone(),
+        lost_voters: config.lost_voters,
+    };
     let folder = Folder::new(&config.dir);
     let (consensus, news) =
         chamber.convene(voting, folder, link.clone(), binding.clone(), ballots).await?;
@@ -174,6 +187,26 @@ async fn is_first(binding: &Binding, link: &Link, node: &stratus_protocol::Confi
         tokio::time::timeout(PROBE_TIMEOUT, join_all(probes)).await.ok();
     }
     !binding.is_bound()
+}
+
+/// A node takes a damaged file of its own for an empty one, and writes over it. So in a folder that
+/// has never belonged to a cluster, files with those names must look like a node's.
+fn check_for_other_files(dir: &Path) -> Result<(), StartError> {
+    for name in ["records", "seeds", "crash"] {
+        let (path, mut start) = (dir.join(name), Vec::new());
+        // Whatever opens the file next reports an error better.
+        File::open(&path).and_then(|file| file.take(64).read_to_end(&mut start)).ok();
+        let first_line = String::from_utf8_lossy(&start).lines().next().map(str::to_owned);
+        let is_own = match name {
+            "records" => start.starts_with(&stratus_store::MAGIC),
+            "seeds" => first_line.is_some_and(|line| line.parse::<SocketAddr>().is_ok()),
+            _ => start.len() == crash_record::BLANK.len(),
+        };
+        if !is_own && start.iter().any(|&byte| byte != 0) {
+            return Err(StartError::OtherFile(path));
+        }
+    }
+    Ok(())
 }
 
 /// The store, what it holds, and its budget. Its lock and its cluster id guard the whole folder.

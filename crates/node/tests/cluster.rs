@@ -30,6 +30,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         machine: Some(name.into()),
         join: Vec::new(),
         found: false,
+        lost_voters: Vec::new(),
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,
@@ -205,4 +206,17 @@ async fn an_idle_node_whose_folder_is_deleted_stops_and_says_why() {
     let node = cluster(dir.path(), 3).await.remove(2);
     std::fs::remove_file(node.config.dir.join("records")).unwrap();
     assert_eq!(node.thread.join().unwrap(), Some(Err(stratus_node::Quit::FolderLost)));
+}
+
+#[tokio::test]
+async fn a_folder_with_somebody_elses_files_is_refused_and_left_as_it_was() {
+    let authority = Authority::generate().unwrap();
+    for name in ["records", "seeds", "crash"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, text) = (dir.path().join(name), "thirty years of rainfall\n");
+        std::fs::write(&path, text).unwrap();
+        let wrong = Config { dir: dir.path().into(), ..config(dir.path(), "0", &authority) };
+        assert!(matches!(Node::start(wrong).await, Err(StartError::OtherFile(_))));
+        assert_eq!(std::fs::read_to_string(path).unwrap(), text);
+    }
 }

@@ -9,7 +9,8 @@ use crate::{Disk, Error, PAGE_BYTES};
 /// The pages that the copies take, at the start of the disk.
 pub const PAGES: u64 = 2;
 
-const MAGIC: [u8; 8] = *b"STRATUS\n";
+/// The first bytes of every store's file.
+pub const MAGIC: [u8; 8] = *b"STRATUS\n";
 /// It stands for the node's whole folder, the voter's log included: the store is opened first.
 const FORMAT: u32 = 4;
 

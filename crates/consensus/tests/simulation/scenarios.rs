@@ -303,3 +303,21 @@ fn five_voters_go_on_once_an_empty_node_answers_for_each_machine_that_is_gone() 
     world.start(0);
     world.commit();
 }
+
+#[test]
+fn voters_go_on_without_the_machines_that_the_operator_declares_lost() {
+    for (voters, gone) in [(3, &[0][..]), (5, &[0, 1])] {
+        let mut world = World::new(0, voters);
+        let rest = Vec::from_iter(gone.len()..NODES);
+        commit_only_on(&mut world, &Vec::from_iter(0..=gone.len()));
+        rest.iter().for_each(|&node| world.start(node));
+        assert_stalls(&mut world);
+        let Some(Status::Waiting(why)) = world.status(gone.len()) else { panic!("it waits") };
+        world.lost_voters = why.split(' ').filter_map(|word| word.parse().ok()).collect();
+        assert_eq!(world.lost_voters.len(), gone.len(), "{why}");
+        world.cut_all_power();
+        rest.iter().for_each(|&node| world.start(node));
+        world.wanted = rest[..voters].to_vec();
+        world.settle();
+    }
+}

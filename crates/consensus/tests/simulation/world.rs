@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use stratus_consensus::{Config, Status};
+use stratus_consensus::{Config, Status, VoterId};
 use tracing_subscriber::EnvFilter;
 
 use crate::checker;
@@ -40,6 +40,8 @@ pub struct World {
     pub wanted: Vec<usize>,
     /// Whether restarted nodes are told every node's address.
     pub seeded: bool,
+    /// The voters that restarted nodes are told have lost their disks.
+    pub lost_voters: Vec<VoterId>,
     pub proposing: bool,
     pub longest_command: usize,
 }
@@ -79,6 +81,7 @@ impl World {
             network,
             wanted,
             seeded: false,
+            lost_voters: Vec::new(),
             proposing: true,
             longest_command: 300,
         };
@@ -92,7 +95,8 @@ impl World {
         let seeds = self.nodes.iter().map(|node| node.address).filter(|_| self.seeded).collect();
         let node = &mut self.nodes[number];
         if node.process.is_none() {
-            let config = Config { address: node.address, found, seeds };
+            let lost_voters = self.lost_voters.clone();
+            let config = Config { address: node.address, found, seeds, lost_voters };
             let port = self.network.port(node.address);
             node.process = Some(Process::start(config, node.disk.mount(), port));
             (node.powered, node.paused_until_ms, node.missed_ms) = (true, 0, 0);
