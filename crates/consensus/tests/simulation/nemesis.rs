@@ -51,6 +51,8 @@ struct Nemesis {
     /// The node whose disk was spoiled, until the cluster has made good the loss.
     spoiled: Option<usize>,
     copies: Vec<(usize, Option<Vec<u8>>)>,
+    /// The nodes that were ever given another cluster's disk.
+    foreign: Vec<usize>,
 }
 
 /// Panics on a violation. Returns a fingerprint of the history.
@@ -65,7 +67,8 @@ pub fn run(seed: u64) -> u64 {
     // Each seed leaves out some faults, so that the others can go deep.
     let mut mix = Vec::from_iter(Fault::iter().filter(|_| rng.random_ratio(2, 3)));
     mix.extend([Fault::Mend; 3]);
-    let mut nemesis = Nemesis { world, sole: voters == 1, spoiled: None, copies: Vec::new() };
+    let (copies, foreign) = Default::default();
+    let mut nemesis = Nemesis { world, sole: voters == 1, spoiled: None, copies, foreign };
     for _ in 0..FAULTS {
         let fault = *mix.choose(&mut nemesis.world.rng).expect("a fault");
         nemesis.inflict(fault);
@@ -204,7 +207,10 @@ impl Nemesis {
         tracing::info!(node, kind, copies = copies.len(), "spoiling");
         match (kind, copies.choose(&mut world.rng)) {
             (0..3, Some((_, image))) => world.swap_disk(node, image.clone()),
-            (3, _) => world.swap_disk(node, FOREIGN.clone()),
+            (3, _) => {
+                self.foreign.push(node);
+                world.swap_disk(node, FOREIGN.clone());
+            }
             (4, _) => {
                 world.kill(node);
                 world.nodes[node].disk.drive().corrupt();
@@ -225,10 +231,11 @@ impl Nemesis {
 
     /// The same, once the voters that elected its successor have been retired too.
     fn wake_replaced_leader(&mut self) {
+        // Another cluster's voter rightly refuses a seat while any node that it knows is silent.
+        let is_spare = |node: &_| !self.world.wanted.contains(node) && !self.foreign.contains(node);
+        let [first, second, ..] = Vec::from_iter((0..NODES).filter(is_spare))[..] else { return };
         self.wake_leader_after(|world, traitor| {
-            let spares = (0..NODES).filter(|node| !world.wanted.contains(node));
-            let wanted = spares.take(2).chain([traitor]).collect();
-            let former = std::mem::replace(&mut world.wanted, wanted);
+            let former = std::mem::replace(&mut world.wanted, vec![first, second, traitor]);
             world.settle();
             let ms = world.rng.random_range(0..2000);
             world.run_for(ms);
