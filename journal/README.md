@@ -17,6 +17,9 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 ## Consensus
 
 - [15](15-disks-that-forget.md) A restarted voter counts only in a wide quorum
+- [114](114-empty-disks-and-quorums.md) An empty disk does not widen a quorum, and a retired voter is not an empty disk
+- [113](113-voters-that-are-down.md) A voter that is down keeps its seat
+- [112](112-one-founding-for-each-folder.md) Bind each folder to one founding of its cluster
 - [17](17-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
 
 ## Plans and slow nodes
@@ -73,6 +76,8 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
 - [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
 - [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
+- [115](115-model-checking-the-voters.md) Model-checking the rules for old and empty disks
+- [116](116-consensus-seeds-that-replay.md) Consensus seeds that replay, and scenarios in place of kept seeds
 - [32](32-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
 - [5](05-power-cuts.md) Power cuts on separate machines
 - [38](38-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
