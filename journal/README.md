@@ -51,6 +51,8 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [10](10-the-host-folds.md) The module computes; the host folds
 - [14](14-the-plain-loop.md) A plain loop fills a box
 - [12](12-failing-the-same-way.md) A model fails in every layout, or in none
+- [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba
+- [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change
 - [80](80-where-a-step-goes.md) Where a step's time goes
 
 ## Clients

@@ -91,7 +91,7 @@ GROUPS = {
     """,
     "rearranging": """
         *np.where(a > 0, a, y); *np.clip(a, -1.0, 1.0); *np.clip(a, x, y); *np.clip(k, m, n)
-        *np.concatenate((a, a[:n])); *np.append(a, y); *np.diff(a); *np.diag(g)
+        *np.concatenate((a, a[:n])); *np.append(a, y); *np.diff(a)
         *np.diag(a).ravel(); *np.outer(a, a).ravel(); *np.transpose(g).ravel()
         *np.reshape(a, (2, 2))[1]; *np.ravel(g); *np.round(a); *np.round(a, 1); np.round(x, n % 3)
         *np.where(k > 0)[0]

@@ -56,7 +56,7 @@ def writes_through_an_alias_beside_a_comprehension(x, n):
 
 @agrees
 def subtracts_unsigned_entries(x, n):
-    return int(LAND[0]) - int(LAND[n]) + LAND[n] * x + (LAND[n] > 4)
+    return int(LAND[0]) - int(LAND[n]) + LAND[n] * x + (LAND[n] > 4) + len(range(LAND[n]))
 
 
 @agrees
@@ -317,5 +317,7 @@ def test_ordinary_triggers_compile():
     @model.aggregate
     def aggregate(cell, total, state):
         cell.t = state.interpolate(cell.y, cell.x).t + total.t / (abs(total.w) + 1)
+        old, cell.t = cell.t, SINGLES[1]
+        cell.t = cell.t * 0.1 + old
 
     assert_same_as_python(model, (5, 6), (False, True))

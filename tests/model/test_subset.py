@@ -75,6 +75,21 @@ def writes_to_a_record(x, n):
     return STATIONS[0]["height"]
 
 
+@refused("not floats")
+def counts_to_a_float(x, n):
+    return len(range(x))  # !
+
+
+@refused("`.astype(float)`")
+def clips_integers_to_floats(x, n):
+    return np.clip(np.arange(3), 0.5, 1.5)[n]  # !
+
+
+@refused("a view")
+def takes_a_diagonal(x, n):
+    return np.diag(np.eye(3))[n]  # !
+
+
 @refused("`.flat`")
 def indexes_flat(x, n):
     return np.zeros(2).flat[6]  # !
@@ -174,6 +189,10 @@ def reads_a_field_called_size(cell, total):
         cell.t = record.size  # !
 
 
+def reads_a_field_by_number(cell, total, state):
+    cell.t = state[cell.x][0]  # !
+
+
 def spreads_to_one_field(obs, state, emit):
     emit.spread(obs, cone, size=1)  # !
 
@@ -182,10 +201,11 @@ def spreads_to_one_field(obs, state, emit):
     ("trigger", "aggregate", "culprit"),
     [
         (lambda obs, state, emit: None, reads_a_field_called_size, reads_a_field_called_size),
+        (lambda obs, state, emit: None, reads_a_field_by_number, reads_a_field_by_number),
         (spreads_to_one_field, lambda cell, total: None, spreads_to_one_field),
     ],
 )
-def test_ordered_transitions_that_would_differ_are_refused(trigger, aggregate, culprit):
+def test_uses_of_fields_that_would_differ_are_refused(trigger, aggregate, culprit):
     model = Model({"t": "f8"}, {}, {"size": Ordered(), "b": Ordered()})
     model.trigger(trigger)
     model.aggregate(aggregate)

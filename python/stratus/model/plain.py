@@ -53,6 +53,12 @@ class _Surroundings:
         return tuple(index % n for index, n in zip(cell, self.grid.shape, strict=True))
 
 
+class _Cell(SimpleNamespace):
+    def __setattr__(self, name: str, value: Any) -> None:
+        """A field stays a Python float or integer, whatever kind of number it is given."""
+        super().__setattr__(name, type(getattr(self, name))(value))
+
+
 class _State:
     def __init__(self, step: "Step", near: _Surroundings) -> None:
         self._cells, self._near = step.cells, near
@@ -134,7 +140,7 @@ class Step:
 
     def aggregate(self, index: Index, new: Any) -> None:
         place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
-        cell = SimpleNamespace(**_as_python(self.cells[index]), **place, iteration=self.iteration)
+        cell = _Cell(**_as_python(self.cells[index]), **place, iteration=self.iteration)
         state = _State(self, _Surroundings(self.grid, index, self.layout.neighbours))
         function: Any = self.model.aggregate_function
         where = ", ".join(f"{axis}={place[axis]}" for axis in AXES[-len(index) :])

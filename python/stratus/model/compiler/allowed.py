@@ -83,10 +83,12 @@ LIST_METHODS: dict[str, tuple[int, str]] = {
     "sort": (0, "reverse"),
 }
 
+#: For those in which Numba would cut a float to an integer, the first argument that must be whole.
+TAKE_INTEGERS = {range: 0, slice: 0, math.gcd: 0, math.ldexp: 1, enumerate: 1, np.round: 1}
 TAKE_A_DTYPE = {"astype", *(it for it, (_, keywords) in FUNCTIONS.items() if keywords == "dtype")}
 
 #: What takes a narrow number or table, such as float32, and treats it as NumPy does.
-TAKE_NARROW = MATH | TO_INTEGER | {bool, float, len, enumerate, zip, "astype", "copy"}
+TAKE_NARROW = MATH | TO_INTEGER | {bool, float, len, enumerate, range, zip, "astype", "copy"}
 
 
 def identify(callee: types.Type) -> Any:
@@ -99,7 +101,7 @@ def identify(callee: types.Type) -> Any:
 
 def widens(callee: types.Type) -> bool:
     """Whether Python's function turns a NumPy number into a Python number first."""
-    return identify(callee) in MATH | TO_INTEGER | {float}
+    return identify(callee) in MATH | TO_INTEGER | {float, range}
 
 
 def widened(kind: types.Type) -> types.Type:

@@ -112,6 +112,9 @@ class _Checker:
 
     def assignment(self, value: Any, result: types.Type) -> None:
         operation = getattr(value, "op", None)
+        if operation in ("getitem", "static_getitem", "getiter", "exhaust_iter"):
+            is_cell = hasattr(getattr(self.kind(value.value), "instance_class", None), "_is_cell")
+            _require(not is_cell, "a field is an attribute of a cell, as in `state[k, j, i].t`.")
         if isinstance(value, ir.Var):
             _check_conversion(self.kind(value), result)
         elif isinstance(value, ir.Arg):
@@ -356,6 +359,8 @@ def _check_arguments(function: Any, args: list[types.Type], result: types.Type) 
     items = [element(kind) for kind in args]
     if function not in allowed.TAKE_NARROW:
         _require_wide(*args)
+    whole = items[allowed.TAKE_INTEGERS.get(function, len(items)) :]
+    _require(not any(isinstance(it, types.Float) for it in whole), "give it integers, not floats.")
     if function is bool:
         _require(not any(isinstance(k, types.Array) for k in args), "use `.any()` or `.all()`.")
     elif function in (pow, np.power):
@@ -370,6 +375,10 @@ def _check_arguments(function: Any, args: list[types.Type], result: types.Type) 
     elif function in (np.ravel, "ravel"):
         advice = "only NumPy knows whether this `ravel` would be a copy. Use `.flatten()`."
         _require(getattr(args[0], "layout", "C") != "A", advice)
+    elif function is np.diag:
+        _require(args[0].ndim == 1, "NumPy's diagonal is a view. Read `matrix[n, n]` in a loop.")
+    elif function is np.clip and types.float64 in items:
+        _require(items[0] == types.float64, "convert the array with `.astype(float)` first.")
     elif function == "fill":
         _check_store(args[1], args[0])
     elif function == "sort" and isinstance(args[0], types.Array):

@@ -86,6 +86,7 @@ class Views:
         layout = self.layout = unit.layout
         state = {name: widened(dtype) for name, dtype in layout.state.items()}
         fields = namedtuple("state", state)  # type: ignore[misc]
+        fields._is_cell = True  # type: ignore[attr-defined]
         self.stored = types.BaseTuple.from_types(list(state.values()), fields)
         self.interpolated = types.BaseTuple.from_types([types.float64] * len(state), fields)
         index = types.int64 if layout.ndim == 1 else types.UniTuple(types.int64, layout.ndim)
