@@ -9,9 +9,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_protocol::{Event, Log, Term};
+use stratus_protocol::{Event, Ledger, Log, Term};
 
 use crate::World;
+use crate::check::Promise;
 use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -64,12 +65,6 @@ impl Consensus {
         self.voters.contains_key(&host)
     }
 
-    pub fn want(&mut self, term: Term, voters: &[SocketAddr]) {
-        if term == self.term {
-            self.wanted = voters.iter().copied().map(HostId::at).collect();
-        }
-    }
-
     pub fn seated(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().filter(|(_, seated)| **seated).map(|(&voter, _)| voter)
     }
@@ -94,6 +89,23 @@ impl World {
         self.consensus.pending.push_back(entry);
         let delay = self.about(self.pace.message * 2 + self.pace.flush / 2);
         self.after(delay, move |world| world.replicate(term));
+    }
+
+    /// Five voters may become fewer only once one of them has been drained, removed or replaced.
+    pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[SocketAddr]) {
+        if term != self.consensus.term {
+            return;
+        }
+        self.consensus.wanted = wanted.iter().copied().map(HostId::at).collect();
+        let seats = self.consensus.reigns.get(&term).map_or(Vec::new(), |it| it.told_seats.clone());
+        let has_five = |ledger: &Ledger| {
+            ledger.has_machines(5, |member| member.is_enrolled() && seats.contains(&member.address))
+        };
+        // The leader may not have heard of the newest entries, but its replica is older still.
+        if wanted.len() < 5 && has_five(self.ledger()) {
+            let knew = self.process(leader).is_some_and(|it| has_five(&it.node.ledger()));
+            Promise::Durable.require(!knew, format_args!("five voters are to become {wanted:?}"));
+        }
     }
 
     pub(crate) fn hand_over(&mut self, from: ProcessId) {

@@ -287,7 +287,7 @@ impl World {
             Effect::Read { op, name } => self.read_record(id, op, name),
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
-            Effect::SetVoters { term, voters } => self.consensus.want(term, &voters),
+            Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
             Effect::HandOver => self.hand_over(id),
             Effect::LeaderIsGone(address) => self.suspect_leader(HostId::at(address)),
             Effect::Remember(_) => {}
