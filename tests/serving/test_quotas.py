@@ -172,6 +172,15 @@ def test_slow_bodies_hold_only_their_users_share_until_the_token_is_revoked(
     uploads[2][0].close()
 
 
+def test_descriptions_count_as_answers(admin, user):
+    path = admin.simulation("long", readers=["*"], metadata={"attributes": {"a": "a" * 200_000}})
+    eve = user("read", answer_bytes=100_000)
+    assert eve.send("GET", "/v1/simulations").status == 200
+    for route in path, f"{path}/iterations/0/state.zarr/zarr.json":
+        assert_refused(eve.send("GET", route), "answer_bytes", 413)
+    assert_refused(user("read", json_tasks=0).send("GET", path), "json_tasks", 413)
+
+
 def test_the_forecasts_batches_pass_its_owners_limits(admin, user):
     ada = user(upload_bytes=10, decoders=0, disk_bytes=0)
     path = admin.simulation("forecast", priority=1, owner=name_of(ada))

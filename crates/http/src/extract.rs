@@ -8,7 +8,8 @@ use serde::de::DeserializeOwned;
 
 use crate::Shared;
 use crate::access::Caller;
-use crate::aside::aside;
+use crate::aside::json_task;
+use crate::budget::Share;
 use crate::error::{Error, Kind, Result};
 
 const MOST_JSON_BYTES: usize = 16 << 20;
@@ -20,6 +21,8 @@ pub(crate) struct Path<T>(pub T);
 pub(crate) struct Query<T>(pub T);
 /// A JSON body, whatever its `Content-Type`: `curl -d` calls everything a form.
 pub(crate) struct Given<T>(pub T);
+/// A JSON body that may be large, with the share that counts it while the request goes on.
+pub(crate) struct Counted<T>(pub T, pub Share);
 
 impl<T: DeserializeOwned + Send> FromRequestParts<Shared> for Path<T> {
     type Rejection = Error;
@@ -43,10 +46,18 @@ impl<T: DeserializeOwned + Send + 'static> FromRequest<Shared> for Given<T> {
     type Rejection = Error;
 
     async fn from_request(request: Request, server: &Shared) -> Result<Self> {
+        Counted::from_request(request, server).await.map(|Counted(body, _)| Given(body))
+    }
+}
+
+impl<T: DeserializeOwned + Send + 'static> FromRequest<Shared> for Counted<T> {
+    type Rejection = Error;
+
+    async fn from_request(request: Request, server: &Shared) -> Result<Self> {
         let (parts, body) = request.into_parts();
         let caller = parts.extensions.get::<Caller>().expect("the route is guarded");
         let upload = server.uploads.receive(caller, body, MOST_JSON_BYTES).await?;
-        aside(move || parse(&upload.join()).map(Given)).await
+        json_task(server, caller, move || Ok(Counted(parse(&upload.join())?, upload.share))).await
     }
 }
 

@@ -34,6 +34,10 @@ pub use tls::{Tls, TlsError};
 use crate::batch::{Decoder, MAX_DECODERS, MOST_BATCH_BYTES};
 use crate::budget::Budget;
 
+const MAX_JSON_TASKS: usize = 8;
+/// How long a request waits for its turn at a processor.
+const TURN_TIMEOUT: Duration = Duration::from_secs(120);
+
 /// How to serve a node.
 pub struct Config {
     /// The secret of the built-in administrator.
@@ -54,6 +58,7 @@ struct Server {
     answers: Budget,
     requests: Budget,
     decoders: Budget,
+    json_tasks: Budget,
     traffic: traffic::Traffic,
 }
 
@@ -72,7 +77,8 @@ pub async fn serve(listener: TcpListener, node: Handle, config: Config) -> Infal
             routes::READERS_PATIENCE,
         ),
         requests: Budget::new(Resource::Requests, connections::MAX_CONNECTIONS, Duration::ZERO),
-        decoders: Budget::new(Resource::Decoders, MAX_DECODERS, Duration::from_secs(120)),
+        decoders: Budget::new(Resource::Decoders, MAX_DECODERS, TURN_TIMEOUT),
+        json_tasks: Budget::new(Resource::JsonTasks, MAX_JSON_TASKS, TURN_TIMEOUT),
         traffic: traffic::Traffic::default(),
     };
     connections::accept(listener, config.tls, Arc::new(server)).await

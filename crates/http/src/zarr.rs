@@ -5,6 +5,7 @@ use std::array::from_fn;
 use bytes::Bytes;
 use serde_json::{Map, Value, json};
 use stratus_grid::{Dtype, Grid, Region, Schema};
+use stratus_protocol::ledger::Definition;
 
 use crate::metadata::{Attributes, Metadata};
 use crate::subject::on_three_axes;
@@ -31,6 +32,11 @@ pub(crate) struct Chunk {
 }
 
 impl Store<'_> {
+    pub fn of(definition: &Definition) -> Store<'_> {
+        let Definition { grid, dimensions, model, .. } = definition;
+        Store { grid, dimensions: *dimensions, state: &model.state }
+    }
+
     /// The chunk at `key`, such as `u/c/0/3/4`.
     pub fn chunk(&self, key: &str) -> Option<Chunk> {
         let (name, indices) = key.split_once("/c/")?;

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response as HttpResponse};
-use axum::{Extension, Json};
 use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::json;
@@ -17,6 +17,7 @@ use tokio::time::sleep;
 use super::{Answer, brief, done};
 use crate::Shared;
 use crate::access::Caller;
+use crate::aside::{counted, json_task, try_render};
 use crate::error::{Kind, Result};
 use crate::extract::{Given, Path, Query, check_length, check_name};
 use crate::subject::{Owned, Readable, Subject, on_three_axes};
@@ -134,13 +135,12 @@ pub(super) async fn zarr(
     Readable(sim): Readable,
     Path((name, iteration, key)): Path<(String, Iteration, String)>,
 ) -> Answer {
-    let Subject { id, definition, .. } = &sim;
+    let id = sim.id;
     if !name.starts_with('~') {
         let message = format!("a store's path has the simulation's id, ~{id}, and not its name");
         return Err(Kind::Invalid.says(message));
     }
-    let (grid, state) = (&definition.grid, &definition.model.state);
-    let store = Store { grid, dimensions: definition.dimensions, state };
+    let store = Store::of(&sim.definition);
     if let Some(chunk) = store.chunk(&key) {
         // A reader takes 404 to mean a chunk of fill values, and would show NaN without a word.
         let values = read_chunk(&server, &caller, &sim, iteration, &store, chunk).await;
@@ -148,17 +148,21 @@ pub(super) async fn zarr(
     }
     let missing = || Kind::NotFound.says("the store has no such key");
     if !key.ends_with("zarr.json") {
-        let values = store.coordinate(&key, &sim.metadata()).ok_or_else(missing)?;
-        return Ok(binary(values.into()));
+        let find = move || Ok(Store::of(&sim.definition).coordinate(&key, &sim.metadata()));
+        let values = json_task(&server, &caller, find).await?.ok_or_else(missing)?;
+        return counted(&server, &caller, values.into()).await.map(binary);
     }
-    let digest = digest(&server, &caller, *id, iteration).await?;
+    let digest = digest(&server, &caller, id, iteration).await?;
     let provenance = [
         ("stratus_simulation".into(), json!(sim.name)),
         ("stratus_iteration".into(), json!(iteration)),
         ("stratus_digest".into(), json!(digest.to_string())),
     ];
-    let document = store.document(&key, &sim.metadata(), provenance.into_iter().collect());
-    Ok(Json(document.ok_or_else(missing)?).into_response())
+    let find = move || {
+        let store = Store::of(&sim.definition);
+        store.document(&key, &sim.metadata(), provenance.into_iter().collect()).ok_or_else(missing)
+    };
+    try_render(&server, &caller, find).await
 }
 
 async fn read_chunk(

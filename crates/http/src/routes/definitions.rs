@@ -14,9 +14,9 @@ use super::retention::Retention;
 use super::{Answer, commits, inputs, simulations};
 use crate::Shared;
 use crate::access::Caller;
-use crate::aside::aside;
+use crate::aside::json_task;
 use crate::error::{Error, Kind, Result};
-use crate::extract::{Given, Path, check_length, check_name, check_user};
+use crate::extract::{Counted, Path, check_length, check_name, check_user};
 use crate::metadata::Metadata;
 use crate::subject::{Readable, Subject, on_three_axes};
 
@@ -55,12 +55,12 @@ pub(super) async fn create(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-    Given(creation): Given<Creation>,
+    Counted(creation, _share): Counted<Creation>,
 ) -> Answer {
     let existing = claim(&server, &caller, &name).await?;
-    let (user, max_priority) = (caller.user().to_owned(), max_priority(&server, &caller).await?);
-    let (definition, as_stored) = aside(move || {
-        let definition = creation.define(&caller)?;
+    let (maker, max_priority) = (caller.clone(), max_priority(&server, &caller).await?);
+    let (definition, as_stored) = json_task(&server, &caller, move || {
+        let definition = creation.define(&maker)?;
         let mut as_stored = definition.clone();
         as_stored.take_module();
         Ok((definition, as_stored))
@@ -68,12 +68,14 @@ pub(super) async fn create(
     .await?;
     match existing {
         // First, so that the owner of a simulation that an administrator favoured may resume it.
-        Some((sim, _)) if *sim.definition == as_stored => simulations::show(&server, sim.id).await,
+        Some((sim, _)) if *sim.definition == as_stored => {
+            simulations::show(&server, &caller, sim.id).await
+        }
         _ if definition.priority > max_priority => {
             let (wanted, limit) = (definition.priority as u64, max_priority as u64);
-            Err(Kind::Forbidden.says(Resource::Priority.over_limit(&user, wanted, limit)))
+            Err(Kind::Forbidden.says(Resource::Priority.over_limit(caller.user(), wanted, limit)))
         }
-        _ => make(&server, Request::Create { name, definition }).await,
+        _ => make(&server, &caller, Request::Create { name, definition }).await,
     }
 }
 
@@ -81,8 +83,9 @@ pub(super) async fn fork(
     State(server): State<Shared>,
     Extension(caller): Extension<Caller>,
     Readable(parent): Readable,
-    Given(Forking { name, iteration, without, later_batches, model }): Given<Forking>,
+    Counted(forking, _share): Counted<Forking>,
 ) -> Answer {
+    let Forking { name, iteration, without, later_batches, model } = forking;
     let existing = claim(&server, &caller, &name).await?;
     check_length("without", without.len(), MAX_BATCHES_LEFT_OUT)?;
     without.iter().try_for_each(|id| inputs::check_batch_id(id))?;
@@ -93,7 +96,7 @@ pub(super) async fn fork(
         None => commits::lease(&server, &caller, parent.id, iteration, None).await?,
     };
     let fork = Fork { parent: parent.id, iteration, name, without, later_batches, definition };
-    make(&server, Request::Fork(fork)).await
+    make(&server, &caller, Request::Fork(fork)).await
 }
 
 /// Checks that the caller may use `name`. Finds the simulation that has it, and its first commit.
@@ -110,11 +113,11 @@ async fn claim(server: &Shared, caller: &Caller, name: &str) -> Result<Option<(S
     }
 }
 
-async fn make(server: &Shared, request: Request) -> Answer {
+async fn make(server: &Shared, caller: &Caller, request: Request) -> Answer {
     let Response::Simulation(id) = server.cluster.ask(request).await? else {
         unreachable!("creating and forking give a simulation")
     };
-    simulations::show(server, id).await
+    simulations::show(server, caller, id).await
 }
 
 /// The highest priority that the caller may give a simulation.

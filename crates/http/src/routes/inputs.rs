@@ -31,7 +31,7 @@ pub(super) async fn pieces(
         let (low, high) = (sim.seen(region.low), sim.seen(region.high));
         json!({"index": index, "low": low, "high": high, "loaded": loaded})
     });
-    render(|| json!({"pieces": pieces.collect::<Vec<_>>()})).await
+    render(&server, &caller, || json!({"pieces": pieces.collect::<Vec<_>>()})).await
 }
 
 pub(super) async fn load(

@@ -1,5 +1,6 @@
 //! The cluster's members.
 
+use axum::Extension;
 use axum::extract::State;
 use serde::Serialize;
 use serde_json::json;
@@ -8,6 +9,7 @@ use stratus_protocol::{NodeId, Request};
 
 use super::{Answer, brief, done};
 use crate::Shared;
+use crate::access::Caller;
 use crate::aside::render;
 use crate::extract::Path;
 
@@ -61,9 +63,12 @@ pub(super) async fn health(State(server): State<Shared>) -> Answer {
     brief(json!({}))
 }
 
-pub(super) async fn list(State(server): State<Shared>) -> Answer {
+pub(super) async fn list(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+) -> Answer {
     let nodes = server.cluster.look(|ledger| Ok(listings(ledger))).await?;
-    render(move || json!({"nodes": nodes})).await
+    render(&server, &caller, move || json!({"nodes": nodes})).await
 }
 
 pub(super) async fn drain(State(server): State<Shared>, Path(id): Path<u32>) -> Answer {

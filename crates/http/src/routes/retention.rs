@@ -1,5 +1,6 @@
 //! How long a simulation's commits stay readable.
 
+use axum::Extension;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use stratus_protocol::Request;
@@ -7,6 +8,7 @@ use stratus_protocol::ledger::FOR_EVER;
 
 use super::{Answer, simulations};
 use crate::Shared;
+use crate::access::Caller;
 use crate::extract::Given;
 use crate::subject::Owned;
 
@@ -40,10 +42,11 @@ impl Retention {
 
 pub(super) async fn change(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Given(Change { retention }): Given<Change>,
 ) -> Answer {
     let retention = retention.iterations();
     server.cluster.ask(Request::SetRetention { sim: sim.id, retention }).await?;
-    simulations::show(&server, sim.id).await
+    simulations::show(&server, &caller, sim.id).await
 }

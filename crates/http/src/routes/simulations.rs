@@ -134,7 +134,7 @@ pub(super) fn outline(sim: &Subject, standing: &Standing) -> Value {
     outline
 }
 
-pub(super) async fn show(server: &Shared, id: SimId) -> Answer {
+pub(super) async fn show(server: &Shared, caller: &Caller, id: SimId) -> Answer {
     let found = server.cluster.look(move |ledger| {
         Ok(ledger.simulation(id).map(|sim| (Subject::of(sim), Standing::of(sim)))?)
     });
@@ -147,7 +147,7 @@ pub(super) async fn show(server: &Shared, id: SimId) -> Answer {
         description["metadata"] = json!(sim.metadata());
         description
     };
-    render(description).await
+    render(server, caller, description).await
 }
 
 pub(super) async fn list(
@@ -157,7 +157,7 @@ pub(super) async fn list(
     server.cluster.sync(caller.arrived).await?;
     let all = readable(&server, &caller).await?;
     let outlines = all.into_iter().map(|(sim, standing)| outline(&sim, &standing));
-    render(|| json!({"simulations": outlines.collect::<Value>()})).await
+    render(&server, &caller, || json!({"simulations": outlines.collect::<Value>()})).await
 }
 
 pub(super) async fn describe(
@@ -166,26 +166,35 @@ pub(super) async fn describe(
     Readable(sim): Readable,
 ) -> Answer {
     server.cluster.sync(caller.arrived).await?;
-    show(&server, sim.id).await
+    show(&server, &caller, sim.id).await
 }
 
 pub(super) async fn run(
     State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
     Owned(sim): Owned,
     Given(Running { until }): Given<Running>,
 ) -> Answer {
     server.cluster.ask(Request::Run { sim: sim.id, until }).await?;
-    show(&server, sim.id).await
+    show(&server, &caller, sim.id).await
 }
 
-pub(super) async fn cancel(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
+pub(super) async fn cancel(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Owned(sim): Owned,
+) -> Answer {
     server.cluster.ask(Request::Cancel { sim: sim.id }).await?;
-    show(&server, sim.id).await
+    show(&server, &caller, sim.id).await
 }
 
-pub(super) async fn clear_failure(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
+pub(super) async fn clear_failure(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Owned(sim): Owned,
+) -> Answer {
     server.cluster.ask(Request::ClearFailure { sim: sim.id }).await?;
-    show(&server, sim.id).await
+    show(&server, &caller, sim.id).await
 }
 
 pub(super) async fn delete(State(server): State<Shared>, Owned(sim): Owned) -> Answer {
@@ -208,7 +217,7 @@ pub(super) async fn wait(
         _ = cancelled(&server, sim.id) => {}
         () = sleep(patience) => {}
     }
-    show(&server, sim.id).await
+    show(&server, &caller, sim.id).await
 }
 
 /// Ends when the simulation's goal has been lowered.

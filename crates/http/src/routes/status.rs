@@ -38,7 +38,7 @@ pub(super) async fn cluster(
     let (mut status, members) = own.await?;
     status["voting"] = json!(server.cluster.node.voting().to_string());
     let simulations = readable(&server, &caller).await?;
-    render(move || join(status, view.as_deref(), &members, &simulations)).await
+    render(&server, &caller, move || join(status, view.as_deref(), &members, &simulations)).await
 }
 
 fn join(
@@ -64,14 +64,18 @@ fn join(
     status
 }
 
-pub(super) async fn blocks(State(server): State<Shared>, Readable(sim): Readable) -> Answer {
+pub(super) async fn blocks(
+    State(server): State<Shared>,
+    Extension(caller): Extension<Caller>,
+    Readable(sim): Readable,
+) -> Answer {
     let view = coordinators_view(&server, Request::Blocks { sim: sim.id }).await?;
     let progress = view.simulations.into_iter().find(|progress| progress.sim == sim.id);
     let blocks = progress.into_iter().flat_map(|progress| progress.blocks).map(move |block| {
         let (low, high) = (sim.seen(block.region.low), sim.seen(block.region.high));
         json!({"low": low, "high": high, "node": block.runner, "cost": block.cpu_s})
     });
-    render(|| json!({"blocks": blocks.collect::<Value>()})).await
+    render(&server, &caller, || json!({"blocks": blocks.collect::<Value>()})).await
 }
 
 async fn coordinators_view(server: &Shared, request: Request) -> Result<Box<Status>> {
