@@ -58,6 +58,11 @@ impl World {
         }
     }
 
+    /// Sends a request to one node, and ignores the answer.
+    pub fn call_and_forget(&mut self, host: HostId, request: Request, timeout: Duration) {
+        self.request(host, request, timeout, Box::new(|_, _| {}));
+    }
+
     /// Sends a request until it has a final answer, which it must before long.
     pub fn call(&mut self, request: Request) -> Result<Response, Error> {
         let outcome = std::rc::Rc::new(std::cell::RefCell::new(None));

@@ -2,7 +2,7 @@
 
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{Error, Request, SimId};
 
 #[test]
 fn experiments_make_way_for_the_forecast_and_never_stop() {
@@ -46,5 +46,29 @@ fn a_crowd_of_runs_opens_one_iteration_each() {
             assert!(head.open.len() <= 1);
             head.done == 10
         });
+    });
+}
+
+#[test]
+fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
+    each_seed(|seed| {
+        for priority in [0, 1] {
+            let mut scene = Scene::new(seed, 3, |it| (it.priority, it.retention) = (priority, 50));
+            let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+            scene.world.run(sim, 20).unwrap();
+            // This node has the memory for one request.
+            scene.world.set_budgets(1 << 17, 1 << 30);
+            let host = scene.world.add_host(3);
+            scene.world.start(host);
+            scene.world.until("it joins", |world| world.is_up_to_date(host));
+            let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
+            scene.world.call_and_forget(host, read, 30 * SECOND);
+            let batch = Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into() };
+            match scene.world.call_once(host, batch, 30 * SECOND) {
+                Some(Ok(_)) => assert_eq!(priority, 1),
+                Some(Err(Error::Busy(_))) => assert_eq!(priority, 0),
+                other => panic!("{other:?}"),
+            }
+        }
     });
 }
