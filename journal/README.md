@@ -62,6 +62,8 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [82](82-small-batches.md) Small batches: the nodes were starting processes
 - [36](36-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
 - [37](37-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
+- [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
+- [108](108-quotas.md) One table of quotas, with a reserve for the forecast
 - [48](48-radar-files.md) Radar files: one adapter, judged by Py-ART
 
 ## Many nodes, and separate machines
@@ -98,7 +100,6 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [43](43-what-the-launchers-found.md) Real Slurm and real Ray found two ways to stall the coordinator
 - [61](61-a-first-attempt.md) A first attempt, from the documents alone
 - [90](90-walking-the-house.md) A walk through the whole tree
-- [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
 - [91](91-the-first-five-minutes.md) The first five minutes
 - [92](92-a-second-walk.md) A second walk: reading the newest code for bugs
 - [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
