@@ -8,6 +8,10 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 - [1](01-pull-by-name.md) Everything is pulled by name: seven reasons to move data, and one mechanism
 - [2](02-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
+- [121](121-departed-members.md) Forget departed members, and never reuse an id
+- [122](122-idle-simulations.md) Idle simulations cost nothing for each entry
+- [123](123-shared-snapshots.md) Stream one shared snapshot to every node that is behind
+- [124](124-ledger-checksums.md) Replicas compare a checksum of the ledger
 - [3](03-async-without-io.md) A protocol with no I/O, written as async functions
 - [6](06-send-or-recompute.md) Send the second copy, or have its holder compute it again?
 - [8](08-gather-or-scatter.md) Copy the observations at a border, or send totals across it?

@@ -1,0 +1,12 @@
+"""What `stratus status` prints."""
+
+from stratus.status import render
+
+
+def test_a_ledger_that_has_diverged_is_an_alarm():
+    node = {"machine": "a", "url": "", "status": "up", "voter": False, "leader": False}
+    nodes = [node | {"id": 0, "counters": {}}, node | {"id": 1, "counters": {}}]
+    status = {"nodes": nodes, "leader": 0, "simulations": []}
+    assert "ALARM" not in render(status)
+    nodes[1]["counters"] = {"ledger_mismatches": 1}
+    assert "ALARM: the ledger differed from the leader's on node 1" in render(status)
