@@ -4,6 +4,7 @@
 //! the same entries to a replica of its own, from which it derives its work. A replica can be
 //! behind, but it is never wrong.
 
+mod accounts;
 mod archive;
 mod archive_config;
 mod checkpoint;

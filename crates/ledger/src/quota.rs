@@ -176,7 +176,7 @@ impl Simulation {
         Resource::COUNTED.map(|resource| (resource, self.holds(resource)))
     }
 
-    fn holds(&self, resource: Resource) -> u64 {
+    pub(crate) fn holds(&self, resource: Resource) -> u64 {
         match resource {
             Resource::Simulations => 1,
             Resource::LedgerBytes => self.usage.ledger_bytes,
@@ -204,12 +204,11 @@ impl Ledger {
 
     /// How much of one of the [counted](Resource::COUNTED) resources `user` holds.
     pub fn usage(&self, user: &str, resource: Resource) -> u64 {
-        let all = self.simulations.values();
         if resource == Resource::Leases {
-            return all.map(|sim| self.waiting_leases(sim, user)).sum();
+            return self.simulations.values().map(|sim| self.waiting_leases(sim, user)).sum();
         }
-        let own = all.filter(|sim| sim.definition.owner == user && sim.definition.priority <= 0);
-        sum(own.map(|sim| sim.holds(resource)))
+        let all = self.simulations.holdings(resource);
+        sum(all.filter(|it| it.owner == user && !it.has_priority).map(|it| it.amount))
     }
 
     /// Whether `user` has an administrator's token.
@@ -271,9 +270,10 @@ impl Ledger {
 
     fn check_pool(&self, resource: Resource, more: u64) -> Result<(), Error> {
         let (mut exempt, mut wanted) = (0, more);
-        for sim in self.simulations.values() {
-            let total = if self.is_exempt(&sim.definition) { &mut exempt } else { &mut wanted };
-            *total = total.saturating_add(sim.holds(resource));
+        for holding in self.simulations.holdings(resource) {
+            let is_exempt = holding.has_priority || self.is_admin(holding.owner);
+            let total = if is_exempt { &mut exempt } else { &mut wanted };
+            *total = total.saturating_add(holding.amount);
         }
         let pool = match resource {
             Resource::DiskBytes => self.usable_bytes().saturating_sub(exempt) / 4 * 3,

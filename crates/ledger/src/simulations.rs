@@ -8,8 +8,9 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+use crate::accounts::{Accounts, Holding};
 use crate::space::{Footprint, Footprints};
-use crate::{Index, Ledger, SimId, Simulation};
+use crate::{Index, Ledger, Resource, SimId, Simulation};
 
 /// The simulations, by id. It reads as a map; every way to change it records the change.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub struct Simulations {
     active: BTreeSet<SimId>,
     deletions: u64,
     footprints: Footprints,
+    /// What those that are not touched hold.
+    accounts: Accounts,
     largest_state_bytes: u64,
 }
 
@@ -54,6 +57,12 @@ impl Simulations {
         self.footprints.total(self.touched.iter().map(|id| (*id, self.by_id.get(id))))
     }
 
+    /// Parts that add up to all that the simulations hold of `resource`.
+    pub(crate) fn holdings(&self, resource: Resource) -> impl Iterator<Item = Holding<'_>> {
+        let touched = self.touched.iter().filter_map(|id| self.by_id.get(id));
+        self.accounts.of(resource).chain(touched.map(move |sim| sim.holding(resource)))
+    }
+
     /// The size of the largest simulation's state.
     pub fn largest_state_bytes(&self) -> u64 {
         self.largest_state_bytes
@@ -72,14 +81,14 @@ impl Simulations {
         let bytes = sim.definition.state_bytes();
         self.largest_state_bytes = self.largest_state_bytes.max(bytes);
         self.by_name.insert(sim.name.clone(), id);
+        self.touch(id);
         self.by_id.insert(id, sim);
-        self.touched.insert(id);
     }
 
     pub(crate) fn remove(&mut self, id: &SimId) -> Option<Simulation> {
+        self.touch(*id);
         let sim = self.by_id.remove(id)?;
         self.by_name.remove(&sim.name);
-        self.touched.insert(*id);
         self.deletions += 1;
         let sizes = self.by_id.values().map(|sim| sim.definition.state_bytes());
         self.largest_state_bytes = sizes.max().unwrap_or(0);
@@ -88,7 +97,11 @@ impl Simulations {
 
     /// Has the entry being applied settle this id, even if its simulation has been deleted.
     pub(crate) fn touch(&mut self, id: SimId) {
-        self.touched.insert(id);
+        if self.touched.insert(id)
+            && let Some(sim) = self.by_id.get(&id)
+        {
+            self.accounts.subtract(sim);
+        }
     }
 
     /// Those that the entry being applied has changed, and the active ones.
@@ -98,7 +111,11 @@ impl Simulations {
 
     /// Records that the entry `index` has been applied to a simulation, which it may have deleted.
     pub(crate) fn mark_settled(&mut self, id: SimId, index: Index, is_active: bool) {
-        self.touched.remove(&id);
+        if self.touched.remove(&id)
+            && let Some(sim) = self.by_id.get(&id)
+        {
+            self.accounts.add(sim);
+        }
         self.footprints.update(id, self.by_id.get(&id));
         if let Some(earlier) = self.changed_at.remove(&id) {
             self.by_change.remove(&(earlier, id));
@@ -107,11 +124,8 @@ impl Simulations {
             self.changed_at.insert(id, index);
             self.by_change.insert((index, id));
         }
-        if is_active {
-            self.active.insert(id)
-        } else {
-            self.active.remove(&id)
-        };
+        self.active.remove(&id);
+        self.active.extend(is_active.then_some(id));
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stratus_protocol::ledger::{Ledger, Presence};
+use stratus_protocol::ledger::{Ledger, Presence, Resource, Simulation};
 
 use super::Promise;
 use crate::World;
@@ -23,6 +23,12 @@ pub(super) fn check_settled(ledger: &Ledger) {
         let is_due = runs.clone().any(|run| run.done < ledger.goal(run) || !run.open.is_empty());
         let how = format_args!("{} has iterations to compute, but is not active", sim.name);
         Promise::Progress.require(!is_due || ledger.simulations.is_active(sim.id), how);
+        let is_counted = |it: &&Simulation| {
+            it.definition.owner == sim.definition.owner && it.definition.priority <= 0
+        };
+        let counted = ledger.simulations.values().filter(is_counted).count() as u64;
+        let is_right = ledger.usage(&sim.definition.owner, Resource::Simulations) == counted;
+        Promise::Bounds.require(is_right, format_args!("the owner of {} is miscounted", sim.name));
         let passing = sim.pins.keys().copied().chain(runs.map(|run| run.done));
         kept.extend(sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)));
     }
