@@ -11,7 +11,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 fn pieces_that_refused_uploads_left_on_two_machines_are_not_loaded() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
-        let definition = (*scene.simulation().definition).clone();
+        let definition = scene.world.definition(scene.sim);
         let create = Request::Create { name: "new".into(), definition };
         let Ok(Response::Simulation(sim)) = scene.world.call(create) else { panic!("refused") };
         let hosts = scene.world.hosts();
