@@ -66,7 +66,8 @@ class Day:
         try:
             if scenario.calm_first:
                 self._cycle(0, SCENARIOS["calm"])
-            users = Users(self._site.cluster, self._user_seeds(scenario.users))
+            numbers = self._user_numbers(scenario.users)
+            users = Users(self._site.cluster, numbers, self._storm.seed + 1)
             for cycle in range(self._args.cycles):
                 self._cycle(scenario.calm_first + cycle, scenario)
             experiments = self._crew.gather_lists(users.stop(self._clocks))
@@ -76,13 +77,13 @@ class Day:
             self._saboteur.close()
         return self.record
 
-    def _user_seeds(self, count: int) -> list[int]:
+    def _user_numbers(self, count: int) -> list[int]:
         """This machine's users. If some machines have no node, the users are all on those."""
         crew, spare = self._crew, self._args.spare
         ours = crew.share(count)
         if spare:
             ours = [n for n in range(count) if self._args.nodes + n % spare == crew.rank]
-        return [self._storm.seed + 1 + n for n in ours]
+        return list(ours)
 
     def _load(self) -> stratus.Simulation:
         job.say("loading the initial state")

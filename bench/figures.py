@@ -2,6 +2,7 @@
 
 import math
 import time
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
@@ -65,14 +66,21 @@ def cycle(
 def reads(seen: Sequence[Sequence]) -> dict:
     errors = [error for _, error in seen if error]
     latency = _latency([taken_s for taken_s, _ in seen])
-    return {"count": len(seen), "failed": len(errors), "errors": errors[:3], **latency}
+    return {
+        "count": len(seen),
+        "failed": len(errors),
+        "errors": errors[:3],
+        **latency,
+    }
 
 
 def experiments(seen: Sequence[Experiment]) -> dict:
     errors = [each.error for each in seen if each.error]
+    misuses = Counter(each.case for each in seen if each.case)
+    seen = [each for each in seen if not each.case]
     counts = {"count": len(seen), "during_cycle": sum(each.timed for each in seen)}
     latency = _latency([each.taken_s for each in seen])
-    return {**counts, "failed": len(errors), "errors": errors[:3], **latency}
+    return {**counts, "failed": len(errors), "errors": errors[:3], "misuses": misuses, **latency}
 
 
 def rounded(value):

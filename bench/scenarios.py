@@ -51,6 +51,8 @@ SCENARIOS = {
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True
     ),
     "shared": Scenario(
-        "40 users run small experiments beside the storm", calm_first=True, users=USERS
+        "40 users work beside the storm: 35 on small experiments, 5 slow, oversized or greedy",
+        calm_first=True,
+        users=USERS,
     ),
 }

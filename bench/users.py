@@ -2,14 +2,14 @@
 
 A user creates a `tiny` storm, sends its batches, runs it, reads all of it and deletes it, thinks,
 and starts again. Their data is made once and their answers are judged afterwards, so that the
-clients take little of the processors.
+clients take little of the processors. A few users instead repeat one case of `misuse` each.
 """
 
 import multiprocessing
 import random
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from multiprocessing.connection import Connection
 from typing import NamedTuple
@@ -17,10 +17,12 @@ from typing import NamedTuple
 import pyarrow as pa
 
 import stratus
-from bench import check, job
+from bench import check, job, misuse
 from bench.job import Box
 
 MEAN_THINK_S = 1.0
+#: How long a careless user keeps what they have taken.
+HOLD_S = 15.0
 # Few enough that they do not wait for each other's turn at the interpreter.
 _USERS_A_PROCESS = 5
 _ALL = slice(None)
@@ -33,19 +35,21 @@ class Experiment(NamedTuple):
     timed: bool
     digest: str | None
     error: str | None
+    #: The name of the case of `misuse`, if it was one. It then has no digest.
+    case: str | None = None
 
 
 class Users:
     """This machine's users. They are at work, with one experiment behind each, on return."""
 
-    def __init__(self, cluster: stratus.Cluster, seeds: Sequence[int]) -> None:
+    def __init__(self, cluster: stratus.Cluster, numbers: Sequence[int], first_seed: int) -> None:
         context = multiprocessing.get_context("spawn")
         self._pipes: list[Connection] = []
-        for first in range(0, len(seeds), _USERS_A_PROCESS):
-            group = seeds[first : first + _USERS_A_PROCESS]
-            logins = {seed: _login(cluster, f"user-{seed}") for seed in group}
+        for first in range(0, len(numbers), _USERS_A_PROCESS):
+            group = numbers[first : first + _USERS_A_PROCESS]
+            logins = {number: _login(cluster, f"user-{first_seed + number}") for number in group}
             ours, theirs = context.Pipe()
-            context.Process(target=_work, args=(theirs, logins), daemon=True).start()
+            context.Process(target=_work, args=(theirs, logins, first_seed), daemon=True).start()
             theirs.close()
             self._pipes.append(ours)
         for pipe in self._pipes:
@@ -59,6 +63,9 @@ class Users:
 
 
 def are_right(experiments: Sequence[Experiment]) -> bool:
+    if any(each.error for each in experiments):
+        return False
+    experiments = [each for each in experiments if not each.case]
     seeds = {experiment.seed for experiment in experiments}
     with ThreadPoolExecutor(min(job.cores(), 4)) as pool:
         right = dict(zip(seeds, pool.map(_reference_digest, seeds), strict=True))
@@ -81,8 +88,9 @@ def _login(cluster: stratus.Cluster, name: str) -> stratus.Cluster:
 
 
 class _User:
-    def __init__(self, cluster: stratus.Cluster, seed: int) -> None:
+    def __init__(self, cluster: stratus.Cluster, number: int, seed: int) -> None:
         self._cluster, self._seed = cluster, seed
+        self._misuse = misuse.CASES[number] if number < len(misuse.CASES) else None
         storm = job.workload("tiny", 1, seed)
         self._initial, self._box = storm.initial(_ALL, _ALL, _ALL), Box.whole(storm.shape)
         self._batches = [pa.table(storm.batch(0, index)) for index in range(storm.batches)]
@@ -90,14 +98,24 @@ class _User:
         self.has_begun = threading.Event()
 
     def work(self, stopped: threading.Event) -> None:
+        def hold() -> None:
+            self.has_begun.set()
+            stopped.wait(HOLD_S)
+
+        case = self._misuse.__name__ if self._misuse else None
         while not stopped.wait(random.uniform(0, 2 * MEAN_THINK_S)):
             start, digest, error = time.monotonic(), None, None
+            name = f"trial-{self._seed}-{len(self._ended)}"
             try:
-                digest = self._experiment(f"trial-{self._seed}-{len(self._ended)}")
+                if self._misuse:
+                    self._misuse(self._cluster, name, hold)
+                else:
+                    digest = self._experiment(name)
             except Exception as failure:
                 error = repr(failure)
             end = time.monotonic()
-            self._ended.append((end, Experiment(self._seed, end - start, False, digest, error)))
+            experiment = Experiment(self._seed, end - start, False, digest, error, case)
+            self._ended.append((end, experiment))
             self.has_begun.set()
 
     def experiments(self, clocks: Sequence[tuple[float, float]]) -> list[Experiment]:
@@ -116,8 +134,9 @@ class _User:
         return digest
 
 
-def _work(pipe: Connection, logins: dict[int, stratus.Cluster]) -> None:
-    users, stopped = [_User(cluster, seed) for seed, cluster in logins.items()], threading.Event()
+def _work(pipe: Connection, logins: Mapping[int, stratus.Cluster], first_seed: int) -> None:
+    users = [_User(cluster, number, first_seed + number) for number, cluster in logins.items()]
+    stopped = threading.Event()
     with ThreadPoolExecutor(len(users)) as pool:
         try:
             for user in users:

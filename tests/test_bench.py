@@ -55,7 +55,8 @@ def test_forty_users_get_right_answers_beside_the_storm(tmp_path):
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
     assert result["correct"]
     assert result["checks"]["experiments"]
-    assert result["experiments"]["count"] >= 40
+    assert result["experiments"]["count"] >= 35
+    assert len(result["experiments"]["misuses"]) == 5
 
 
 def test_an_experiment_that_failed_or_got_another_users_answer_is_not_right():

@@ -27,9 +27,7 @@ def cluster():
 
 
 @pytest.fixture(autouse=True)
-def clean(cluster, monkeypatch):
-    # Plain Python would take minutes over one cell of a slow model.
-    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+def clean(cluster):
     yield
     for described in cluster.simulations():
         cluster.open(described["name"]).delete()

@@ -1,0 +1,120 @@
+"""What the careless users of the `shared` scenario do.
+
+Each case takes what it can, calls `hold` to keep it for a while, and gives it back. It raises if
+the cluster did not deal with it as it should.
+"""
+
+import http.client
+import json
+import select
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from urllib.parse import urlsplit
+
+import stratus
+from bench import costly_models
+from bench.costly_models import SLOW_TURNS, spinning, spinning_state
+
+#: Far more than a user's quota.
+_MAX_FORKS = 1000
+_EMPTY_SIDE_POWERS = range(8, 19)
+_UPLOADS_PER_NODE = 32
+_MAX_UPLOAD_NODES = 8
+
+Hold = Callable[[], object]
+
+
+class NotRefusedError(Exception):
+    """The cluster accepted what it should have refused."""
+
+
+def slow_model(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
+    """Runs a model whose every step would take hours, and cancels it."""
+    with _slow(cluster, name) as sim:
+        hold()
+        sim.cancel()
+
+
+def slow_sweep(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
+    """Runs four such models at once, and deletes them while they run."""
+    with ExitStack() as stack:
+        for number in range(4):
+            stack.enter_context(_slow(cluster, f"{name}-{number}"))
+        hold()
+
+
+def oversized_definitions(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
+    """Sends a module that takes gigabytes to compile, one that takes minutes, and many readers."""
+    for definition in (
+        {"model": costly_models.memory_to_compile()},
+        {"model": spinning.compile(2).to_json(), "readers": ["a"] * 260_000},
+        {"model": costly_models.time_to_compile()},
+    ):
+        with closing(_connect(cluster, cluster.url)) as connection:
+            body = json.dumps({"shape": [128, 128], **definition})
+            connection.request("PUT", f"/v1/simulations/{name}", body, cluster._transport.headers)
+            if (status := connection.getresponse().status) not in (400, 413):
+                raise NotRefusedError(f"an oversized definition got status {status}")
+
+
+def greedy_simulations(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
+    """Forks until it is refused, and then reserves disk with simulations that it never loads."""
+    made = [cluster.simulation(name, spinning, spinning_state(0, side=2), progress=False)]
+    try:
+        with _until_refused("forks"):
+            for number in range(_MAX_FORKS):
+                made.append(made[0].fork(f"{name}-{number}"))
+        for _ in _EMPTY_SIDE_POWERS:
+            made.pop().delete()
+        with _until_refused("empty simulations"):
+            for power in _EMPTY_SIDE_POWERS:
+                empty = {"shape": [1 << power] * 2, "model": spinning.compile(2).to_json()}
+                cluster._transport.json("PUT", f"/v1/simulations/{name}-empty-{power}", empty)
+                made.append(cluster.open(f"{name}-empty-{power}"))
+        hold()
+    finally:
+        for sim in made:
+            sim.delete()
+
+
+def greedy_uploads(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
+    """Begins large uploads at several nodes, and never sends their bodies."""
+    headers = {**cluster._transport.headers, "Content-Length": str(16 << 20)}
+    urls = [node["url"] for node in cluster.status()["nodes"][:_MAX_UPLOAD_NODES]]
+    with ExitStack() as stack:
+        answers = select.poll()
+        for url in urls * _UPLOADS_PER_NODE:
+            connection = stack.enter_context(closing(_connect(cluster, url)))
+            connection.request("PUT", f"/v1/simulations/{name}", headers=headers)
+            answers.register(connection.sock, select.POLLIN)
+        if not answers.poll(20_000):
+            raise NotRefusedError("one user holds every upload of a node")
+        hold()
+
+
+CASES = (slow_model, slow_sweep, oversized_definitions, greedy_simulations, greedy_uploads)
+
+
+@contextmanager
+def _slow(cluster: stratus.Cluster, name: str) -> Iterator[stratus.Simulation]:
+    sim = cluster.simulation(name, spinning, spinning_state(SLOW_TURNS), progress=False)
+    try:
+        sim.run(1, wait=False)
+        yield sim
+    finally:
+        sim.delete()
+
+
+@contextmanager
+def _until_refused(what: str) -> Iterator[None]:
+    try:
+        yield
+    except stratus.CapacityError:
+        return
+    raise NotRefusedError(f"no limit stopped the {what}")
+
+
+def _connect(cluster: stratus.Cluster, url: str) -> http.client.HTTPConnection:
+    if tls := cluster._transport.tls:
+        return http.client.HTTPSConnection(urlsplit(url).netloc, context=tls)
+    return http.client.HTTPConnection(urlsplit(url).netloc)
