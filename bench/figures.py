@@ -66,12 +66,7 @@ def cycle(
 def reads(seen: Sequence[Sequence]) -> dict:
     errors = [error for _, error in seen if error]
     latency = _latency([taken_s for taken_s, _ in seen])
-    return {
-        "count": len(seen),
-        "failed": len(errors),
-        "errors": errors[:3],
-        **latency,
-    }
+    return {"count": len(seen), "failed": len(errors), "errors": errors[:3], **latency}
 
 
 def experiments(seen: Sequence[Experiment]) -> dict:

@@ -76,8 +76,9 @@ fn remember(entry: Cached) {
     let (mut cache, mut total) = (CACHE.lock(), 0);
     cache.push_front(entry);
     cache.retain(|entry| {
-        total += entry.bytes;
-        total <= MAX_CACHE_BYTES
+        let fits = total + entry.bytes <= MAX_CACHE_BYTES;
+        total += if fits { entry.bytes } else { 0 };
+        fits
     });
 }
 
