@@ -8,7 +8,8 @@ import http.client
 import json
 import select
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing, contextmanager, suppress
 from urllib.parse import urlsplit
 
 import stratus
@@ -17,6 +18,7 @@ from bench.costly_models import SLOW_TURNS, spinning, spinning_state
 
 #: Far more than a user's quota.
 _MAX_FORKS = 1000
+_FORKS_AT_ONCE = 25
 _EMPTY_SIDE_POWERS = range(8, 19)
 _UPLOADS_PER_NODE = 32
 _MAX_UPLOAD_NODES = 8
@@ -47,7 +49,7 @@ def oversized_definitions(cluster: stratus.Cluster, name: str, hold: Hold) -> No
     """Sends a module that takes gigabytes to compile, one that takes minutes, and many readers."""
     for definition in (
         {"model": costly_models.memory_to_compile()},
-        {"model": spinning.compile(2).to_json(), "readers": ["a"] * 260_000},
+        {"model": spinning.compile(2).to_json(), "readers": [f"u{n}" for n in range(100_000)]},
         {"model": costly_models.time_to_compile()},
     ):
         with closing(_connect(cluster, cluster.url)) as connection:
@@ -59,22 +61,34 @@ def oversized_definitions(cluster: stratus.Cluster, name: str, hold: Hold) -> No
 
 def greedy_simulations(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
     """Forks until it is refused, and then reserves disk with simulations that it never loads."""
-    made = [cluster.simulation(name, spinning, spinning_state(0, side=2), progress=False)]
+    first = cluster.simulation(name, spinning, spinning_state(0, side=2), progress=False)
+    model, made = spinning.compile(2).to_json(), [first.status()["id"]]
+
+    def make(method: str, path: str, body: dict) -> None:
+        made.append(cluster._transport.json(method, f"/v1/simulations/{path}", body)["id"])
+
+    def fork(number: int) -> None:
+        make("POST", f"{first.name}/fork", {"name": f"{name}-{number}"})
+
+    def delete_one(sim_id: int) -> None:
+        # A request that was slow is sent again, and then finds nothing.
+        with suppress(stratus.NotFoundError, stratus.ExpiredError):
+            cluster._transport.json("DELETE", f"/v1/simulations/~{sim_id}")
+
+    def delete(count: int) -> None:
+        with ThreadPoolExecutor(_FORKS_AT_ONCE) as pool:
+            list(pool.map(delete_one, [made.pop() for _ in range(count)]))
+
     try:
-        with _until_refused("forks"):
-            for number in range(_MAX_FORKS):
-                made.append(made[0].fork(f"{name}-{number}"))
-        for _ in _EMPTY_SIDE_POWERS:
-            made.pop().delete()
+        with _until_refused("forks"), ThreadPoolExecutor(_FORKS_AT_ONCE) as pool:
+            list(pool.map(fork, range(_MAX_FORKS)))
+        delete(len(_EMPTY_SIDE_POWERS))
         with _until_refused("empty simulations"):
             for power in _EMPTY_SIDE_POWERS:
-                empty = {"shape": [1 << power] * 2, "model": spinning.compile(2).to_json()}
-                cluster._transport.json("PUT", f"/v1/simulations/{name}-empty-{power}", empty)
-                made.append(cluster.open(f"{name}-empty-{power}"))
+                make("PUT", f"{name}-empty-{power}", {"shape": [1 << power] * 2, "model": model})
         hold()
     finally:
-        for sim in made:
-            sim.delete()
+        delete(len(made))
 
 
 def greedy_uploads(cluster: stratus.Cluster, name: str, hold: Hold) -> None:

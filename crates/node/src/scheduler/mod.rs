@@ -115,7 +115,8 @@ impl Shared {
             }
         }
         self.threads.set_max_threads(state.started.len().max(self.cores));
-        // Under the lock, so that the pool's limit is still the one that these tasks need.
+        // A thread that is woken can take this one's core, and the node would wait for the lock.
+        drop(state);
         self.threads.run(starts);
     }
 
@@ -149,7 +150,10 @@ impl Permit {
 pub(crate) fn must_yield() -> bool {
     CURRENT.with_borrow(|current| {
         current.as_ref().is_some_and(|Current { scheduler, permit, .. }| {
-            scheduler.reschedule(scheduler.state.lock());
+            // All running jobs are interrupted together, and one decision serves them all.
+            if let Some(state) = scheduler.state.try_lock() {
+                scheduler.reschedule(state);
+            }
             permit.is_withdrawn.load(Ordering::SeqCst)
         })
     })
