@@ -51,4 +51,18 @@ Three nodes of two threads, a 512 x 512 grid, on a 32-core Xeon VM with a load a
 | at priority 1, beside two users' slow models | never end | 0.29 to 0.36 s |
 | at priority 0, as a third user | never end | 0.78 to 1.33 s |
 
-"Hours" is computed from the time of one cell. `python -m bench --scenario shared` measures the whole mix of users.
+"Hours" is computed from the time of one cell.
+
+## Still open: the whole mix of users
+
+`python -m bench --size tiny --nodes 3 --scenario shared` was run only at a load average near 100, once for each row.
+
+| users beside the forecast | threads a node | the forecast's cycle | alone |
+|---|---|---|---|
+| 40 ordinary | 10 | 1.6 s | 0.8 s |
+| 35 ordinary, 5 careless | 10 | 10.7 s | 0.8 s |
+
+The forecast's steps took no longer, but its flushes did. Slow models fill every thread that the forecast leaves idle, and the
+system gave the whole benchmark about three cores. With two threads a node, no single case cost the forecast more than half as
+much again. So we suspect the busy machine, but have not shown it. If a quiet machine shows the same, the next thing to try is
+`SCHED_IDLE` for long steps of ordinary priority. A thread cannot leave that class, so it would have to end with its step.
