@@ -397,3 +397,13 @@ def test_a_spread_may_leave_out_an_ordered_field():
             cell.t += record.t + math.copysign(1.0, record.unsent)
 
     assert_same_as_python(model, (9,), (False,))
+
+
+def test_a_tuple_of_integers_and_floats_may_be_indexed_by_a_variable():
+    model = Model({"t": "f8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = (1, cell.t / 3, cell.x)[cell.x - 1]
+
+    assert_same_as_python(model, (4,), (False,))

@@ -14,7 +14,7 @@ FLOATS = [
         "($f if $b else 0)",
         "($f or $f)",
         "($f and $f)",
-        "($f, $f, $f, $f)[$n]",
+        "($f, $f, $i, $f)[$n]",
     ),
     *("math.sqrt($p)", "math.fabs($f)", "math.copysign($f, $p - 1.37)", "math.ldexp($s, -$n)"),
     *(

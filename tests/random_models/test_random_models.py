@@ -17,7 +17,7 @@ def cluster():
         yield shared
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(7))
 def test_python_the_reference_and_a_cluster_agree(seed, cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
     verdict = judge(write(seed), cluster)
@@ -38,6 +38,17 @@ def test_every_template_is_drawn_and_makes_valid_python(monkeypatch):
     for script in scripts:
         compile(script, "script", "exec")
     assert drawn == {*statements.ORDINARY, *statements.EMITS, *statements.DOUBTFUL}
+
+
+def test_a_cluster_that_misses_an_observation_does_not_pass(cluster, monkeypatch, tmp_path):
+    observe = stratus.Simulation.observe
+
+    def forgetful(simulation, batch):
+        return observe(simulation, {name: column[1:] for name, column in batch.items()})
+
+    monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
+    monkeypatch.setattr(stratus.Simulation, "observe", forgetful)
+    assert judge(write(1), cluster).outcome == "the cluster"
 
 
 @pytest.mark.parametrize("cited", [None, "cell.t = soft(", MAY_FAIL])

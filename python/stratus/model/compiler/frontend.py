@@ -4,6 +4,7 @@ Numba's optimisations on its IR assume that nothing raises and that it sees ever
 left out. LLVM does the same work later, soundly.
 """
 
+import operator
 from collections.abc import Callable
 from typing import Any
 
@@ -175,9 +176,19 @@ def _resolve_call(original: Any, inferer: Any, callee: Any, args: Any, kws: Any)
         check_array_update(function, *args)
     if function in allowed.TAKE_A_DTYPE:
         args, kws = tuple(map(_as_dtype, args)), {k: _as_dtype(kind) for k, kind in kws.items()}
+    if function is operator.getitem and args[1] == types.int64:
+        args = (_of_one_type(inferer, args[0]), args[1])
     if allowed.widens(callee):
         args = tuple(map(allowed.widened, args))
     return original(inferer, callee, args, kws)
+
+
+def _of_one_type(inferer: Any, kind: types.Type) -> types.Type:
+    """Numba cannot choose at run time among items of several types, as in `(1, 0.5)[n]`."""
+    items = [types.unliteral(item) for item in kind] if isinstance(kind, types.Tuple) else []
+    if items and all(allowed.present(item) in (types.int64, types.float64) for item in items):
+        return types.UniTuple(inferer.context.unify_types(*items), len(items))
+    return kind
 
 
 def _as_dtype(kind: types.Type) -> types.Type:
