@@ -37,6 +37,19 @@ to six remote cells with all the observations that reach them. `tests/model/test
 the cases: gamma 0.25 warns with 500 observations on 100 x 100 cells for each of five seeds, and does
 not with 600 on 40 x 50.
 
+A first version reported the lone observation's loss whenever time ran out during the confirmation.
+That is exactly what dense data does, and it gave ten false alarms in ten. It now does so only for a
+cell that is as far from every observation as the lone one's was. On 200 x 200 cells, ten seeds each:
+
+| reach | observations | cells left empty | warned |
+|---|---|---|---|
+| 12 | 700 | 6.6% | 9 |
+| 12 | 8,000 | none | 0 |
+| 25 | 100 | 21% | 8 |
+
+The machine's load was 100 on 32 cores. The two misses at a reach of 25 are trials that did not finish
+in 0.3 s: plain Python took about 0.1 ms for each of 2,601 emits.
+
 ## Cost
 
 The storm model on 100 x 120 x 160 cells and four local nodes, on a 32-core Xeon VM at a load of 90.
@@ -46,6 +59,9 @@ It is paid once for each model and machine.
 |---|---|---|
 | sent 500,000 observations | 0.23 to 0.24 s | 0.15 to 0.16 s |
 | sent none, as in `make bench` | 0.07 to 0.09 s | 0.03 s |
+
+The four examples and a local ensemble Kalman filter, a cycling analysis and a wave equation took 0.13
+to 0.60 s of wall time at a similar load, and gave no alarm.
 
 Arrow's `to_numpy` and the `reference` package import pandas, which takes a second. So `plain.py` moved
 to `stratus/model`, and columns are taken through DLPack.

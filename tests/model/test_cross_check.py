@@ -179,6 +179,10 @@ def test_there_is_no_warning_if_every_cell_keeps_some_weight(model, rows, monkey
     run(model, rows=rows)
 
 
+def test_there_is_no_warning_if_observations_are_too_dense_to_compute_in_time():
+    run(barnes(0.25), rows=20_000)
+
+
 @pytest.mark.parametrize("seed", range(10))
 def test_weights_that_fall_to_nothing_harmlessly_give_no_warning(seed):
     random, model = np.random.default_rng(seed), stratus.models.storm

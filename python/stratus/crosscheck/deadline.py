@@ -4,12 +4,18 @@ import sys
 import sysconfig
 import time
 from collections.abc import Callable
+from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from stratus.model import Model, plain
+from stratus.crosscheck.trial import Trial
+from stratus.model import Model
 
-_LIBRARIES = ("<frozen", *(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib")))
+_LIBRARIES = (
+    "<frozen",
+    str(Path(__file__).parents[1]),
+    *(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib")),
+)
 
 
 class OutOfTime(BaseException):
@@ -25,7 +31,7 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
     end = time.thread_time() + limit_s
     functions = filter(None, [model.trigger_function, model.aggregate_function])
     own = {function.__code__.co_filename for function in functions}
-    events = 0
+    receiving, events = Trial.receive.__code__, 0
 
     def tick(*_: Any) -> Any:
         nonlocal events
@@ -36,10 +42,10 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
 
     def on_call(frame: FrameType, *_: Any) -> Any:
         file = frame.f_code.co_filename
-        if file == plain.__file__:
+        # One line of the user's can make many calls of this, as `emit.spread` does.
+        if frame.f_code is receiving:
             tick()
-            return None
-        return tick if file in own or not file.startswith(_LIBRARIES) else None
+        return None if file.startswith(_LIBRARIES) and file not in own else tick
 
     def limited(work: Callable[..., Any], *arguments: Any) -> Any:
         previous = sys.gettrace()

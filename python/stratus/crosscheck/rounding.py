@@ -27,6 +27,7 @@ SHARE_OF_CHANGE, SHARE_OF_VALUE = 1e-3, 1e-6
 #: How many cells of each trial are aggregated again; how many are drawn to confirm a loss, and how
 #: many of those are computed.
 MAX_SUSPECTS, DRAWN_CELLS, CONFIRMING_CELLS = 8, 64, 6
+MIN_REMOTENESS = 0.8
 
 
 class _Loss(NamedTuple):
@@ -39,10 +40,11 @@ class _Loss(NamedTuple):
 
 
 def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None:
-    """The text of a warning, if one is due. If time runs out, an unconfirmed loss is reported."""
+    """The text of a warning, if one is due. If time runs out while a remote cell is being
+    computed, the loss that one observation alone showed is reported."""
     trials = [trial for trial in trials if trial.new and not trial.failure]
     alone = [t for t in trials if len(t.rows) == 1 and t.iteration == sample.iteration]
-    warning, limited = None, time_limit(sample.model, limit_s)
+    warning, remote, limited = None, False, time_limit(sample.model, limit_s)
     with contextlib.suppress(OutOfTime):
         losses = [(t, loss) for t in alone for loss in limited(list, _losses(sample, t))]
         least = _least_difference(sample, trials, [loss for _, loss in losses])
@@ -51,13 +53,14 @@ def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None
             if text := _describe(sample, loss, least):
                 warning = text
                 offsets.append(np.subtract(loss.cell, trial.chosen[0]))
-        for trial in _remote_cells(sample, offsets) if offsets else ():
+        for trial, remoteness in _remote_cells(sample, offsets) if offsets else ():
+            remote = remoteness > MIN_REMOTENESS
             limited(trial.run)
             for loss in limited(list, _losses(sample, trial)):
                 if text := _describe(sample, loss, least):
                     return text
         return None
-    return warning
+    return warning if remote else None
 
 
 def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
@@ -66,7 +69,7 @@ def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
     noise = NOISE * max((abs(v.get(name, 0)) for v in everything for name in sums), default=0)
     suspects = []
     for index, received in list(trial.unrounded.items()):
-        if not trial.failure and trial.covers(index):
+        if not trial.failure:
             zeros = [name for name in sums if not any(v.get(name) for v in trial.received[index])]
             totals = {name: math.fsum(v.get(name, 0) for v in received) for name in zeros}
             if lost := {name: total for name, total in totals.items() if abs(total) > noise}:
@@ -116,9 +119,10 @@ def _describe(sample: Sample, loss: _Loss, least: dict[str, float]) -> str | Non
     return None
 
 
-def _remote_cells(sample: Sample, offsets: list[np.ndarray]) -> Iterator[Trial]:
+def _remote_cells(sample: Sample, offsets: list[np.ndarray]) -> Iterator[tuple[Trial, float]]:
     """Trials of single cells, each with all its observations. The cells lie at these offsets from
-    an observation, and are those to which no other observation is much nearer."""
+    an observation, and are those to which no other observation is much nearer. Each comes with
+    the squared distance to its nearest observation, as a share of the squared offset."""
     shape, periodic = np.array(sample.grid.shape), np.array(sample.grid.periodic)
     candidates = {}
     for row in sample.random.integers(len(sample.rows), size=DRAWN_CELLS):
@@ -136,4 +140,5 @@ def _remote_cells(sample: Sample, offsets: list[np.ndarray]) -> Iterator[Trial]:
             candidates[tuple(cell.tolist())] = (-remoteness, len(rows), rows.tolist())
     for index in sorted(candidates, key=candidates.__getitem__)[:CONFIRMING_CELLS]:
         region = sample.box(index, np.zeros_like(shape))
-        yield sample.trial(sample.window(region), region, candidates[index][2], [index])
+        closeness, _, reaching = candidates[index]
+        yield sample.trial(sample.window(region), region, reaching, [index]), -closeness

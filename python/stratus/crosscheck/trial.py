@@ -1,6 +1,7 @@
 """One step of one small region, in plain Python."""
 
 import itertools
+import operator
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -77,6 +78,7 @@ class Trial(plain.Step):
     ) -> None:
         super().__init__(model, grid, window, iteration)
         self.region, self.rows, self.chosen = region, rows, chosen
+        self._ranges = [range(side.start, side.stop) for side in region]
         #: What each cell received, before any rounding.
         self.unrounded: dict[Index, list[dict[str, Any]]] = defaultdict(list)
         #: The cells that were aggregated before the time was up or the model failed.
@@ -84,8 +86,9 @@ class Trial(plain.Step):
         self.failure: ModelError | None = None
 
     def receive(self, index: Index, values: dict[str, Any]) -> None:
-        super().receive(index, values)
-        self.unrounded[index].append(values)
+        if all(map(operator.contains, self._ranges, index)):
+            super().receive(index, values)
+            self.unrounded[index].append(values)
 
     def run(self) -> None:
         try:
@@ -96,10 +99,6 @@ class Trial(plain.Step):
                     self.new[index] = self.aggregated(index)
         except ModelError as failure:
             self.failure = failure
-
-    def covers(self, index: Index) -> bool:
-        """Whether a cell is in the region."""
-        return within(self.region, index) is not None
 
     def aggregated(self, index: Index) -> np.void:
         """A cell's new value."""

@@ -5,6 +5,7 @@ It shares no code with the compiler or with the nodes, so it is also a check on 
 
 import itertools
 import math
+import operator
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -25,32 +26,33 @@ Batches = Sequence[tuple[int, np.ndarray]]
 
 
 class _Surroundings:
-    """The cells within some reach of a centre."""
+    """The cells within some reach of a centre. Its methods run for every emit, so they use `map`,
+    which makes no Python calls."""
 
     def __init__(self, grid: Grid, centre: Index, reach: Sequence[int]) -> None:
         self.grid, self.centre, self.reach = grid, centre, tuple(reach[-len(centre) :])
         sides = zip(self.grid.shape, self.grid.periodic, strict=True)
         self.edges = [(-math.inf, math.inf) if wraps else (0, n - 1) for n, wraps in sides]
+        self._first, self._last = zip(*self.edges, strict=True)
 
     def cells(self) -> Iterator[Index]:
-        spans = (range(c - r, c + r + 1) for c, r in zip(self.centre, self.reach, strict=True))
-        return (cell for cell in itertools.product(*spans) if self.clamp(cell) == cell)
+        sides = list(zip(self.centre, self.reach, strict=True))
+        first, last = self.clamp([c - r for c, r in sides]), self.clamp([c + r for c, r in sides])
+        return itertools.product(*(range(a, b + 1) for a, b in zip(first, last, strict=True)))
 
     def require(self, place: Any, verb: str) -> Any:
         """`place`, which may be a number, numbers or one tuple, as a tuple within reach."""
-        place = tuple(np.ravel(place).tolist())
-        offset = [p - c for p, c in zip(place, self.centre, strict=True)]
-        if not all(abs(cells) <= most for cells, most in zip(offset, self.reach, strict=True)):
+        place = tuple(np.asarray(place).reshape(len(self.centre)).tolist())
+        offset = list(map(operator.sub, place, self.centre))
+        if not all(map(operator.le, map(abs, offset), self.reach)):
             raise IndexError(f"{verb} a cell {offset} away, beyond its reach of {list(self.reach)}")
         return place
 
     def clamp(self, place: Any) -> Any:
-        return tuple(
-            min(max(p, low), high) for p, (low, high) in zip(place, self.edges, strict=True)
-        )
+        return tuple(map(min, map(max, place, self._first), self._last))
 
     def wrap(self, cell: Index) -> Index:
-        return tuple(index % n for index, n in zip(cell, self.grid.shape, strict=True))
+        return tuple(map(operator.mod, cell, self.grid.shape))
 
 
 class _Cell(SimpleNamespace):
