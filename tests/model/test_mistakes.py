@@ -358,3 +358,16 @@ def test_a_table_that_cannot_be_compiled_in_is_cited_where_it_is_used(table):
 
     with pytest.raises(stratus.ModelError, match=r"uses `table`(.|\n)*cell.t = table\[0\]"):
         model.compile(1)
+
+
+def test_a_variable_that_only_a_dead_branch_assigns_is_cited_where_it_is_read():
+    model, damped = stratus.Model({"t": "f8"}), False
+
+    @model.aggregate
+    def aggregate(cell, total):
+        if damped:
+            gain = 0.5
+        cell.t *= gain
+
+    with pytest.raises(stratus.ModelError, match=r"cell.t \*= gain"):
+        stratus.reference(model, {"t": [1.0]})

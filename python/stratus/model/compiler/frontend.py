@@ -24,7 +24,7 @@ from numba.extending import lower_cast
 
 from stratus.model.compiler import allowed
 from stratus.model.compiler.subset import check_array_update, check_subset
-from stratus.model.compiler.unbound import guard_unbound_reads
+from stratus.model.compiler.unbound import guard_unbound_reads, refuse_never_assigned
 from stratus.model.compiler.unit import is_users
 from stratus.model.compiler.views import Mistake
 
@@ -166,7 +166,10 @@ def _remove_inlined_closures(_original: Any, blocks: Any, *_: Any) -> bool:
 
 def _rename_once(original: Any, to_ssa: Any, state: Any) -> Any:
     """A closure in SSA form cannot be inlined if only some of its paths assign a variable."""
-    return state.typingctx is not None and original(to_ssa, state)
+    if state.typingctx is None:
+        return False
+    refuse_never_assigned(state.func_ir)
+    return original(to_ssa, state)
 
 
 def _resolve_call(original: Any, inferer: Any, callee: Any, args: Any, kws: Any) -> Any:

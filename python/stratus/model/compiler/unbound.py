@@ -10,6 +10,8 @@ from numba import types
 from numba.core import analysis, ir, ir_utils
 from numba.extending import intrinsic
 
+from stratus.model.compiler.views import Mistake
+
 
 @intrinsic
 def require_assigned(_context: Any, flag: Any) -> Any:
@@ -42,6 +44,15 @@ def guard_unbound_reads(func_ir: Any) -> None:
                 body.append(_set(flags[inst.target.name], state, inst.loc))
         block.body = body
     func_ir._definitions = ir_utils.build_definitions(blocks)
+
+
+def refuse_never_assigned(func_ir: Any) -> None:
+    """Numba removes a branch whose condition is constant, which may hold the only assignment."""
+    statements = [inst for block in func_ir.blocks.values() for inst in block.body]
+    assigned = {inst.target.name for inst in statements if isinstance(inst, ir.Assign)}
+    for inst in statements:
+        for name in sorted(set(_reads(inst)) - assigned):
+            raise Mistake(f"`{name}` is read here, but is never assigned.", inst.loc)
 
 
 def _set(flag: ir.Var, value: ir.Var | bool, loc: ir.Loc) -> ir.Assign:
