@@ -6,7 +6,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from .run import RESTARTED_NODES, age, violations
+from .run import age, violations
 
 parser = argparse.ArgumentParser(prog="ageing", description=__doc__)
 parser.add_argument(
@@ -15,9 +15,8 @@ parser.add_argument(
     default=1,
     help="1 is 2 million batches, 100,000 iterations, 1,000 forks and 5,000 departed members",
 )
-parser.add_argument("--nodes", type=int, default=RESTARTED_NODES, help="in the last restart")
 options = parser.parse_args()
 with tempfile.TemporaryDirectory(prefix="stratus-ageing-") as folder:
-    report = age(Path(folder), options.scale, options.nodes)
+    report = age(Path(folder), options.scale)
 print(*violations(report), json.dumps(report), sep="\n")
 sys.exit(bool(violations(report)))

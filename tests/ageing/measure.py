@@ -3,7 +3,7 @@
 import re
 import statistics
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from stratus.local import LocalNode
@@ -11,52 +11,60 @@ from stratus.local import LocalNode
 from .forecast import Forecast
 
 #: A time is the median of this many tries.
-TRIES = 7
+TRIES = 11
+ITERATIONS = 100
 
 
-def costs(forecast: Forecast) -> dict[str, float]:
-    """Restarts come last, since they would hide memory that has leaked."""
+def memory(forecast: Forecast) -> dict[str, float]:
+    """`RssAnon` leaves out the program's own pages, which every node shares."""
     forecast.await_repair()
-    nodes = forecast.nodes
-    return {
-        "median_node_mb": statistics.median(memory_mb(node, "RssAnon") for node in nodes),
-        "largest_node_mb": max(memory_mb(node, "RssAnon") for node in nodes),
-        "iteration_ms": _median(lambda: forecast.run(200)) * 1000 / 200,
-        "join_s": _median(lambda: _join(forecast)),
-        "restart_s": _median(lambda: restart(forecast, nodes)),
-    }
+    used = [memory_mb(node, "RssAnon") for node in forecast.nodes]
+    return {"median_node_mb": statistics.median(used), "largest_node_mb": max(used)}
 
 
 def memory_mb(node: LocalNode, key: str) -> float:
-    """`RssAnon` leaves out the program's own pages, which every node shares."""
     status = Path(f"/proc/{node.pid}/status").read_text()
     return int(re.findall(rf"{key}:\s+(\d+)", status)[0]) * 1024 / 1e6
 
 
-def restart(forecast: Forecast, nodes: Sequence[LocalNode]) -> float:
-    """The time from a power cut until every node has joined, and an iteration is committed."""
-    for node in nodes:
-        node.kill()
-    began = time.monotonic()
-    for node in nodes:
-        node.spawn(found=False)
-    for node in nodes:
-        node.wait()
-    forecast.run(1)
-    return time.monotonic() - began
+def times(forecasts: Sequence[Forecast]) -> list[dict[str, float]]:
+    """Takes the forecasts in turn, so that whatever else the machine does slows them alike.
+
+    Restarts come last, since they would hide what has built up in a process.
+    """
+    results: list[dict[str, float]] = [{} for _ in forecasts]
+    for name, timed in [("iteration_s", _iteration), ("join_s", _join), ("restart_s", _restart)]:
+        tries = [[timed(forecast) for forecast in forecasts] for _ in range(TRIES)]
+        for result, own in zip(results, zip(*tries, strict=True), strict=True):
+            result[name] = statistics.median(own)
+    return results
+
+
+def _iteration(forecast: Forecast) -> float:
+    return forecast.run(ITERATIONS) / ITERATIONS
 
 
 def _join(forecast: Forecast) -> float:
     node = forecast.passing[0]
     node.wipe()
-    began = time.monotonic()
-    node.spawn(found=False)
-    while node.health() != 200:
-        time.sleep(0.002)
-    taken = time.monotonic() - began
+    taken = _start([node])
     node.stop(drain=True)
     return taken
 
 
-def _median(timed: Callable[[], float]) -> float:
-    return statistics.median(timed() for _ in range(TRIES))
+def _restart(forecast: Forecast) -> float:
+    """The time from a power cut until every node has joined, and an iteration is committed."""
+    for node in forecast.nodes:
+        node.kill()
+    return _start(forecast.nodes) + forecast.run(1)
+
+
+def _start(nodes: Sequence[LocalNode]) -> float:
+    began = time.monotonic()
+    for node in nodes:
+        node.spawn(found=False)
+    for node in nodes:
+        while node.health() != 200:
+            assert node.running, node.log
+            time.sleep(0.002)
+    return time.monotonic() - began

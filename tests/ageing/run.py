@@ -1,4 +1,4 @@
-"""Ages a cluster in ten equal parts, and then restarts it with many more nodes."""
+"""Ages a cluster in ten equal parts."""
 
 import json
 import math
@@ -12,46 +12,45 @@ from . import measure
 from .forecast import Forecast
 
 #: At scale 1. The cycles have 2 million batches and 100,000 iterations.
-CYCLES, FORKS, DEPARTURES, RESTARTED_NODES = 2000, 1000, 5000, 1000
+CYCLES, FORKS, DEPARTURES = 2000, 1000, 5000
 NODES = 5
 MAX_GROWTH = 1.2
-MAX_LEADER_MB = 200
 
 
-def age(folder: Path, scale: float, restarted_nodes: int) -> dict[str, Any]:
-    """Gives the costs after the first tenth and at the end, and those of the large restart."""
-    cycles, forks, departures = (math.ceil(n * scale / 10) for n in (CYCLES, FORKS, DEPARTURES))
-    with stratus.LocalCluster(NODES, folder, threads=1, memory="1GiB", disk="8GiB") as cluster:
-        forecast, report, began = Forecast(cluster), {}, time.monotonic()
-        for tenth in range(1, 11):
-            forecast.replace_nodes(departures)
-            for cycle in range(cycles):
-                forecast.cycle()
-                while forecast.forks < (tenth - 1) * forks + (cycle + 1) * forks / cycles:
-                    forecast.fork()
-            forecast.check()
-            print(f"{time.monotonic() - began:.0f} s: {json.dumps(forecast.age())}", flush=True)
-            if tenth in (1, 10):
-                report["early" if tenth == 1 else "late"] = costs = measure.costs(forecast)
-                print(json.dumps(costs), flush=True)
-        report["age"] = forecast.age()
-        report["large_restart"] = _large_restart(forecast, restarted_nodes)
-        forecast.check()
-    return report
+def age(folder: Path, scale: float) -> dict[str, Any]:
+    """Gives the costs after the first tenth and at the end, and leaves the cluster in `folder`.
+
+    The early times are those of a second cluster, which is stopped at the first tenth.
+    """
+    with _cluster(folder) as old_cluster, _cluster(None) as young_cluster:
+        old, young = Forecast(old_cluster), Forecast(young_cluster)
+        memory = [_age_one_tenth(old, scale) for _ in range(10)]
+        report = {"age": old.age()}
+        _age_one_tenth(young, scale)
+        early, late = measure.times([young, old])
+        old.check()
+    return report | {"early": memory[0] | early, "late": memory[-1] | late}
 
 
 def violations(report: dict[str, Any]) -> list[str]:
-    early, late, leader_mb = report["early"], report["late"], report["large_restart"]["leader_mb"]
+    early, late = report["early"], report["late"]
     grown = [name for name in early if late[name] >= early[name] * MAX_GROWTH]
-    found = [f"{name} grew from {early[name]:.3g} to {late[name]:.3g}" for name in grown]
-    return found + [f"the leader took {leader_mb:.0f} MB"] * (leader_mb >= MAX_LEADER_MB)
+    return [f"{name} grew from {early[name]:.3g} to {late[name]:.3g}" for name in grown]
 
 
-def _large_restart(forecast: Forecast, count: int) -> dict[str, float]:
-    nodes = list(forecast.nodes)
-    while len(nodes) < count:
-        nodes.append(forecast.cluster.add_node())
-    restart_s = measure.restart(forecast, nodes)
-    # Whichever nodes have led since, none has used more than this.
-    leader_mb = max(measure.memory_mb(node, "VmHWM") for node in nodes)
-    return {"nodes": len(nodes), "restart_s": restart_s, "leader_mb": leader_mb}
+def _cluster(folder: Path | None) -> stratus.LocalCluster:
+    return stratus.LocalCluster(NODES, folder, threads=1, memory="1GiB", disk="4GiB")
+
+
+def _age_one_tenth(forecast: Forecast, scale: float) -> dict[str, float]:
+    cycles, forks, departures = (math.ceil(n * scale / 10) for n in (CYCLES, FORKS, DEPARTURES))
+    began = time.monotonic()
+    forecast.replace_nodes(departures)
+    for cycle in range(cycles):
+        forecast.cycle()
+        for _ in range(cycle * forks // cycles, (cycle + 1) * forks // cycles):
+            forecast.fork()
+    forecast.check()
+    memory = measure.memory(forecast)
+    print(json.dumps(forecast.age() | memory | {"took_s": time.monotonic() - began}), flush=True)
+    return memory

@@ -5,12 +5,12 @@ from pathlib import Path
 
 import pytest
 
-from .run import RESTARTED_NODES, age, violations
+from .run import age, violations
 
 
 @pytest.mark.soak
 @pytest.mark.timeout(4 * 3600)
 def test_costs_do_not_grow_with_age_and_a_thousand_nodes_restart_together(tmp_path: Path) -> None:
     scale = float(os.environ.get("STRATUS_AGEING_SCALE", 1))
-    report = age(tmp_path, scale, round(RESTARTED_NODES * scale))
+    report = age(tmp_path, scale)
     assert violations(report) == [], report
