@@ -1,9 +1,13 @@
 //! Batch ids that have left the ledger. The simulator seals them five at a time.
 
+use std::time::Duration;
+
+use stratus_protocol::Request;
 use stratus_protocol::ledger::Table;
-use stratus_protocol::{Request, Response};
 
 use crate::scene::{SECOND, Scene, each_seed};
+
+const QUICK_CELL: Duration = Duration::from_nanos(100);
 
 #[test]
 fn an_old_id_counts_once_after_every_disk_that_held_it_has_been_replaced() {
@@ -40,22 +44,22 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         let (sim, rows, behind) = (scene.sim, scene.rows(3), scene.follower());
+        // The node finds that the id is new, and is stopped while it stores the parcel.
+        scene.world.set_times(SECOND, QUICK_CELL);
+        let first = Request::Observe { sim, id: "twice".into(), rows: rows.clone().into() };
+        assert!(scene.world.call_once(behind, first, SECOND / 100).is_none());
         scene.world.set_paused(behind, true);
-        // The paused node has one request for entries open, which this answers.
-        scene.world.call(Request::Run { sim, until: 1 }).unwrap();
-        scene.world.pass(SECOND / 10);
-        let ack = scene.world.observe(sim, "twice", rows.clone()).unwrap();
-        scene.observe("another");
-        scene.world.call(Request::Run { sim, until: 3 }).unwrap();
-        scene.observe("and another");
-        scene.world.call(Request::Run { sim, until: 9 }).unwrap();
-        scene
-            .world
-            .until("it is sealed", |it| it.ledger().simulations[&sim].archive.batches_end > 0);
+        scene.world.set_times(SECOND / 1000, QUICK_CELL);
 
+        let leader = scene.world.leader().unwrap();
+        for id in ["twice", "2", "3", "4", "5"] {
+            let batch = Request::Observe { sim, id: id.into(), rows: rows.clone().into() };
+            scene.world.call_once(leader, batch, 60 * SECOND).unwrap().unwrap();
+        }
+        scene.await_sealing();
+        assert!(scene.member(behind).is_alive(), "its parcel can still be recorded");
         scene.world.set_paused(behind, false);
-        let resent = Request::Observe { sim, id: "twice".into(), rows: rows.into() };
-        let reply = scene.world.call_once(behind, resent, 60 * SECOND);
-        assert!(matches!(reply, Some(Ok(Response::Ack(again))) if again == ack), "{reply:?}");
+        scene.world.pass(10 * SECOND);
+        assert_eq!(scene.simulation().next_sequence, 5);
     });
 }
