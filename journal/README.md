@@ -41,6 +41,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [20](20-predicting-cells.md) Predict each value from its own past
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
 - [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
 - [93](93-out-of-full-disks.md) Getting a run out of disks that are all full
 - [117](117-a-folder-deleted-under-a-running-node.md) Noticing a folder that is deleted under a running node
 - [118](118-the-size-of-a-cluster.md) Machines that are down still count when choosing the number of copies
@@ -85,6 +86,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 ## Testing
 
 - [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
+- [126](126-the-ageing-run.md) The ageing run: how to compare a young cluster with an old one
 - [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
 - [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
 - [115](115-model-checking-the-voters.md) Model-checking the rules for old and empty disks

@@ -15,8 +15,9 @@ parser.add_argument(
     default=1,
     help="1 is 2 million batches, 100,000 iterations, 1,000 forks and 5,000 departed members",
 )
+parser.add_argument("--keep-forks", action="store_true", help="delete none of the forks")
 options = parser.parse_args()
 with tempfile.TemporaryDirectory(prefix="stratus-ageing-") as folder:
-    report = age(Path(folder), options.scale)
+    report = age(Path(folder), options.scale, options.keep_forks)
 print(*violations(report), json.dumps(report), sep="\n")
 sys.exit(bool(violations(report)))

@@ -50,6 +50,7 @@ class Forecast:
         self.cluster, self.nodes = cluster, list(cluster.nodes)
         self.simulation = cluster.simulation("forecast", counter, {"count": np.zeros(8, "i8")})
         self.cycles = self.forks = self.departures = 0
+        self._live_forks: list[stratus.Simulation] = []
         self.passing = [cluster.add_node("passing") for _ in range(PASSING_NODES)]
         self._drain()
 
@@ -83,7 +84,12 @@ class Forecast:
         """Makes an experiment, which is sent the oldest batch again and is then left idle."""
         fork = self.simulation.fork(f"experiment-{self.forks}")
         self.forks += 1
+        self._live_forks.append(fork)
         assert fork.observe(BATCH, id=batch_id(0)).first_iteration == 1
+
+    def delete_forks(self, keep: int) -> None:
+        while len(self._live_forks) > keep:
+            self._live_forks.pop(0).delete()
 
     def replace_nodes(self, count: int) -> None:
         """Has at least `count` members join and depart."""

@@ -15,16 +15,18 @@ TRIES = 11
 ITERATIONS = 100
 
 
-def memory(forecast: Forecast) -> dict[str, float]:
+def memory_mb(nodes: Sequence[LocalNode]) -> list[float]:
     """`RssAnon` leaves out the program's own pages, which every node shares."""
-    forecast.await_repair()
-    used = [memory_mb(node, "RssAnon") for node in forecast.nodes]
-    return {"median_node_mb": statistics.median(used), "largest_node_mb": max(used)}
+    statuses = [Path(f"/proc/{node.pid}/status").read_text() for node in nodes]
+    return [int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) * 1024 / 1e6 for status in statuses]
 
 
-def memory_mb(node: LocalNode, key: str) -> float:
-    status = Path(f"/proc/{node.pid}/status").read_text()
-    return int(re.findall(rf"{key}:\s+(\d+)", status)[0]) * 1024 / 1e6
+def mean_memory(samples: Sequence[Sequence[float]]) -> dict[str, float]:
+    """One sample would not do: a voter's log grows until each snapshot, and is then freed."""
+    return {
+        "median_node_mb": statistics.mean(map(statistics.median, samples)),
+        "largest_node_mb": statistics.mean(map(max, samples)),
+    }
 
 
 def times(forecasts: Sequence[Forecast]) -> list[dict[str, float]]:
