@@ -7,7 +7,8 @@ made that three. Two lost disks then left one voter of three, and the cluster re
 with three good disks running. The promise is two lost disks in a cluster of five.
 
 The protocol's simulator missed it because its fault injector skips damage that the present voters would
-not survive. It took its limit from the thing that it should have checked.
+not survive. It took its limit from the thing that it should have checked. It now requires that five
+voters stay five until one is drained or removed; 2 of 40 seeds fail with `down-voter-loses-its-seat`.
 
 ## The rule
 

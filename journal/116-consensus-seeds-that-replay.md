@@ -19,6 +19,14 @@ names a run of one version of the code.
 The last was built, as the alias `cargo simulate-consensus`. `make soak` uses it, and replays 500 seeds.
 `make test` does not, to spare the build; its 96 seeds are still unseeded inside tokio.
 
+Of 500 new seeds (from 300,000) run twice, none differed. Nor did the three of journal 16, in five pairs
+of runs each, though the code has changed since and they are no longer the same runs.
+
+The first 2,000 new seeds (from 100,000) had six failures, all in the new step that replaces a sleeping
+leader. That step asked for a spare node with another cluster's disk, which rightly refuses a seat while
+a node that it knows is silent. The step now passes over such nodes. The six pass, as do 1,500 more
+(from 200,000).
+
 ## The kept seeds
 
 Each distinct bug now has a directed scenario, and a planted bug which shows that the scenario can fail.
