@@ -187,6 +187,9 @@ impl Ledger {
                  free some space, delete a simulation or add a machine",
                 member.id, member.machine
             ),
+            None if self.has_machines(2, Member::works) => {
+                "two copies cannot be made until a second voter has caught up; try again".into()
+            }
             None => "two copies cannot be made, because fewer than two machines are working; \
                      start a node on another machine"
                 .into(),
