@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use stratus_grid::{Cells, Region, Schema};
+use stratus_grid::{Cells, Region, Schema, Work};
 
 use crate::pack::Packer;
 use crate::predict::{Direction, HISTORY, Predictor};
@@ -42,6 +42,7 @@ pub fn decode_chain(
     if region.is_empty() || chain.iter().any(|bytes| bytes.len() > raw_bytes) {
         return Err(DecodeError::Malformed);
     }
+    Work::DecodedCell.add(region.volume() * chain.len());
     let fits = |past: &&Cells| past.region() == region && past.bytes().len() == raw_bytes;
     let mut known = Vec::from_iter(previous.iter().take_while(fits).cloned());
     while let [raw, rest @ ..] = chain

@@ -53,7 +53,7 @@ impl Cells {
         assert!(self.region.encloses(&part), "{part} is not within {}", self.region);
         let cell_bytes = self.cell_bytes();
         let run_bytes = part.extent()[2] as usize * cell_bytes;
-        part.rows().map(move |first| {
+        part.rows().take_while(move |_| run_bytes > 0).map(move |first| {
             (first, &self.bytes[self.region.index_of(first) * cell_bytes..][..run_bytes])
         })
     }

@@ -27,7 +27,7 @@ impl Digest {
 
     /// Likewise, for the `bytes` of a `region` that is not empty.
     pub fn of_part(grid: &Grid, region: &Region, bytes: &[u8]) -> Digest {
-        Digest(hash_rows(&grid.whole(), region, bytes))
+        Digest(if bytes.is_empty() { 0 } else { hash_rows(&grid.whole(), region, bytes) })
     }
 }
 

@@ -24,6 +24,7 @@ mod halo;
 mod observation;
 mod region;
 mod schema;
+mod work;
 
 pub use block::{Block, Key};
 pub use cells::Cells;
@@ -33,3 +34,4 @@ pub use halo::Image;
 pub use observation::{Origin, RowFormat};
 pub use region::{Cell, Margin, Region};
 pub use schema::{Dtype, Field, Schema};
+pub use work::Work;

@@ -13,6 +13,7 @@ use super::{
     Ack, Archive, Checkpoint, Crash, Exclusions, Lease, Ledger, Outcome, Portion, Witness,
 };
 use crate::quota::Usage;
+use crate::scale::Scale;
 use crate::{Applied, Error, FileId, Index, Iteration, NewFile, SimId, StateId, StoredModule};
 
 /// What a simulation is, for all its life.
@@ -26,6 +27,8 @@ pub struct Definition {
     pub model: Model,
     /// In the ledger, and in a fork that keeps its parent's model: which module the model has.
     pub stored_module: Option<StoredModule>,
+    /// [`Scale::ACTUAL`], except in the simulator.
+    pub scale: Scale,
     /// At least this many iterations before the newest stay readable; [`FOR_EVER`](crate::FOR_EVER)
     /// keeps them all. Its owner can change it.
     pub retention: u64,
@@ -151,7 +154,7 @@ impl Definition {
         let fold = |hash: u64, byte: u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Problem {
             grid: self.grid,
-            cell_bytes: self.model.state.bytes(),
+            cell_bytes: self.cell_bytes(),
             reach: self.model.reach.emit,
             halo: self.model.reach.halo(),
             divisible: !self.model.ordered,
@@ -165,7 +168,12 @@ impl Definition {
 
     /// The size of one copy of its state.
     pub fn state_bytes(&self) -> u64 {
-        self.grid.whole().volume() as u64 * self.model.state.bytes() as u64
+        self.grid.whole().volume() as u64 * self.cell_bytes() as u64
+    }
+
+    /// The size of a cell, for plans and budgets.
+    pub fn cell_bytes(&self) -> usize {
+        self.model.state.bytes() + self.scale.omitted_cell_bytes
     }
 
     /// The last iteration of a batch whose first is `first`.

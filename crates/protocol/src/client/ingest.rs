@@ -17,7 +17,7 @@ use super::upload::upload;
 use super::{check_name, log, look};
 use crate::archive::{Checked, check_ids};
 use crate::context::Cx;
-use crate::ledger::{Ack, Command, Manifest, NewBatch, Witness};
+use crate::ledger::{Ack, Command, Manifest, NewBatch, Scale, Witness};
 use crate::member::propose;
 use crate::request::Outcome;
 use crate::runtime::{OnDrop, Signal};
@@ -214,9 +214,10 @@ async fn send(cx: &Cx, sim: SimId, format: RowFormat, mut batches: Vec<Batch>) {
     if batches.is_empty() {
         return;
     }
+    let scale = cx.ledger().simulation(sim).map_or(Scale::ACTUAL, |sim| sim.definition.scale);
     let describe = |batch: &Batch| NewBatch {
         id: batch.id.clone(),
-        rows: (batch.rows.len() / format.field_bytes()) as u32,
+        rows: (batch.rows.len() / format.field_bytes()) as u32 * scale.observations_per_row,
         fingerprint: batch.fingerprint,
         is_resent: false,
     };

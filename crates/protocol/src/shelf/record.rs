@@ -53,7 +53,7 @@ impl History {
         };
         let history = History::in_memory(cx, id, before.history + 1, before.chain_bytes);
         let raw_bytes = history.cells.first().map_or(0, |cells| cells.bytes().len() as u64);
-        if before.chain_bytes < raw_bytes * u64::from(chain_blocks) {
+        if chain_blocks > 0 && before.chain_bytes <= raw_bytes * u64::from(chain_blocks) {
             history
         } else {
             <_>::default()
