@@ -94,6 +94,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [32](32-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
 - [5](05-power-cuts.md) Power cuts on separate machines
 - [38](38-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
+- [109](109-definitions-at-their-limits.md) Two valid definitions that aborted nodes, and a fuzzer for their kind
 - [60](60-audit.md) The audit from outside: each promise, its attack and its record
 
 ## Measuring

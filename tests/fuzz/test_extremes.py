@@ -76,7 +76,8 @@ def test_no_definition_that_is_accepted_stops_a_node():
             cluster.wait()
             assert [read_back(rng.choice(clients), path) for path in paths] == before
             for path in paths:
-                rng.choice(clients).run(path, UNTIL + 1)
+                # Just after a restart this may get 503, which this client retries, as it should.
+                cluster.open(path.rsplit("/", 1)[1]).run(UNTIL + 1, progress=False)
                 rng.choice(clients).ok("DELETE", path)
             counts.update(ran=len(paths), refused=len(names) - len(paths), restarts=1)
         print("extremes", dict(counts))
