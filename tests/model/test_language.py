@@ -407,3 +407,16 @@ def test_a_tuple_of_integers_and_floats_may_be_indexed_by_a_variable():
         cell.t = (1, cell.t / 3, cell.x)[cell.x - 1]
 
     assert_same_as_python(model, (4,), (False,))
+
+
+def test_a_number_that_may_be_none_has_a_truth_value():
+    model = Model({"t": "f8"})
+
+    def unless_first(x):
+        return None if x == 0 else x - 1.0
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = 1.0 if unless_first(cell.x) else 0.25
+
+    assert_same_as_python(model, (4,), (False,))

@@ -20,7 +20,7 @@ from numba.core import (
     untyped_passes,
 )
 from numba.core.utils import INPLACE_BINOPS_TO_OPERATORS
-from numba.extending import lower_cast
+from numba.extending import lower_cast, overload
 
 from stratus.model.compiler import allowed
 from stratus.model.compiler.subset import check_array_update, check_subset
@@ -198,6 +198,13 @@ def _as_dtype(kind: types.Type) -> types.Type:
     """Numba knows `np.float64` as a dtype, but not `float`."""
     dtype = DTYPES.get(allowed.identify(kind))
     return kind if dtype is None else types.NumberClass(dtype)
+
+
+@overload(bool)
+def _truth_of_a_number_or_none(value):
+    if isinstance(value, types.Optional) and isinstance(value.type, types.Number):
+        return lambda value: value is not None and value != 0
+    return None
 
 
 @lower_cast(types.Function, types.NumberClass)
