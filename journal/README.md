@@ -53,6 +53,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 - [13](13-a-compiler-process.md) Numba as a front end, in a process of its own
 - [104](104-cross-check.md) Check each new model against plain Python, on a sample of its input
+- [105](105-random-models.md) Random models, in which an error counts only where the generator expected one
 - [10](10-the-host-folds.md) The module computes; the host folds
 - [14](14-the-plain-loop.md) A plain loop fills a box
 - [12](12-failing-the-same-way.md) A model fails in every layout, or in none
