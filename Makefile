@@ -33,7 +33,6 @@ demo: setup
 	@echo "Next: source .venv/bin/activate, and docs/tutorial.md."
 
 ## Time the main job: make bench ARGS="--nodes 16 --size stand-in --scenario calm"
-bench: PACKAGES += $(if $(findstring --peers,$(ARGS)),--group peers)
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
@@ -102,7 +101,7 @@ dependencies: $(BIN)/uv
 # A uv.lock would also pin download addresses.
 ## Choose versions for what pyproject.toml asks for.
 lock: $(BIN)/uv
-	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev --group peers \
+	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev \
 		--group browser --group fuzz --no-annotate --custom-compile-command "make lock" -o constraints.txt
 
 $(BIN)/uv: | tools

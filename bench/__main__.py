@@ -1,4 +1,4 @@
-"""One run of the benchmark: the limit, the cycles, the check, the peers and the result line."""
+"""One run of the benchmark: the yardsticks, the cycles, the check and the result line."""
 
 import json
 import os
@@ -10,15 +10,17 @@ from argparse import Namespace
 from contextlib import closing
 from pathlib import Path
 
-from bench import arguments, check, figures, job, limit, site, users
+from bench import arguments, check, figures, job, site, users, yardsticks
 from bench.crew import Crew
 from bench.cycles import Day, Record
 from bench.scenarios import SCENARIOS
+from bench.yardsticks import Yardsticks
 from stratus.folder import ClusterFolder
 from stratus.synthetic import SyntheticStorm
 
 _EACH_CYCLE = (
     "cycle_s",
+    "core_s",
     "slowest_iteration_s",
     "migrated_share",
     "cluster_memory_bytes",
@@ -34,7 +36,8 @@ def run(args: Namespace, crew: Crew) -> dict | None:
     job.say(f"seed {args.seed}: {storm.observations:,} observations a cycle on {storm.shape}")
     result = {name: getattr(args, name) for name in ("size", "scenario", "nodes", "seed")}
     result |= {"machines": crew.size, "load_average_before": os.getloadavg()[0]}
-    bound = limit.find(args, storm, crew, ips)
+    cores = sum(crew.gather(job.cores() * (crew.rank < args.nodes)))
+    compared = yardsticks.measure(args, storm, cores) if crew.leads else Yardsticks()
 
     crew.barrier()
     job.say(f"starting {args.nodes} nodes")
@@ -46,19 +49,20 @@ def run(args: Namespace, crew: Crew) -> dict | None:
         return None
 
     result["lost_machines"] = crew.size - len(crew.present)
-    result |= record.start_up | _verdict(args, storm, record)
+    result |= record.start_up | _verdict(args, storm, record, compared)
     if not args.hosts:
         check.settle(result)
-    if args.peers:
-        result["peers"] = limit.peers(args, record.digests[0])
-    return figures.rounded(result | _summary(args, storm, record, bound))
+    return figures.rounded(result | _summary(args, storm, record, compared))
 
 
-def _verdict(args: Namespace, storm: SyntheticStorm, record: Record) -> dict:
+def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: Yardsticks) -> dict:
     job.say("checking the answer")
     checks = {"batches_on_time": all(cycle["batches_on_time"] for cycle in record.cycles)}
     if SCENARIOS[args.scenario].users:
         checks["experiments"] = users.are_right(record.experiments)
+    if compared.digests:
+        ours = record.digests[0] if record.digests else record.first_cycle_window["digest"]
+        checks["yardsticks"] = set(compared.digests) == {ours}
     if args.check == "whole":
         right = list(check.whole_digests(storm, len(record.cycles)))
         checks["whole_state"] = record.digests == right
@@ -68,12 +72,13 @@ def _verdict(args: Namespace, storm: SyntheticStorm, record: Record) -> dict:
     return {"checks": checks, "correct": all(checks.values()), "unchecked": later}
 
 
-def _summary(args: Namespace, storm: SyntheticStorm, record: Record, bound: dict) -> dict:
+def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: Yardsticks) -> dict:
     """The slowest cycle's figures, and a few of every cycle's."""
     scenario = SCENARIOS[args.scenario]
     cycles = record.cycles[scenario.calm_first :]
     slowest = max(cycles, key=lambda cycle: cycle["cycle_s"])
-    summary = {"input_bytes": storm.observations * job.OBSERVATION_BYTES, **slowest, **bound}
+    summary = {"input_bytes": storm.observations * job.OBSERVATION_BYTES, **slowest}
+    summary |= compared.compare(slowest)
     del summary["batches_on_time"]
     summary["peak_memory_bytes"] = max(cycle["peak_memory_bytes"] for cycle in record.cycles)
     if len(cycles) > 1:
@@ -85,8 +90,8 @@ def _summary(args: Namespace, storm: SyntheticStorm, record: Record, bound: dict
     if scenario.calm_first:
         summary["calm_cycle_s"] = record.cycles[0]["cycle_s"]
         summary["cycle_over_calm"] = slowest["cycle_s"] / summary["calm_cycle_s"]
-    if bound["limit_s"]:
-        summary["cycle_over_limit"] = slowest["cycle_s"] / bound["limit_s"]
+        delay_s = slowest["cycle_s"] - summary["calm_cycle_s"]
+        summary["cost_in_iterations"] = delay_s / record.cycles[0]["median_iteration_s"]
     return summary
 
 

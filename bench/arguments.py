@@ -5,7 +5,7 @@ import secrets
 from collections.abc import Sequence
 from pathlib import Path
 
-from bench import job, limit
+from bench import job
 from bench.scenarios import SCENARIOS
 
 _DESCRIPTION = """Times storm cycles on a real cluster, checks the answer, and prints a JSON line.
@@ -29,16 +29,16 @@ def parse(argv: Sequence[str] | None = None) -> argparse.Namespace:
     args.even = scenario.even
     args.cycles = args.cycles or scenario.cycles
     args.nodes = len(args.hosts) - args.spare if args.hosts else args.nodes
-    small = args.size in ("tiny", "stand-in")
+    small = args.size in job.SMALL_SIZES
     args.check = args.check or ("whole" if small and not args.hosts else "windows")
     if args.nodes < (3 if scenario.fault or scenario.small_batches else 2):
         parser.error("a commit needs two nodes, and a fault needs one to spare")
     if args.hosts and (args.cluster is None or not 0 <= args.rank < len(args.hosts)):
         parser.error("--hosts needs --cluster, and this machine's --rank among them")
-    if args.spare and not (args.hosts and args.limit == "skip"):
-        parser.error("--spare needs --hosts, and --limit skip")
-    if args.peers and (args.hosts or args.check != "whole"):
-        parser.error("the peers run on one box, and need --check whole")
+    if scenario.fault == "kill-holders" and args.nodes < 5:
+        parser.error("only five or more nodes survive two lost disks")
+    if args.spare and not args.hosts:
+        parser.error("--spare needs --hosts")
     return args
 
 
@@ -58,22 +58,9 @@ def _describe_measuring(add) -> None:
     add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
     add(
         "--limit",
-        choices=("measure", "floor", "reuse", "skip"),
+        choices=("measure", "skip"),
         default="measure",
-        help="floor: the commit floor alone, which is quicker and can only understate the limit",
-    )
-    add(
-        "--floor-iterations",
-        type=int,
-        default=job.ITERATIONS,
-        help="time fewer than 50 iterations of the floor, and scale them up",
-    )
-    add(
-        "--peers",
-        type=limit.peer_names,
-        nargs="?",
-        const="all",
-        help="time these too: mpi,ray,dask,spark; default: all four",
+        help="whether to time the limit and the rival first",
     )
     add("--timeout-s", type=float, default=3600, help="give up if a cycle takes this long")
 
@@ -83,4 +70,4 @@ def _describe_machines(add) -> None:
     add("--rank", type=int, default=-1, help="this machine's place in --hosts, from 0")
     add("--spare", type=int, default=0, help="this many of the last hosts run users and no node")
     add("--cluster", type=Path, help="a copy of one folder made by `stratus-node init`")
-    add("--port", type=int, default=7900, help="the first of four")
+    add("--port", type=int, default=7900, help="the first of three")

@@ -1,4 +1,4 @@
-"""Checks a run's answers against the peers' kernel, which shares no code with the engine.
+"""Checks a run's answers against the Numba kernel, which shares no code with the engine.
 
 The whole state is checked after every cycle where that is affordable. Otherwise windows are: single
 iterations from the commit before, and one window through the first 50 iterations. That one takes

@@ -1,4 +1,4 @@
-"""The job's answer in one box, computed by the peers' kernel on the box's dependency cone.
+"""The job's answer in one box, computed by the Numba kernel on the box's dependency cone.
 
 It shares no code with the engine.
 """
@@ -8,10 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from bench import job
+from bench import job, kernel
 from bench.job import Box
-from bench.peers import kernel
-from bench.peers.layout import to_columns, to_fields, to_rows
+from bench.layout import to_columns, to_fields, to_rows
 from stratus.synthetic import SyntheticStorm
 
 # Tiles with another between them never emit to the same cell, so they can share the totals.

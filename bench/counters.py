@@ -63,6 +63,11 @@ class Tally:
         growth = [latest[name] - settled[name] for settled, latest in pairs]
         return growth if any(growth) else self.each(name)
 
+    def holders_of_costliest_block(self, name: str) -> list[int]:
+        addresses = {node["id"]: node["address"] for node in self._cluster.status()["nodes"]}
+        block = max(self._cluster.open(name).blocks(), key=lambda block: block["cost"])
+        return [self._index[addresses[block[holder]]] for holder in ("node", "replica")]
+
     def busiest(self) -> int:
         work = self.each("step_s")
         return work.index(max(work))

@@ -145,7 +145,7 @@ class Day:
         if scenario.small_batches:
             self._crew.gather()
             timing.killed_s = timing.elapsed_s()
-            timing.faults += self._saboteur.inflict([Fault(self._unlucky_node)])
+            timing.faults += self._saboteur.inflict([Fault([self._unlucky_node])])
         timing.acks = self._crew.gather_lists(senders.acks(), among=senders.ranks)
         timing.ingested_s = timing.elapsed_s()
 

@@ -11,14 +11,14 @@ import numpy as np
 from bench import job, throttle
 from bench.counters import Tally
 from bench.crew import Crew
-from bench.scenarios import FAULT_ITERATION, LONG_PAUSE_S, Scenario
+from bench.scenarios import FAULT_ITERATION, LONG_PAUSE_S, LOST_BLOCK_ITERATION, Scenario
 from bench.site import Site
 from stratus import Simulation
 
 
 class Fault(NamedTuple):
-    node: int
-    #: With none, the node is killed and its disk is wiped.
+    nodes: list[int]
+    #: With none, the nodes are killed and their disks are wiped.
     pause_s: float | None = None
 
 
@@ -30,14 +30,19 @@ def schedule(
         order = np.random.default_rng(before).permutation(tally.nodes)
         for done in range(job.ITERATIONS):
             sim.wait(before + done)
-            yield Fault(int(order[done % len(order)]), 2 * calm_iteration_s)
+            yield Fault([int(order[done % len(order)])], 2 * calm_iteration_s)
+    elif scenario.fault == "kill-holders":
+        sim.wait(before + LOST_BLOCK_ITERATION - 5)
+        holders = tally.holders_of_costliest_block(sim.name)
+        sim.wait(before + LOST_BLOCK_ITERATION)
+        yield Fault(holders)
     elif scenario.fault is not None:
         # A large cluster's status takes a few iterations to get, and must not delay the fault.
         sim.wait(before + FAULT_ITERATION - 5)
         tally.refresh()
         sim.wait(before + FAULT_ITERATION)
         node = tally.leader if scenario.fault == "kill-leader" else tally.busiest()
-        yield Fault(node, LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
+        yield Fault([node], LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
 
 
 class Saboteur:
@@ -55,9 +60,13 @@ class Saboteur:
         while announced := self._crew.broadcast(next(source, None)):
             done.append(fault := Fault(*announced))
             if fault.pause_s is None:
-                self._wiped.add(fault.node)
-            if fault.node in self._nodes:
-                self._do(fault)
+                self._wiped.update(fault.nodes)
+            ours = [node for node in fault.nodes if node in self._nodes]
+            # Wiping takes time, and the nodes must all stop at once.
+            for node in ours:
+                self._nodes[node].pause()
+            for node in ours:
+                self._finish(node, fault.pause_s)
         return done
 
     def slow(self, node: int) -> None:
@@ -85,13 +94,12 @@ class Saboteur:
         if self._throttle is not None:
             self._throttle.communicate()
 
-    def _do(self, fault: Fault) -> None:
-        node = self._nodes[fault.node]
-        if fault.pause_s is None:
+    def _finish(self, index: int, pause_s: float | None) -> None:
+        node = self._nodes[index]
+        if pause_s is None:
             node.wipe()
             return
-        if earlier := self._pauses.get(fault.node):
+        if earlier := self._pauses.get(index):
             earlier.cancel()
-        node.pause()
-        self._pauses[fault.node] = threading.Timer(fault.pause_s, node.resume)
-        self._pauses[fault.node].start()
+        self._pauses[index] = threading.Timer(pause_s, node.resume)
+        self._pauses[index].start()

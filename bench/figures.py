@@ -136,6 +136,7 @@ def _resources(before: list[dict], after: list[dict], leader: int, cycle_s: floa
     cores = {node: cpu_s / cycle_s for node, cpu_s in growth("cpu_s").items()}
     return {
         "wire_bytes": sum(growth("wire_bytes").values()),
+        "core_s": sum(growth("cpu_s").values()),
         "leader_cores": cores.get(leader),
         "mean_node_cores": float(np.mean(list(cores.values()))),
         "peak_memory_bytes": max(node["peak_memory_bytes"] for node in after),

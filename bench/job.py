@@ -22,7 +22,8 @@ OBSERVATION_BYTES = 32
 # What shuffling every transition would move: 125 of them, each as large as its observation.
 NAIVE_SHUFFLE_BYTES = 125 * OBSERVATION_BYTES
 
-SIZES = ("tiny", "stand-in", "real-load", "full")
+SMALL_SIZES = ("tiny", "stand-in")
+SIZES = (*SMALL_SIZES, "real-load", "full")
 _FULL_SIZE_MACHINES = 400
 _STAND_IN_MACHINES = 4
 

@@ -60,6 +60,9 @@ COLUMNS = {
     "each_migrated_share": ("each_cycle.migrated_share", 1),
     "each_memory_mb": ("each_cycle.cluster_memory_bytes", _MB),
     "each_disk_mb": ("each_cycle.cluster_disk_bytes", _MB),
+    "core_s": ("core_s", 1),
+    "limit_core_s": ("limit_core_s", 1),
+    "rival_s": ("rival_s", 1),
 }
 
 

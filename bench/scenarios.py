@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Literal
 
 FAULT_ITERATION = 25
+LOST_BLOCK_ITERATION = 47
 LONG_PAUSE_S = 60
 READERS = 40
 USERS = 40
@@ -20,7 +21,9 @@ class Scenario:
     readers: int = 0
     users: int = 0
     small_batches: bool = False
-    fault: Literal["kill-busiest", "kill-leader", "pause-busiest", "pause-each"] | None = None
+    fault: (
+        Literal["kill-busiest", "kill-leader", "kill-holders", "pause-busiest", "pause-each"] | None
+    ) = None
 
 
 SCENARIOS = {
@@ -46,6 +49,11 @@ SCENARIOS = {
         "the coordinator's leader is killed and loses its disk",
         calm_first=True,
         fault="kill-leader",
+    ),
+    "lost-block": Scenario(
+        "both holders of a block are killed at iteration 47, and lose their disks",
+        calm_first=True,
+        fault="kill-holders",
     ),
     "small-batches": Scenario(
         "40 senders send batches of 100 rows, and a node is killed half way", small_batches=True

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import stratus
-from bench import check, cone, job, users
+from bench import check, cone, job, users, yardsticks
 from bench.crew import Crew
 from bench.job import Box
 from stratus.folder import ClusterFolder
@@ -35,6 +35,8 @@ def result_of(process):
 def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
     assert result["correct"]
+    assert result["checks"]["yardsticks"]
+    assert min(result["core_s_over_limit"], result["cycle_over_rival"]) > 0
     assert all(result[key] > 0 for key in KEYS)
     spent = result["time_s"]["mean_node"]
     assert spent.keys() >= {"halo_wait", "copy_wait", "flush_wait", "commit_wait"}
@@ -48,6 +50,25 @@ def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
     assert result["correct"]
     assert result["faults"] == 1
     assert result["reads"]["failed"] == 0
+
+
+def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
+    options = ("--scenario", "lost-block", "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 6, *options))
+    assert result["correct"]
+    assert result["faults"] == 1
+    assert "cost_in_iterations" in result
+
+
+@pytest.mark.parametrize("instructions", yardsticks.supported())
+def test_the_yardsticks_give_the_right_bits(instructions, tmp_path):
+    storm = job.workload("tiny", 1, seed=5)
+    right, whole = next(check.whole_digests(storm, 1)), Box.whole(storm.shape)
+    with yardsticks.first_cycle(storm, instructions, tmp_path) as programs:
+        programs.limit()
+        assert programs.digest(whole) == right
+        programs.rival(ranks=3)
+        assert programs.digest(whole) == right
 
 
 def test_forty_users_get_right_answers_beside_the_storm(tmp_path):
@@ -69,9 +90,9 @@ def test_an_experiment_that_failed_or_got_another_users_answer_is_not_right():
 
 def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
     ClusterFolder(tmp_path / "cluster").init()
-    # Each rank takes four ports, on an address that no other test uses.
+    # Each rank takes three ports, on an address that no other test uses.
     options = ["--hosts", "127.0.9.1,127.0.9.2,127.0.9.3", "--cluster", tmp_path / "cluster"]
-    options += ["--size", "tiny", "--dir", tmp_path, "--port", ports.claim(tmp_path, 4, set())[0]]
+    options += ["--size", "tiny", "--dir", tmp_path, "--port", ports.claim(tmp_path, 3, set())[0]]
     ranks = [start("bench", *options, "--rank", rank) for rank in range(3)]
     result = result_of(ranks[0])
     assert [rank.wait() for rank in ranks] == [0, 0, 0]
@@ -79,7 +100,7 @@ def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
     saved = tmp_path / "result.json"
     saved.write_text(json.dumps(result))
     assert result_of(start("bench.check", saved))["checks"] == dict.fromkeys(
-        ("batches_on_time", "single_iterations", "first_cycle_window"), True
+        ("batches_on_time", "yardsticks", "single_iterations", "first_cycle_window"), True
     )
     result["unchecked"]["digest"] = "0" * 64
     check.settle(result)

@@ -127,6 +127,8 @@ pub struct BlockStatus {
     pub region: Region,
     /// The node that runs it.
     pub runner: Option<NodeId>,
+    /// The node that keeps its second copy.
+    pub replica: Option<NodeId>,
     /// Its processor time in a recent iteration.
     pub cpu_s: f32,
 }

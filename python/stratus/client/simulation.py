@@ -231,7 +231,7 @@ class Simulation:
         return self._transport.json("GET", f"{self._path}/history?{query}", kind="history")
 
     def blocks(self) -> list[dict[str, Any]]:
-        """The present plan: each block's `low`, `high`, `node` and `cost`."""
+        """The present plan: each block's `low`, `high`, `node`, `replica` and `cost`."""
         return self._transport.json("GET", f"{self._path}/blocks", kind="blocks")["blocks"]
 
     def tag(self, name: str, iteration: int | None = None) -> int:

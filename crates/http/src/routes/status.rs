@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use serde_json::{Value, json};
-use stratus_protocol::{Activity, NodeStatus, Progress, Request, Response, Status};
+use stratus_protocol::{Activity, BlockStatus, NodeStatus, Progress, Request, Response, Status};
 use tokio::time::timeout;
 
 use super::Answer;
@@ -73,7 +73,8 @@ pub(super) async fn blocks(
     let progress = view.simulations.into_iter().find(|progress| progress.sim == sim.id);
     let blocks = progress.into_iter().flat_map(|progress| progress.blocks).map(move |block| {
         let (low, high) = (sim.seen(block.region.low), sim.seen(block.region.high));
-        json!({"low": low, "high": high, "node": block.runner, "cost": block.cpu_s})
+        let BlockStatus { runner, replica, cpu_s, .. } = block;
+        json!({"low": low, "high": high, "node": runner, "replica": replica, "cost": cpu_s})
     });
     render(&server, &caller, || json!({"blocks": blocks.collect::<Value>()})).await
 }

@@ -61,6 +61,7 @@ fn blocks(ledger: &Ledger, run: &Run, track: &Track) -> Vec<BlockStatus> {
         BlockStatus {
             region: grid.region(assignment.block),
             runner: placement.acting(position).next(),
+            replica: placement.acting(position).nth(1),
             cpu_s: cost.map_or(0.0, |found| costs[found].cpu_s as f32),
         }
     });

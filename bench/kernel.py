@@ -1,4 +1,4 @@
-"""The job's arithmetic, shared by every implementation.
+"""The job's arithmetic, in plain Numba, by which every answer is judged.
 
 Arrays are stored as vertical columns, so that a horizontal halo is a list of rows:
 state is float32 (column, z, 4) and totals are int64 (column, z, 5), in units of 2^-24.
@@ -94,34 +94,3 @@ def aggregate(state, columns, totals, rows):
                     np.float64(cells[k, field]) + (sums[k, field] / SCALE) / weight
                 )
         sums.fill(0)
-
-
-@jit
-def count_columns(obs, ny, nx):
-    counts = np.zeros((ny, nx), np.int64)
-    for o in range(len(obs)):
-        counts[int(np.float64(obs[o, 1]) + 0.5), int(np.float64(obs[o, 2]) + 0.5)] += 1
-    return counts
-
-
-@jit
-def sort_by_column(obs, cursor):
-    """Counting sort; cursor[y, x] is where that column's observations begin."""
-    out = np.empty_like(obs)
-    for o in range(len(obs)):
-        j, i = int(np.float64(obs[o, 1]) + 0.5), int(np.float64(obs[o, 2]) + 0.5)
-        for n in range(8):
-            out[cursor[j, i], n] = obs[o, n]
-        cursor[j, i] += 1
-    return out
-
-
-def warm_up():
-    """Compile or load every kernel, so that no timed region includes the JIT."""
-    obs, rows = np.zeros((1, 8), np.float32), np.arange(4)
-    state, totals = np.zeros((4, 2, 4), np.float32), np.zeros((4, 2, 5), np.int64)
-    sort_by_column(obs, 0 * count_columns(obs, 2, 2))
-    trigger(obs, state, totals, (2, 2, 2), (0, 2, 0, 2))
-    obs.flags.writeable = False  # frameworks may hand over read-only buffers
-    trigger(obs, state, totals, (2, 2, 2), (0, 2, 0, 2))
-    aggregate(state, rows, totals, rows)

@@ -1,1 +1,0 @@
-"""The same job on what a user would pick instead: one core, MPI, Ray, Dask and Spark."""

@@ -1,0 +1,132 @@
+"""What a cycle is compared with: its arithmetic alone, and a hand-tuned program in C and MPI."""
+
+import os
+import subprocess
+import sys
+import tempfile
+from argparse import Namespace
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import numpy as np
+
+from bench import check, job
+from bench.job import Box
+from bench.layout import to_columns, to_fields, to_rows
+from stratus.synthetic import SyntheticStorm
+
+_HERE = Path(__file__).parent
+# The `mpich` package installs its programs beside Python.
+_MPI = Path(sys.executable).parent
+_FLAGS = ("-O2", "-ffp-contract=off", "-pthread")
+#: The widest first, with the flag of /proc/cpuinfo that shows each. The kernel chooses likewise.
+INSTRUCTION_SETS = {"avx512dq": "-march=skylake-avx512", "avx2": "-march=haswell"}
+# With narrower strips, a rank would mostly exchange halos.
+_MIN_COLUMNS_PER_RANK = 16
+
+
+@dataclass
+class Yardsticks:
+    figures: dict = field(default_factory=lambda: {"limit_s": None})
+    #: Each program's answer to the run's first cycle, in the box that the run checks.
+    digests: list[str] = field(default_factory=list)
+
+    def compare(self, cycle: dict) -> dict:
+        """The figures, and a cycle's ratio to each."""
+        ratios = {
+            "cycle_over_limit": ("cycle_s", "limit_s"),
+            "core_s_over_limit": ("core_s", "limit_core_s"),
+            "cycle_over_rival": ("cycle_s", "rival_s"),
+        }
+        return self.figures | {
+            name: cycle[ours] / self.figures[theirs]
+            for name, (ours, theirs) in ratios.items()
+            if self.figures.get(theirs)
+        }
+
+
+def supported() -> list[str]:
+    flags = Path("/proc/cpuinfo").read_text().split()
+    return [name for name in INSTRUCTION_SETS if name in flags]
+
+
+def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Yardsticks:
+    """The larger sizes fit no machine. For those, one machine's share of the limit is scaled up."""
+    if args.limit == "skip" or not supported():
+        return Yardsticks()
+    instructions, fits = supported()[0], args.size in job.SMALL_SIZES
+    sample = storm if fits else job.workload("real-load", 1, args.seed, even=args.even)
+    box = Box.whole(sample.shape) if args.check == "whole" else check.windows(sample, 0)["edge"]
+    found = Yardsticks({"instructions": instructions, "cores": cores})
+    with first_cycle(sample, instructions, args.dir) as programs:
+        job.say("timing the limit")
+        core_s = programs.limit() * storm.observations / sample.observations
+        found.figures |= {"limit_core_s": core_s, "limit_s": core_s / cores}
+        if fits:
+            found.digests.append(programs.digest(box))
+        if fits and not args.hosts:
+            job.say("timing the rival")
+            ranks = min(cores, storm.shape[2] // _MIN_COLUMNS_PER_RANK)
+            found.figures["rival_s"] = programs.rival(ranks)
+            found.digests.append(programs.digest(box))
+    return found
+
+
+class Programs:
+    """Builds the C programs, and runs them on the input files in a folder."""
+
+    def __init__(self, initial: np.ndarray, rows: np.ndarray, instructions: str, folder: Path):
+        self._initial, self._target, self._folder = initial, INSTRUCTION_SETS[instructions], folder
+        self._state, self._rows = folder / "state", folder / "rows"
+        _write(rows, self._rows)
+
+    def limit(self) -> float:
+        """Processor seconds."""
+        return self._run([self._build("cc", "limit")])
+
+    def rival(self, ranks: int) -> float:
+        """Seconds by the clock."""
+        command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "rival")]
+        return self._run(command, self._folder)
+
+    def digest(self, box: Box) -> str:
+        """Of the answer of the last program that ran."""
+        state = np.fromfile(self._state, "f4").reshape(self._initial.shape)
+        return job.digest(to_fields(state[box.slices]))
+
+    def _build(self, compiler: str | Path, name: str) -> Path:
+        program = self._folder / name
+        command = [compiler, *_FLAGS, self._target, _HERE / f"{name}.c", "-o", program]
+        subprocess.run(command, check=True)
+        return program
+
+    def _run(self, command: list, *options: Path) -> float:
+        _write(self._initial, self._state)
+        ny, nx, nz, _ = self._initial.shape
+        words = map(str, [*command, nz, ny, nx, self._state, self._rows, *options])
+        return float(subprocess.check_output(list(words), stdin=subprocess.DEVNULL).split()[-1])
+
+
+@contextmanager
+def first_cycle(storm: SyntheticStorm, instructions: str, folder: Path) -> Iterator[Programs]:
+    initial = to_columns(storm.initial(*[slice(None)] * 3))
+    rows = np.concatenate([to_rows(each) for each in job.batches(storm, 0, range(storm.batches))])
+    with tempfile.TemporaryDirectory(dir=folder) as scratch:
+        yield Programs(initial, rows, instructions, Path(scratch))
+    # Freeing the rival's files must not compete with the timed cycle for the disk.
+    _flush(folder)
+
+
+def _write(array: np.ndarray, path: Path) -> None:
+    array.tofile(path)
+    _flush(path)
+
+
+def _flush(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
