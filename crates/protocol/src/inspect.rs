@@ -18,10 +18,8 @@ const MOST_CHARACTERS: usize = 400;
 pub enum Contents {
     /// None. Any payload is observations or metadata.
     NoCells,
-    /// Whole cells: a halo, or a block that moves.
+    /// A halo, a block that moves, or a reader's window.
     Boxes(Vec<Region>),
-    /// One field, for a reader.
-    Field(Vec<Region>),
     /// A block, coded against this many earlier iterations.
     Record(Block, u8),
     /// A total for each cell of a block.
@@ -46,9 +44,8 @@ impl Contents {
         };
         match (want, answer) {
             (_, Answer::Missing | Answer::Later | Answer::Failed(_)) => Contents::NoCells,
-            (Want::Cells { boxes, field, .. }, _) => {
-                let boxes = boxes.into_iter().map(|(_, region)| region).collect();
-                if field.is_some() { Contents::Field(boxes) } else { Contents::Boxes(boxes) }
+            (Want::Cells { boxes, .. }, _) => {
+                Contents::Boxes(boxes.into_iter().map(|(_, region)| region).collect())
             }
             (Want::Copy(name, ..), Answer::Copy(label)) => Contents::of(name, label.history),
             (Want::Totals(id, _), _) => Contents::Totals(id.block),

@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratus_grid::Region;
-use stratus_protocol::{Lane, Reader, Request, Response, SimId};
+use stratus_protocol::{Error, Lane, Reader, Request, Response, SimId};
 
 use super::cluster::{Cluster, full_size};
 use super::costs::Flow;
 use super::network::Transfer;
-use super::storm::{FIELD_BYTES, Storm};
+use super::storm::{CELL_BYTES, Storm};
 
 const MIN_CLIENTS: usize = 4;
 const MAX_BATCHES_PER_CLIENT: usize = 75;
@@ -33,6 +33,7 @@ impl Cluster {
         let (machine, retry) = (self.any_node(), request.clone());
         let reply = move |cluster: &mut Cluster, result| match result {
             Ok(response) => then(cluster, response),
+            Err(Error::Invalid(why)) => panic!("a request was refused: {why}"),
             Err(_) => cluster.persist(retry, then),
         };
         self.request(machine, request, Box::new(reply));
@@ -69,15 +70,15 @@ impl Cluster {
         });
     }
 
-    /// Leases the newest commit, reads one field's worth of `region`, and releases the lease.
+    /// Leases the newest commit, reads `region`, and releases the lease.
     pub fn read(&mut self, sim: SimId, home: usize, region: Region, latencies: Latencies) {
         let (due, reader) = (self.now, Reader(self.rng.u64(..)));
         let pin = Request::Pin { sim, iteration: None, reader: Some(reader), user: None };
         self.persist(pin, move |cluster, response| {
             let Response::Iteration(iteration) = response else { panic!("{response:?}") };
-            let read = Request::Read { sim, iteration, region, field: Some(0), if_stored: false };
+            let read = Request::Read { sim, iteration, region, field: None, if_stored: false };
             cluster.persist(read, move |cluster, _| {
-                let (from, bytes) = (cluster.any_node(), region.volume() as f64 * FIELD_BYTES);
+                let (from, bytes) = (cluster.any_node(), (region.volume() * CELL_BYTES) as f64);
                 let body = Transfer { from, to: home, lane: Lane::Halo, flow: Flow::Read, bytes };
                 cluster.transfer(body, move |cluster| {
                     latencies.borrow_mut().push(cluster.now - due);
@@ -97,7 +98,7 @@ impl Cluster {
         let nodes = self.machines.len();
         let first = self.rng.usize(..nodes);
         let works = |&machine: &usize| {
-            let id = self.processes[machine].as_ref().and_then(|process| process.node.id());
+            let id = self.processes[machine].as_ref().and_then(|process| process.node);
             id.is_some_and(|id| self.ledger().member(id).works())
         };
         (first..first + nodes).map(|machine| machine % nodes).find(works).unwrap_or(first)

@@ -8,21 +8,22 @@ use fastrand::Rng;
 use stratus_grid::Grid;
 use stratus_protocol::inspect::{self, Contents};
 use stratus_protocol::{
-    Config, DiskId, Effect, Event, Job, Lane, Node, Op, Output, Priority, Record,
+    Config, Counters, DiskId, Effect, Event, Job, Lane, NodeId, Op, Output, Priority, Record,
 };
 
 use super::costs::Flow;
 use super::log::Voters;
 use super::machine::{Machine, Thread};
 use super::network::Network;
+use super::nodes::{Nodes, Outcome, Turn};
 use super::storm::{self, OBSERVATIONS_PER_ROW};
 use super::{Costs, Options};
 use crate::HostId;
 
 const MEMORY_BYTES: u64 = 3 << 30;
 const DISK_BYTES: u64 = 20 << 30;
-/// Events that come this close together share one advance.
-const BATCHING: Duration = Duration::from_micros(500);
+/// Nodes are advanced together, this often. The mean wait for it is about a wake-up on a busy core.
+const TICK: Duration = Duration::from_millis(4);
 const TENDING_PERIOD: Duration = Duration::from_millis(250);
 /// Nothing that a client asks for takes this long.
 const TIMEOUT: Duration = Duration::from_secs(1200);
@@ -43,17 +44,23 @@ pub(super) struct Cluster {
     pub tracing: bool,
     /// The one machine whose events and effects are printed.
     traced: Option<usize>,
+    nodes: Nodes,
     agenda: BTreeMap<(Duration, u64), Action>,
     scheduled: u64,
 }
 
 pub(super) struct Process {
     pub id: ProcessId,
-    pub node: Node,
+    /// Its id in the cluster and its counters, as of its last advance.
+    pub node: Option<NodeId>,
+    pub counters: Box<Counters>,
     pub is_ready: bool,
     started_at: Duration,
-    /// When it is next to be advanced for its events, and for its timers.
-    alarms: [Option<Duration>; 2],
+    /// Until its first advance.
+    config: Option<Box<Config>>,
+    events: Vec<Event>,
+    /// When it is next to be advanced.
+    due_at: Duration,
     records: HashMap<Vec<u8>, Bytes>,
     waiting: [BTreeMap<(Priority, Op), Job>; 2],
     running: [Option<Running>; 2],
@@ -91,12 +98,14 @@ impl Cluster {
             flows: BTreeMap::new(),
             tracing: options.log,
             traced: options.trace,
+            nodes: Nodes::new(options.threads()),
             agenda: BTreeMap::new(),
             scheduled: 0,
         };
         (0..options.nodes).for_each(|machine| cluster.start(machine));
         cluster.elect();
         cluster.tend();
+        cluster.tick();
         cluster
     }
 
@@ -120,15 +129,17 @@ impl Cluster {
         };
         self.processes[machine] = Some(Process {
             id,
-            node: Node::new(config, Vec::new()),
+            node: None,
+            counters: Box::default(),
+            config: Some(config.into()),
+            events: Vec::new(),
             is_ready: false,
             started_at: self.now,
-            alarms: [None; 2],
+            due_at: self.now,
             records: HashMap::new(),
             waiting: Default::default(),
             running: Default::default(),
         });
-        self.wake(id, 0, self.now);
     }
 
     pub fn at(&mut self, time: Duration, action: impl FnOnce(&mut Cluster) + 'static) {
@@ -166,39 +177,33 @@ impl Cluster {
             eprintln!("{:9.4} < {}", self.now.as_secs_f64(), inspect::describe_event(&event));
         }
         if let Some(process) = self.process(id) {
-            process.node.handle(event);
-            self.wake(id, 0, self.now + BATCHING);
+            process.events.push(event);
+            process.due_at = Duration::ZERO;
         }
     }
 
-    /// Has a process advanced at `time`, unless this alarm is set to go sooner.
-    fn wake(&mut self, id: ProcessId, alarm: usize, time: Duration) {
-        let time = time.max(self.machines[id.machine].paused_until);
-        let Some(process) = self.process(id) else { return };
-        if process.alarms[alarm].is_none_or(|set| time < set) {
-            process.alarms[alarm] = Some(time);
-            self.at(time, move |cluster| {
-                let Some(process) = cluster.process(id) else { return };
-                if process.alarms[alarm].take_if(|set| *set == time).is_some() {
-                    cluster.advance(id);
-                }
-            });
-        }
-    }
-
-    fn advance(&mut self, id: ProcessId) {
+    /// Advances every node that has events or a timer, and is not paused.
+    fn tick(&mut self) {
         let now = self.now;
-        if now < self.machines[id.machine].paused_until {
-            return self.wake(id, 0, now);
+        let turn = |(process, machine): (&mut Option<Process>, &Machine)| {
+            let process =
+                process.as_mut().filter(|it| now >= it.due_at.max(machine.paused_until))?;
+            let (config, events) = (process.config.take(), std::mem::take(&mut process.events));
+            let (machine, config) = (process.id.machine, config.map(|config| *config));
+            Some(Turn { machine, config, events, now: now - process.started_at })
+        };
+        let turns = self.processes.iter_mut().zip(&self.machines).filter_map(turn).collect();
+        for Outcome { machine, effects, wake_at, node, counters } in self.nodes.advance(turns) {
+            let process = self.processes[machine].as_mut().expect("effects end no process");
+            let due_at = wake_at.map_or(Duration::MAX, |time| process.started_at + time);
+            process.due_at = if process.events.is_empty() { due_at } else { now };
+            (process.node, *process.counters) = (node, counters);
+            let id = process.id;
+            effects.into_iter().for_each(|effect| self.perform(id, effect));
+            self.start_job(id, Thread::Urgent);
+            self.start_job(id, Thread::Step);
         }
-        let Some(process) = self.process(id) else { return };
-        let effects = process.node.advance(now - process.started_at);
-        if let Some(time) = process.node.wake_at().map(|time| process.started_at + time) {
-            self.wake(id, 1, time);
-        }
-        effects.into_iter().for_each(|effect| self.perform(id, effect));
-        self.start_job(id, Thread::Urgent);
-        self.start_job(id, Thread::Step);
+        self.at(now + TICK, Cluster::tick);
     }
 
     fn perform(&mut self, id: ProcessId, effect: Effect) {
@@ -253,6 +258,8 @@ impl Cluster {
         let process = self.processes[id.machine].as_mut();
         let Some(process) = process.filter(|it| it.running[index].is_none()) else { return };
         let Some(((_, op), job)) = process.waiting[index].pop_first() else { return };
+        // What nodes count outside their jobs is not priced, since it may be on any thread.
+        self.costs.take_work_s(0.0);
         let output = job.run();
         let work_s = self.costs.take_work_s(OBSERVATIONS_PER_ROW.into());
         let cpu = self.machines[id.machine].start(now, thread, work_s, &self.costs);

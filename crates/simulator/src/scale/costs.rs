@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Grid, Region, Work};
 use stratus_protocol::inspect::Contents;
 
-use super::storm::{CELL_BYTES, FIELD_BYTES, HALO_CELLS, TOTAL_BYTES};
+use super::storm::{CELL_BYTES, HALO_CELLS, TOTAL_BYTES};
 
 /// The cost model. Journal 140 says where each figure comes from.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,11 +72,11 @@ impl Costs {
         traffic_ns: 5.5,
         control_ns: 12.0,
         disk_ns: 1.0,
-        client_ns: 8.0,
+        client_ns: 4.0,
         traffic_memory_share: 0.55,
         link_bytes_per_s: 75e6,
         latency_s: 0.5e-3,
-        disk_bytes_per_s: 200e6,
+        disk_bytes_per_s: 300e6,
         flush_s: 2e-3,
     };
 
@@ -107,7 +107,6 @@ impl Costs {
                 (Flow::Halo, cells(boxes) * self.halo_bytes)
             }
             Contents::Boxes(boxes) => (Flow::Migrated, cells(boxes) * CELL_BYTES as f64),
-            Contents::Field(boxes) => (Flow::Read, cells(boxes) * FIELD_BYTES),
             &Contents::Record(block, history) => {
                 let bytes = self.record_bytes[usize::from(history).min(4)];
                 (Flow::Copy, cells(&[grid.region(block)]) * bytes)
@@ -126,6 +125,7 @@ pub(super) enum Flow {
     Flushed,
     Halo,
     Input,
+    /// Between nodes, for a step that has moved or for a reader.
     Migrated,
     Observation,
     Read,

@@ -100,7 +100,7 @@ impl Reading {
         let processes = cluster.processes.iter().map(Option::as_ref);
         Reading {
             time_s: cluster.now.as_secs_f64(),
-            counters: processes.map(|it| it.map(|it| (it.id, it.node.counters()))).collect(),
+            counters: processes.map(|it| it.map(|it| (it.id, *it.counters))).collect(),
             busy_s: cluster.machines.iter().map(|machine| machine.busy_s).collect(),
             work_s: cluster.machines.iter().map(|machine| machine.work_s).sum(),
             flows: cluster.flows.clone(),

@@ -19,6 +19,7 @@ mod figures;
 mod log;
 mod machine;
 mod network;
+mod nodes;
 mod speeds;
 mod storm;
 
@@ -27,6 +28,8 @@ use serde::Serialize;
 pub use costs::Costs;
 pub use day::run;
 pub use figures::{Cycle, Figures, Reads, Times};
+
+const NODES_PER_THREAD: usize = 25;
 
 /// What to simulate.
 #[derive(Clone, Debug, clap::Args, Serialize)]
@@ -50,6 +53,10 @@ pub struct Options {
     /// Give every machine the median speed.
     #[arg(long)]
     pub equal_machines: bool,
+    /// How many threads to use, which changes no figure [default: one for every 25 nodes]
+    #[arg(long, value_parser = at_least(1))]
+    #[serde(skip)]
+    pub threads: Option<usize>,
     /// Print the leader's decisions.
     #[arg(long)]
     #[serde(skip)]
@@ -85,8 +92,13 @@ pub enum Scenario {
 impl Options {
     /// The scenario on this many machines of the recorded speeds.
     pub fn new(nodes: usize, scenario: Scenario, seed: u64) -> Options {
-        let (load, cycles, equal_machines, log, trace) = Default::default();
-        Options { nodes, load, scenario, cycles, seed, equal_machines, log, trace }
+        let (load, cycles, equal_machines, threads, log, trace) = Default::default();
+        Options { nodes, load, scenario, cycles, seed, equal_machines, threads, log, trace }
+    }
+
+    fn threads(&self) -> usize {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.threads.unwrap_or(self.nodes.div_ceil(NODES_PER_THREAD).min(cores))
     }
 
     fn load(&self) -> usize {

@@ -16,7 +16,6 @@ use stratus_protocol::ledger::{Definition, Scale};
 /// In a cycle.
 pub const ITERATIONS: u64 = 50;
 pub(super) const CELL_BYTES: usize = 16;
-pub(super) const FIELD_BYTES: f64 = 4.0;
 pub(super) const TOTAL_BYTES: f64 = 40.0;
 pub(super) const HALO_CELLS: u32 = 3;
 
@@ -83,11 +82,11 @@ impl Storm {
         rows.into()
     }
 
-    /// What a forecaster looks at.
+    /// What a forecaster looks at. A quarter of the levels have the size of one field of four.
     pub fn window(&self, rng: &mut Rng) -> Region {
         let [levels, ny, nx] = self.grid.shape();
         let [y, x] = [ny, nx].map(|length| rng.u32(..=length - WINDOW_SIDE));
-        Region { low: [0, y, x], high: [levels, y + WINDOW_SIDE, x + WINDOW_SIDE] }
+        Region { low: [0, y, x], high: [levels / 4, y + WINDOW_SIDE, x + WINDOW_SIDE] }
     }
 
     pub fn definition(&self) -> Definition {
@@ -106,7 +105,7 @@ impl Storm {
         let scale =
             Scale { omitted_cell_bytes: CELL_BYTES, observations_per_row: OBSERVATIONS_PER_ROW };
         let any = crate::model::random_definition(&mut Rng::with_seed(0));
-        Definition { grid: self.grid, model, scale, retention: ITERATIONS, priority: 1, ..any }
+        Definition { grid: self.grid, model, scale, retention: 2 * ITERATIONS, priority: 1, ..any }
     }
 }
 
