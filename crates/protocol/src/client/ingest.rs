@@ -241,7 +241,9 @@ async fn record(
     let ids = Vec::from_iter(batches.iter().map(|batch| batch.id.clone()));
     let ((me, _), upload_id) = (cx.joined().await, UploadId::new(cx).await);
     let parcel = upload_id.id;
-    let nodes = homes(&cx.ledger(), me, parcel, payload.len());
+    let scale = cx.ledger().simulation(sim)?.definition.scale;
+    let bytes = payload.len() * scale.observations_per_row as usize;
+    let nodes = homes(&cx.ledger(), me, parcel, bytes);
     let storing = upload(cx, Name::Parcel(parcel), Label::default(), payload, nodes);
     let (stored, mut checked) = join(storing, check_ids(cx, sim, &ids)).await;
     loop {

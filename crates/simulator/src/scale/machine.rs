@@ -2,12 +2,16 @@
 //!
 //! The core serves traffic first, then urgent jobs, then steps, as a node's niceness arranges.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use stratus_protocol::Lane;
 
 use super::Costs;
 use super::speeds::Speeds;
+
+/// A connection is closed after this long unused.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A resource that serves each lane in order, and the earlier lanes first.
 #[derive(Default)]
@@ -43,6 +47,9 @@ pub(super) struct Machine {
     pub work_s: f64,
     /// The processor time that it has spent.
     pub busy_s: f64,
+    /// For each machine that it has asked: when the connection was ready, and when it was last used.
+    connections: HashMap<usize, [Duration; 2]>,
+    connecting: Queue,
     disk: Queue,
     core: Queue,
     /// When each thread's job will end, unless more of the core is taken from it.
@@ -60,6 +67,8 @@ impl Machine {
             incoming: Queue::default(),
             work_s: 0.0,
             busy_s: 0.0,
+            connections: HashMap::new(),
+            connecting: Queue::default(),
             disk: Queue::default(),
             core: Queue::default(),
             job_ends: Default::default(),
@@ -72,6 +81,16 @@ impl Machine {
 
     pub fn link_time(&self, bytes: f64) -> Duration {
         Duration::from_secs_f64(bytes / self.link_bytes_per_s)
+    }
+
+    /// When a question can be sent to `peer`.
+    pub fn connect(&mut self, now: Duration, peer: usize, costs: &Costs) -> Duration {
+        let ready_at = match self.connections.get(&peer) {
+            Some(&[ready_at, used_at]) if now < used_at + IDLE_TIMEOUT => ready_at,
+            _ => self.connecting.reserve(now, Lane::Bulk, Duration::from_secs_f64(costs.connect_s)),
+        };
+        self.connections.insert(peer, [ready_at, now]);
+        ready_at
     }
 
     /// Spends processor time on traffic or on the disk, and says when that is done.

@@ -8,7 +8,7 @@
 //! cargo run --release --bin stratus-scale -- --nodes 400 --scenario forecast-day
 //! ```
 //!
-//! It does not model elections, a shortage of memory, lost packets, or the time to connect. A rule
+//! It does not model elections, a shortage of memory, or lost packets. A rule
 //! that goes by the length of a payload sees a tiny one. Answers are checked by the other mode.
 
 mod clients;

@@ -91,18 +91,25 @@ impl Cluster {
             .calls
             .insert(ticket, Call { from, op, to, lane, head, asked_at, callee: None });
         self.network.tickets.insert((from, op), ticket);
-        let message = join(parts);
-        self.transfer(
-            Transfer { from: from.machine, to, lane, flow, bytes },
-            move |cluster| match (cluster.id_on(to), cluster.network.calls.get_mut(&ticket)) {
-                (Some(callee), Some(call)) => {
-                    call.callee = Some(callee);
-                    cluster.tell(callee, Event::Asked { ticket, message });
-                }
-                (None, _) if cluster.network.silences.contains_key(&to) => {}
-                _ => cluster.end_call(ticket, Some(Err(LinkError::Closed))),
-            },
-        );
+        let (message, from) = (join(parts), from.machine);
+        let send = move |cluster: &mut Cluster| {
+            let question = Transfer { from, to, lane, flow, bytes };
+            cluster.transfer(question, move |cluster| cluster.deliver(ticket, message));
+        };
+        match self.machines[from].connect(self.now, to, &self.costs) {
+            ready_at if ready_at > self.now => self.at(ready_at, send),
+            _ => send(self),
+        }
+    }
+
+    fn deliver(&mut self, ticket: Ticket, message: Bytes) {
+        let Some(to) = self.network.calls.get(&ticket).map(|call| call.to) else { return };
+        if let Some(callee) = self.id_on(to) {
+            self.network.calls.entry(ticket).and_modify(|call| call.callee = Some(callee));
+            self.tell(callee, Event::Asked { ticket, message });
+        } else if !self.is_silent(to) {
+            self.end_call(ticket, Some(Err(LinkError::Closed)));
+        }
     }
 
     pub fn answer(&mut self, ticket: Ticket, parts: &[Bytes]) {
