@@ -4,9 +4,9 @@
 //! applies that entry compares it with a hash of their own.
 
 use std::hash::Hasher as _;
-use std::io::{self, BufWriter, Write};
 use std::time::Duration;
 
+use postcard::ser_flavors::Flavor;
 use twox_hash::XxHash3_64;
 
 use crate::{Decision, Entry, Ledger};
@@ -15,6 +15,7 @@ use crate::{Decision, Entry, Ledger};
 pub const CHECKSUM_PERIOD: Duration = Duration::from_secs(10);
 /// A byte takes a few nanoseconds to hash, so this keeps hashing under a thousandth of the time.
 const CHECKSUM_PERIOD_PER_BYTE: Duration = Duration::from_micros(5);
+const BUFFER_BYTES: usize = 8192;
 
 /// When the leader logs checksums. It adds them only to entries that it logs anyway.
 #[derive(Default)]
@@ -26,7 +27,7 @@ impl ChecksumTimer {
     /// The decision to put first in the entry that follows `ledger`, if one is due.
     pub fn poll(&mut self, ledger: &Ledger, now: Duration) -> Option<Decision> {
         (now >= self.due).then_some(())?;
-        let Hasher { hash, bytes } = Hasher::of(ledger);
+        let Hasher { hash, bytes, .. } = Hasher::of(ledger);
         self.due = now + CHECKSUM_PERIOD.max(CHECKSUM_PERIOD_PER_BYTE.mul_f64(bytes as f64));
         Some(Decision::Checksum(hash.finish()))
     }
@@ -47,30 +48,41 @@ impl Ledger {
     }
 }
 
-/// Hashes a ledger's encoding without holding it in memory.
+/// Hashes a ledger's encoding without holding it in memory. The encoder hands over a few bytes at
+/// a time, and a `BufWriter` would call `memcpy` for each.
 #[derive(Default)]
 struct Hasher {
     hash: XxHash3_64,
     bytes: usize,
+    buffer: Vec<u8>,
 }
 
 impl Hasher {
     fn of(ledger: &Ledger) -> Hasher {
-        let mut hasher = Hasher::default();
-        // Dropping the writer flushes it.
-        drop(postcard::to_io(ledger, BufWriter::new(&mut hasher)).expect("it can be encoded"));
-        hasher
+        postcard::serialize_with_flavor(ledger, Hasher::default()).expect("it can be encoded")
+    }
+
+    fn flush(&mut self) {
+        self.hash.write(&self.buffer);
+        self.bytes += self.buffer.len();
+        self.buffer.clear();
     }
 }
 
-impl Write for Hasher {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.hash.write(bytes);
-        self.bytes += bytes.len();
-        Ok(bytes.len())
+impl Flavor for Hasher {
+    type Output = Hasher;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        if self.buffer.len() == BUFFER_BYTES {
+            self.flush();
+        }
+        self.buffer.push(byte);
+        Ok(())
     }
 
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+    fn finalize(mut self) -> postcard::Result<Hasher> {
+        self.flush();
+        Ok(self)
     }
 }
