@@ -99,18 +99,22 @@ impl Ledger {
         self.needs().map(|need| need.lacking).sum()
     }
 
-    /// The nodes that should make the lacking copies. They are scattered over the whole cluster, so
-    /// that rebuilding a disk does not fall on the few partners who have just taken over its work.
-    pub fn repairers(&self, need: &Need) -> Holders {
-        let mut all = self.lasting(&need.holders);
-        let have = all.len();
-        for member in self.ring(need.name.scatter()).filter(|member| member.works()) {
-            if all.len() == have + need.lacking {
-                break;
+    /// Gives the nodes that should make a value's lacking copies. They are scattered over the whole
+    /// cluster, so that rebuilding a disk does not fall on the few partners who have just taken over
+    /// its work. Every node asks this of every block of a new anchor, so an answer walks no members.
+    pub fn repairers(&self) -> impl Fn(&Need) -> Holders {
+        let working = Vec::from_iter(self.members.iter().filter(|it| it.works()).map(|it| it.id));
+        move |need| {
+            let mut all = self.lasting(&need.holders);
+            let (have, first) = (all.len(), (need.name.scatter() * working.len() as f64) as usize);
+            for &node in working[first..].iter().chain(&working[..first]) {
+                if all.len() == have + need.lacking {
+                    break;
+                }
+                all.extend((!self.shares_machine(node, &all)).then_some(node));
             }
-            all.extend((!self.shares_machine(member.id, &all)).then_some(member.id));
+            all[have..].into()
         }
-        all[have..].into()
     }
 
     /// Every member, starting from `place`, which is from 0 to 1.

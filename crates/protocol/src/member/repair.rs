@@ -63,11 +63,12 @@ pub(super) async fn repair(cx: &Cx, me: Witness) {
 fn my_part(cx: &Cx, (me, _): Witness, worklist: &mut Worklist) -> Vec<Name> {
     let (ledger, catalog) = (cx.ledger(), cx.shelf.catalog.borrow());
     let can_write = ledger.member(me).works() && cx.shelf.failed_write.get().is_none();
+    let repairers = ledger.repairers();
     let is_mine = |need: &Need| {
         let has_source = need.holders.iter().any(|&node| ledger.member(node).responds());
         !need.holders.contains(&me)
             && (catalog.holds(&ledger, need.name)
-                || can_write && has_source && ledger.repairers(need).contains(&me))
+                || can_write && has_source && repairers(need).contains(&me))
     };
     let mut lacking = worklist.take(&ledger);
     lacking.retain(|sim| ledger.commit_needs(sim).next().is_some());
