@@ -40,7 +40,42 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let (ms, transition_ns) = (ns / 1e6, cell_ns / density / 125.0);
         println!("{label:14} {density:19} {ms:11.3} {cell_ns:11.2} {transition_ns:17.3}");
     }
+    let cell_ns = cold_cell_ns(&model, &*kernel)?;
+    println!("from memory    {IN_THE_CALM:19} {:11.3} {cell_ns:11.2}", cell_ns * 0.315);
     Ok(())
+}
+
+/// Steps all 64 blocks of a calm grid, which is too large for any cache, as a node would.
+fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::error::Error>> {
+    let (grid, mut random) = (&Grid::new([100, 360, 560], [false; 3])?, uniform());
+    let (mut state, mut observations) = (Vec::new(), Vec::new());
+    for block in 0..64 {
+        let low = [block / 32 * 50, block / 8 % 4 * 90, block % 8 * 70];
+        let region = Region { low, high: [low[0] + 50, low[1] + 90, low[2] + 70] };
+        state.push(Cells::new(region, vec![0x40; region.volume() * model.state.bytes()]));
+        let count = (IN_THE_CALM * grid.whole().volume() as f64) as usize;
+        let near = grid.surroundings(&region, [2; 3])[0];
+        observations.push([scatter(model, grid, near, count, &mut random)]);
+    }
+    let mut fastest = f64::INFINITY;
+    for iteration in 1..8 {
+        let before = processor_time();
+        let steps = state.iter().zip(&observations).map(|(old, observations)| {
+            let input = Input { grid, region: old.region(), iteration, state: &state, observations };
+            Ok(kernel.step(&input, &[])?.cells)
+        });
+        state = steps.collect::<Result<_, stratus_kernel::Failure>>()?;
+        fastest = fastest.min((processor_time() - before).as_nanos() as f64);
+    }
+    Ok(fastest / grid.whole().volume() as f64)
+}
+
+fn uniform() -> impl FnMut() -> f32 {
+    let mut seed = 1_u64;
+    move || {
+        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (seed >> 40) as f32 / (1 << 24) as f32
+    }
 }
 
 fn fastest_step_ns(
@@ -50,11 +85,7 @@ fn fastest_step_ns(
     region: Region,
     density: f64,
 ) -> Result<f64, stratus_kernel::Failure> {
-    let mut seed = 1_u64;
-    let mut random = || {
-        seed = seed.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
-        (seed >> 40) as f32 / (1 << 24) as f32
-    };
+    let mut random = uniform();
     let values = (0..model.state.0.len() * grid.whole().volume())
         .flat_map(|_| (20.0 * random()).to_le_bytes());
     let state = &[Cells::new(grid.whole(), Vec::from_iter(values))];
