@@ -61,7 +61,8 @@ fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::
     for iteration in 1..8 {
         let before = processor_time();
         let steps = state.iter().zip(&observations).map(|(old, observations)| {
-            let input = Input { grid, region: old.region(), iteration, state: &state, observations };
+            let input =
+                Input { grid, region: old.region(), iteration, state: &state, observations };
             Ok(kernel.step(&input, &[])?.cells)
         });
         state = steps.collect::<Result<_, stratus_kernel::Failure>>()?;

@@ -6,8 +6,9 @@ use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
 use stratus_kernel::{Failure, Input, Model, Observations, Outcome, check, load};
 
 const IMPORTS: &str = r#"
-    (@custom "stratus" "\01\00\00\00")
+    (@custom "stratus" "\02\00\00\00")
     (import "env" "__linear_memory" (memory 0))
+    (import "env" "interpolate" (func $interpolate (param i32 i32) (result i32)))
     (import "env" "flush" (func $flush (param i32)))
     (import "env" "fail" (func $fail (param i32 i32 i64 i64 i64)))"#;
 /// The address of the log, or of the cells to be made.
@@ -144,6 +145,21 @@ proptest! {
         let stores: String = words.iter().enumerate().map(store).collect();
         let end = format!("(return (i32.add {OUTPUT} (i32.const {})))", 8 * (words.len() + zeros));
         let _ = step(&module("", &(stores + &end), ""));
+    }
+
+    #[test]
+    fn no_frame_can_make_interpolation_crash_the_host(
+        changes in prop::collection::vec(
+            (prop_oneof![5..30_usize, 157..160_usize], prop_oneof![-2..99_i64, any::<i64>()]),
+            0..4,
+        ),
+        first in 0..6,
+        count in 0..6,
+    ) {
+        let store = |(slot, word)| format!("(i64.store offset={} (local.get 0) (i64.const {word}))", 8 * slot);
+        let stores: String = changes.into_iter().map(store).collect();
+        let call = format!("(drop (call $interpolate (i32.const {first}) (i32.const {count})))");
+        let _ = step(&module("", &(stores + &call), ""));
     }
 
     #[test]

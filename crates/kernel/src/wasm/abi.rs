@@ -14,6 +14,10 @@
 //!
 //! Its custom section `stratus` holds the [`VERSION`] that it was compiled for, as a u32.
 //!
+//! `trigger` may call `interpolate(first, count)`, for 1, 2 or 4 consecutive fields of the state
+//! that have one type and take at most 16 bytes (integers go singly). It returns the address of
+//! those fields at each item's position, as f64.
+//!
 //! Either function may call `fail(fault, site, z, y, x)`, which does not return.
 
 use crate::model::MOST_REACH;
@@ -22,7 +26,10 @@ use crate::model::MOST_REACH;
 pub(super) type Word = [u8; 8];
 
 /// Rises with every change to this contract. Any other version's module would misread its frame.
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
+
+/// The most items in one call of `trigger`.
+pub(super) const MAX_ITEMS: usize = 64;
 
 /// The frame is an array of i64. A slot that names a cell is the first of three.
 pub(super) mod slot {

@@ -8,6 +8,7 @@
 mod abi;
 mod engine;
 mod fold;
+mod interpolation;
 mod math;
 mod sandbox;
 mod sweep;

@@ -10,6 +10,7 @@ use wasmtime::{
 use super::abi::{PAGE_BYTES, fault, record, slot};
 use super::engine::{Program, engine};
 use super::fold::Collector;
+use super::interpolation::{self, Interpolator};
 use super::math;
 use super::vetting::MOST_TABLE_ENTRIES;
 use super::watchdog::{MOST_ITEM_TIME, Safepoint, Stopwatch};
@@ -45,7 +46,7 @@ struct Host {
 }
 
 /// The memory holds, in order: the module's constants, its stack, its arena, the frame, the log,
-/// and from `free` onwards whatever a step needs.
+/// interpolated fields, and from `free` onwards whatever a step needs.
 pub(super) struct Sandbox {
     model: Arc<Model>,
     store: Store<Host>,
@@ -66,7 +67,8 @@ impl Sandbox {
         let frame = arena + ARENA_BYTES;
         let log = (frame + slot::SLOTS * 8).next_multiple_of(64);
         // No other kind of record comes near that size. Pages that are never written cost nothing.
-        let free = log + LOG_BYTES + record::MOST_BOXES_BYTES;
+        let interpolated = log + LOG_BYTES + record::MOST_BOXES_BYTES;
+        let free = interpolated + model.state.0.len() * interpolation::FIELD_BYTES;
 
         let (collector, stopwatch) = (Collector::new(model), Stopwatch::default());
         let allowed_bytes = free.next_multiple_of(PAGE_BYTES);
@@ -82,8 +84,10 @@ impl Sandbox {
                 false => Ok(UpdateDeadline::Continue(1)),
             }
         });
-        let (trigger, aggregate) = instantiate(&mut store, module, memory, arena, log)
-            .map_err(|error| Failure::certain(format!("the model is not valid: {error:#}")))?;
+        let interpolator = Interpolator::new(model, frame, interpolated);
+        let (trigger, aggregate) =
+            instantiate(&mut store, module, memory, arena, log, interpolator)
+                .map_err(|error| Failure::certain(format!("the model is not valid: {error:#}")))?;
         let model = model.clone();
         let mut sandbox =
             Sandbox { model, store, safepoint, memory, trigger, aggregate, frame, log, free };
@@ -198,6 +202,7 @@ fn instantiate(
     memory: Memory,
     stack_top: usize,
     log: usize,
+    interpolator: Interpolator,
 ) -> wasmtime::Result<(TypedFunc<u32, u32>, TypedFunc<u32, ()>)> {
     let flush = move |mut caller: Caller<'_, Host>, end: u32| -> wasmtime::Result<()> {
         let (memory, host) = memory.data_and_store_mut(&mut caller);
@@ -206,6 +211,12 @@ fn instantiate(
     let fail = |fault: u32, site: u32, z: i64, y: i64, x: i64| -> wasmtime::Result<()> {
         Err(Interruption::Fault { fault, site, offset: [z, y, x] }.into())
     };
+    let interpolate = move |mut caller: Caller<'_, Host>, first: u32, count: u32| {
+        let results =
+            interpolator.run(memory.data_mut(&mut caller), first as usize, count as usize);
+        results.ok_or_else(|| wasmtime::Error::from(Trap::MemoryOutOfBounds))
+    };
+    let interpolate = Func::wrap(&mut *store, interpolate);
     let mut imports: Vec<Extern> = Vec::new();
     for import in module.imports() {
         let store = &mut *store;
@@ -217,6 +228,7 @@ fn instantiate(
             }
             ("flush", _) => Func::wrap(store, flush).into(),
             ("fail", _) => Func::wrap(store, fail).into(),
+            ("interpolate", _) => interpolate.into(),
             (name, _) => math::function(store, name).expect("the imports were checked").into(),
         });
     }

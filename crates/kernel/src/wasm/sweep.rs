@@ -9,14 +9,12 @@ use std::sync::Arc;
 
 use stratus_grid::{Cells, Dtype, Origin, Region};
 
-use super::abi::slot;
+use super::abi::{MAX_ITEMS, slot};
 use super::engine::Program;
 use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_observation};
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
 use crate::{Failure, Input, Made, Model, Outcome, Spent, Totals};
-
-const MOST_ITEMS: usize = 64;
 
 /// All that a thread needs for a step. Keeping it spares the next step its page faults.
 pub(super) struct Workspace {
@@ -120,7 +118,7 @@ impl<'a> Sweep<'a> {
         let row_bytes = Origin::BYTES + model.observation.bytes();
         let totals_bytes = (MOST_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = sandbox.free;
-        let output = (items + totals_bytes.max(MOST_ITEMS * row_bytes)).next_multiple_of(64);
+        let output = (items + totals_bytes.max(MAX_ITEMS * row_bytes)).next_multiple_of(64);
         let window = Window::new(model, input, output + MOST_PATCH_CELLS * model.state.bytes());
         sandbox.reserve(window.end())?;
         sandbox.parts().1.begin(input.region)?;
@@ -171,7 +169,7 @@ impl<'a> Sweep<'a> {
         let header = (x << 32 | y & 0xffff_ffff).to_le_bytes();
         while !rows.is_empty() {
             let (memory, collector) = self.sandbox.parts();
-            let space = &mut memory[self.items..][self.staged..MOST_ITEMS * row_bytes];
+            let space = &mut memory[self.items..][self.staged..MAX_ITEMS * row_bytes];
             let taken;
             (taken, rows) = rows.split_at(rows.len().min(space.len()));
             let items = &mut space[..taken.len()];
@@ -183,7 +181,7 @@ impl<'a> Sweep<'a> {
                 });
             collector.expect(cell, origins);
             self.staged += taken.len();
-            if self.staged == MOST_ITEMS * row_bytes {
+            if self.staged == MAX_ITEMS * row_bytes {
                 self.trigger_staged()?;
             }
         }

@@ -65,7 +65,8 @@ fn is_offered(name: &str, kind: TypeRef) -> bool {
     match (name, kind) {
         ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MOST_DATA_PAGES,
         ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MOST_TABLE_ENTRIES,
-        ("__stack_pointer", TypeRef::Global(_)) | ("flush" | "fail", TypeRef::Func(_)) => true,
+        ("__stack_pointer", TypeRef::Global(_)) => true,
+        ("flush" | "fail" | "interpolate", TypeRef::Func(_)) => true,
         (name, TypeRef::Func(_)) => math::NAMES.contains(&name),
         _ => false,
     }

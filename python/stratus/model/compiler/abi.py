@@ -3,7 +3,7 @@
 from enum import IntEnum
 
 #: A module says in a custom section which version of this contract it was compiled for.
-VERSION = 1
+VERSION = 2
 VERSION_SECTION = b"stratus"
 
 
@@ -63,4 +63,5 @@ _MATH = (
 )
 
 #: The functions that a module may import.
-OFFERED = {"fail", "flush", "fma"} | {name + end for name in _MATH.split() for end in ("", "f")}
+OFFERED = {"fail", "flush", "interpolate", "fma"}
+OFFERED |= {name + end for name in _MATH.split() for end in ("", "f")}

@@ -20,6 +20,7 @@ def add_trigger(unit: Unit, module: ir.Module, compiled: Any) -> None:
     """`compiled` is Numba's result for the user's trigger, or `None` if there is none."""
     layout, scope = unit.layout, _open(unit, module, "trigger", I32)
     scope["log"] = scope.frame(Slot.OUTPUT)
+    scope.interpolate_items()
     item_bytes = ITEM_HEADER_BYTES + record_dtype(layout.observation).itemsize
     with _each(scope, scope.value(0), scope.frame(Slot.COUNT)) as number:
         _begin_item(scope, number)

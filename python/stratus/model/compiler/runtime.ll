@@ -5,6 +5,8 @@
 
 declare void @fail(i32, i32, i64, i64, i64) noreturn cold nounwind
 declare void @flush(i32) nounwind
+; It is declared to have no effect, so that a call is dropped if the trigger never uses its fields.
+declare i32 @interpolate(i32, i32) nounwind willreturn memory(none)
 
 @arena_next = internal global i32 0
 @arena_end = internal global i32 0

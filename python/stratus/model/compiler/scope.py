@@ -27,6 +27,7 @@ class Scope:
         kinds |= {f"{name}.{axis}": I64 for name in ("centre", "shift") for axis in range(3)}
         kinds |= {f"obs.{name}": wide(dtype) for name, dtype in layout.observation.items()}
         kinds |= {f"cell.{name}": wide(dtype) for name, dtype in layout.state.items()}
+        kinds |= {f"interpolated.{run.names[0]}": I64 for run in runs(layout.state)}
         kinds |= {f"total.{name}": F64 for name in layout.transition}
         self.numbers = {name: number for number, name in enumerate(kinds)}
         structure = ir.LiteralStructType(list(kinds.values()))
@@ -106,7 +107,7 @@ class Scope:
 
     def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Value]:
         """Each field of a packed record, widened."""
-        values = []
+        values: list[Value] = []
         for run in runs(fields):
             for pair in run.load(address):
                 values += pair.lanes()
@@ -121,14 +122,20 @@ class Scope:
             address += self.address_part(axis, along.at_least(first).at_most(last))
         return list(self.load_record(address, self.layout.state).values())
 
+    def interpolate_items(self) -> None:
+        """Has the host interpolate the state at every item of this call."""
+        for run in runs(self.layout.state):
+            fields = list(self.layout.state).index(run.names[0]), len(run.names)
+            numbers = [self.value(I32(number)) for number in fields]
+            results = call(self.builder, "interpolate", *numbers, result=I32)
+            self[f"interpolated.{run.names[0]}"] = results.to(I64)
+
     def interpolate_at_observation(self) -> list[Value]:
-        """The position is on the grid, so it needs no checks, and truncating rounds it down."""
-        brackets = []
-        for axis in self.layout.axes:
-            position, (first, last) = self.position(axis), self.edges(axis)
-            low = position.to(I64).at_most(last - 1).at_least(first)
-            brackets.append((position, low, (low + 1).at_most(last)))
-        return self._interpolate(brackets)
+        values: list[Value] = []
+        for run in runs(self.layout.state):
+            results = self[f"interpolated.{run.names[0]}"] + self["item"] * (8 * len(run.names))
+            values += self.load_record(results, dict.fromkeys(run.names, "f8")).values()
+        return values
 
     def interpolate_at(self, place: list[Value], reach: Margin, site: int) -> list[Value]:
         self._require_within(self._offsets(place), reach, Fault.READ_TOO_FAR, site)

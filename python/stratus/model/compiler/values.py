@@ -7,7 +7,7 @@ from llvmlite import ir
 from numba.core import cgutils
 
 I8, I32, I64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
-F32, F64 = ir.FloatType(), ir.DoubleType()
+F32, F64, VOID = ir.FloatType(), ir.DoubleType(), ir.VoidType()
 
 
 def _arithmetic(on_integers: str, on_floats: str = "") -> Callable[["Value", Any], "Value"]:
@@ -141,8 +141,8 @@ class Value:
         self.builder.store(value.raw, self._pointer(value.raw.type, offset), align=4)
 
 
-def call(builder: ir.IRBuilder, name: str, *arguments: Value) -> None:
-    """Calls a function of the host or of the runtime, which returns nothing."""
-    kind = ir.FunctionType(ir.VoidType(), [argument.raw.type for argument in arguments])
+def call(builder: ir.IRBuilder, name: str, *arguments: Value, result: ir.Type = VOID) -> Value:
+    """Calls a function of the host or of the runtime."""
+    kind = ir.FunctionType(result, [argument.raw.type for argument in arguments])
     function = cgutils.get_or_insert_function(builder.module, kind, name)
-    builder.call(function, [argument.raw for argument in arguments])
+    return Value(builder, builder.call(function, [argument.raw for argument in arguments]))
