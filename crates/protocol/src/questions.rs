@@ -26,8 +26,10 @@ pub(crate) async fn ask(
             if let [only] = &parts[..] { only.clone() } else { parts.concat().into() },
         ));
     }
-    let message = cx.rt.ask(to, question.lane(), message::pack(&question, [body])).await?;
-    message::unpack(&message).ok_or(LinkError::Closed)
+    let (message, omitted_bytes) =
+        cx.rt.ask(to, question.lane(), message::pack(&question, [body])).await?;
+    let (reply, body) = message::unpack(&message).ok_or(LinkError::Closed)?;
+    Ok((Reply { omitted_bytes, ..reply }, body))
 }
 
 /// Answers a question, which may take until the value is computed. The body is in parts.
@@ -55,5 +57,5 @@ pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, 
             heard.unwrap_or_else(|| (Answer::NotLeader(cx.leadership.hint()), Vec::new()))
         }
     };
-    (Reply { answer, held: cx.rt.now() - asked_at }, body)
+    (Reply { answer, held: cx.rt.now() - asked_at, omitted_bytes: 0 }, body)
 }

@@ -106,14 +106,15 @@ impl Runtime {
         unless(self.sleep(limit), future)
     }
 
+    /// Gives the answer, and the bytes that a simulator left out of it.
     pub async fn ask(
         &self,
         to: SocketAddr,
         lane: Lane,
         parts: Vec<Bytes>,
-    ) -> Result<Bytes, LinkError> {
+    ) -> Result<(Bytes, usize), LinkError> {
         match self.perform(|op| Effect::Ask { op, to, lane, parts }).await {
-            Event::Answered { result, .. } => result,
+            Event::Answered { result, omitted_bytes, .. } => Ok((result?, omitted_bytes)),
             other => unreachable!("a question was ended by {other:?}"),
         }
     }

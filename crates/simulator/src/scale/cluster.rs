@@ -230,7 +230,9 @@ impl Cluster {
                 let (done_at, bytes) = self.use_disk(id, Lane::Bulk, &name, &payload);
                 *self.flows.entry(Flow::Flushed).or_default() += bytes;
                 let flushed_at = done_at + Duration::from_secs_f64(self.costs.flush_s);
-                self.at(flushed_at, move |it| it.tell(id, Event::Written { op, result: Ok(()) }));
+                let omitted_bytes = (bytes as usize).saturating_sub(payload.len());
+                let written = Event::Written { op, result: Ok(()), omitted_bytes };
+                self.at(flushed_at, move |it| it.tell(id, written));
             }
             Effect::Read { op, name } => {
                 let payload = process.records[&name].clone();

@@ -117,7 +117,9 @@ impl Cluster {
         call.callee = None;
         let (from, to, lane, head) = (call.to, call.from.machine, call.lane, call.head.clone());
         let (flow, bytes) = self.weigh(lane, parts, || Contents::of_answer(&head, &parts[0]));
-        let result = Some(Ok(join(parts)));
+        let message = join(parts);
+        let omitted_bytes = (bytes as usize).saturating_sub(message.len());
+        let result = Some(Ok((message, omitted_bytes)));
         self.transfer(Transfer { from, to, lane, flow, bytes }, move |it| {
             it.end_call(ticket, result)
         });
@@ -209,13 +211,16 @@ impl Cluster {
         self.network.calls.iter().filter(|(_, call)| wanted(call)).map(|(&it, _)| it).collect()
     }
 
-    fn end_call(&mut self, ticket: Ticket, result: Option<Result<Bytes, LinkError>>) {
+    fn end_call(&mut self, ticket: Ticket, result: Option<Result<(Bytes, usize), LinkError>>) {
         let Some(Call { from, op, callee, .. }) = self.network.calls.remove(&ticket) else {
             return;
         };
         self.network.tickets.remove(&(from, op));
         callee.into_iter().for_each(|callee| self.tell(callee, Event::Abandoned(ticket)));
-        result.into_iter().for_each(|result| self.tell(from, Event::Answered { op, result }));
+        if let Some(result) = result {
+            let omitted_bytes = result.as_ref().map_or(0, |it| it.1);
+            self.tell(from, Event::Answered { op, result: result.map(|it| it.0), omitted_bytes });
+        }
     }
 }
 
