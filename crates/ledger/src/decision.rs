@@ -22,6 +22,8 @@ pub enum Decision {
     Presence(NodeId, Presence),
     /// A plan for the iterations that a run opens next.
     Plan(RunId, Arc<Plan>),
+    /// Starts or stops prefetching for a run that has nothing open. Opening also stops it.
+    Prefetch(RunId, bool),
     /// Places a run's open iterations again, under its newest plan.
     Replace(RunId),
     /// Opens a run's next iteration.
@@ -59,6 +61,7 @@ impl Ledger {
             Decision::Halt(run, message) => self.halt(run, message),
             Decision::Presence(node, presence) => self.set_presence(node, presence),
             Decision::Plan(run, plan) => self.run_mut(run).plan = Some(plan),
+            Decision::Prefetch(run, is_on) => self.run_mut(run).is_prefetching = is_on,
             Decision::Replace(run) => {
                 let chains: Vec<u8> =
                     self.run_mut(run).open.drain(..).map(|p| p.chain_blocks).collect();
@@ -93,7 +96,7 @@ impl Ledger {
         let placement = self.place(plan.clone(), chain_blocks);
         let run = self.run_mut(id);
         run.open.push_back(placement);
-        run.plan = Some(plan);
+        (run.plan, run.is_prefetching) = (Some(plan), false);
     }
 
     fn start_iterations(&mut self, id: RunId, through: Iteration) {

@@ -29,6 +29,7 @@ impl Ledger {
             Decision::Open { .. }
             | Decision::StartIterations(..)
             | Decision::Plan(..)
+            | Decision::Prefetch(..)
             | Decision::Unpin(..) => true,
             Decision::Checksum(_) => true,
             Decision::Commit(run, commit) => {

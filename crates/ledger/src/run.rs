@@ -25,6 +25,8 @@ pub struct Run {
     pub done: Iteration,
     /// The iterations after `done` that nodes may work on.
     pub open: VecDeque<Placement>,
+    /// Whether nodes fetch the inputs of the iteration after `done`, though it is not open yet.
+    pub is_prefetching: bool,
     /// Its own plan, once it has one. See [`Ledger::plan_of`].
     pub(crate) plan: Option<Arc<Plan>>,
 }
@@ -129,6 +131,11 @@ impl Ledger {
         Placement { plan, absent, chain_blocks }
     }
 
+    /// The likely placement of the iteration that `run` is prefetching for.
+    pub fn prefetched_placement(&self, run: &Run) -> Option<Placement> {
+        Some(self.place(self.plan_of(run).filter(|_| run.is_prefetching)?.clone(), 0))
+    }
+
     /// The plan for the iterations that `run` opens next. A new run has its checkpoint's, which
     /// leaves the blocks where they are, and which idle forks need not each carry in a snapshot.
     pub fn plan_of<'a>(&'a self, run: &'a Run) -> Option<&'a Arc<Plan>> {
@@ -143,7 +150,8 @@ impl Ledger {
 
     pub(super) fn start_run(&mut self, sim: SimId, from: Iteration, replay_to: Option<Iteration>) {
         self.last_run.0 += 1;
-        let run = Run { sim, replay_to, done: from, open: VecDeque::new(), plan: None };
+        let open = VecDeque::new();
+        let run = Run { sim, replay_to, done: from, open, is_prefetching: false, plan: None };
         self.runs.insert(self.last_run, run);
     }
 }

@@ -33,9 +33,10 @@ impl Ledger {
     /// Whether it has iterations to compute, or a later entry about copies could change it.
     fn has_work(&self, sim: &Simulation) -> bool {
         let is_due = |run: &Run| run.replay_to.is_some() || run.done < self.goal(run);
+        let is_busy = |run: &Run| run.is_prefetching || !run.open.is_empty();
         self.is_all_declared(sim)
             || sim.oldest() < sim.oldest_due()
-            || self.runs_of(sim.id).any(|(_, run)| is_due(run) || !run.open.is_empty())
+            || self.runs_of(sim.id).any(|(_, run)| is_due(run) || is_busy(run))
     }
 
     /// The commits that a simulation keeps on disk.

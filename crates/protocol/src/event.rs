@@ -45,10 +45,17 @@ pub struct Config {
     pub disk_bytes: u64,
     /// When it seals and merges simulations' records.
     pub archive: ArchiveConfig,
+    /// Rows are fetched ahead of their iteration only in answers of about this size or more.
+    pub min_prefetch_bytes: u64,
     /// Refuses a model that `loader` could never run. It is only called inside a [`Job`].
     pub checker: fn(&Model) -> Result<(), Failure>,
     /// Makes models ready to run.
     pub loader: Loader,
+}
+
+impl Config {
+    /// The usual `min_prefetch_bytes`. In a smaller answer, the message costs more than its bytes.
+    pub const MIN_PREFETCH_BYTES: u64 = 16 << 10;
 }
 
 /// Something that the node asked for. Exactly one event ends it, unless it is cancelled.

@@ -114,6 +114,15 @@ impl World {
         self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
     }
 
+    /// How many runs of rows the nodes hold, and how many bytes of rows they have fetched.
+    pub fn runs_of_rows(&self) -> (usize, u64) {
+        let nodes = self.hosts.iter().filter_map(|host| Some(&host.process.as_ref()?.node));
+        nodes.fold((0, 0), |(runs, bytes), node| {
+            let held = node.values_held().into_iter().find(|&(kind, _)| kind == "runs of rows");
+            (runs + held.map_or(0, |(_, count)| count), bytes + node.counters().observation_bytes)
+        })
+    }
+
     /// Starts the node on `host`, unless it runs already or its disk cannot be opened.
     pub fn start(&mut self, host: HostId) {
         if self[host].process.is_some() || self[host].retired {
@@ -151,6 +160,7 @@ impl World {
                 page_bytes: 64,
                 max_segments: 2,
             },
+            min_prefetch_bytes: 2,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(()),
             loader: kernel::loader(processor.gauge.clone()),

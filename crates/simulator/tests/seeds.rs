@@ -31,6 +31,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "an anchor expired",
         "batch ids were sealed",
         "commits were sealed",
+        "inputs were prefetched",
         "more was damaged than is survived",
         "new work was refused for lack of space",
         "observations were divided",

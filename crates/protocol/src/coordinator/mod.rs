@@ -13,6 +13,7 @@ mod pace;
 mod patience;
 mod planning;
 mod precedence;
+mod prefetch;
 mod quarrels;
 mod ration;
 mod speed;
@@ -76,6 +77,7 @@ pub(crate) struct Coordinator {
     course: RefCell<course::Course>,
     voters: RefCell<voters::Voters>,
     outlines: outlines::Outlines,
+    arrivals: prefetch::Arrivals,
     planning_s: Cell<f64>,
     /// How long the last two entries took to be applied.
     entry_times: Cell<[Duration; 2]>,
@@ -102,6 +104,7 @@ impl Coordinator {
             course: RefCell::default(),
             voters: RefCell::default(),
             outlines: outlines::Outlines::default(),
+            arrivals: prefetch::Arrivals::default(),
             planning_s: Cell::default(),
             entry_times: Cell::default(),
             task: RefCell::default(),
@@ -181,8 +184,7 @@ impl Coordinator {
     async fn await_news(&self, cx: &Cx, after: Index) {
         let any = || (self.log.borrow().ledger().index > after).then_some(());
         if cx.rt.within(FOLLOW_PATIENCE, self.grown.until(any)).await.is_some() {
-            let members = self.log.borrow().ledger().members.alive() as u32;
-            let lull = (LULL_PER_MEMBER * members).min(LONGEST_LULL);
+            let lull = lull(self.log.borrow().ledger());
             let (index, changed) = &self.pressing;
             cx.rt.within(lull, changed.until(|| (index.get() > after).then_some(()))).await;
         }
@@ -288,7 +290,8 @@ impl Coordinator {
         let (ledger, mut decisions) = (log.ledger(), Vec::new());
         // A run that has just become idle is advanced once more, which ends what was due of it.
         let active: BTreeSet<RunId> = ledger.active_runs().map(|(id, _)| id).collect();
-        let due = &self.active_runs.replace(active.clone()) | &active;
+        let mut due = &self.active_runs.replace(active.clone()) | &active;
+        due.extend(self.arrivals.runs(ledger));
         if tracks.len() > ledger.runs.len() {
             tracks.retain(|id, _| ledger.runs.contains_key(id));
         }
@@ -316,4 +319,11 @@ impl Coordinator {
         }
         decisions
     }
+}
+
+/// How long followers may be left without entries that are not pressing.
+fn lull(ledger: &Ledger) -> Duration {
+    let usual = (LULL_PER_MEMBER * ledger.members.alive() as u32).min(LONGEST_LULL);
+    // Nodes cannot prefetch the batches that they have not heard of.
+    if ledger.active_runs().any(|(_, run)| run.is_prefetching) { usual / 4 } else { usual }
 }

@@ -50,6 +50,8 @@ pub(super) struct Planning {
 struct Basis {
     nodes: Vec<Capacity>,
     cohorts: Cohorts,
+    /// The cohorts that the samples were scaled to, which are larger while batches are arriving.
+    assumed: Cohorts,
     /// Costs from before this iteration were those of other observations.
     from: Iteration,
     at: Time,
@@ -60,6 +62,8 @@ struct Basis {
 }
 
 struct Job {
+    /// The plan that stays if the planner finds none better. It may not be in the ledger yet.
+    previous: Option<Arc<Plan>>,
     result: Rc<Cell<Option<Option<Plan>>>>,
     ended: Rc<Cell<bool>>,
     _task: Task,
@@ -99,27 +103,55 @@ impl Planning {
 
     /// The plan to open iterations under, unless the run has to wait for one.
     pub fn review(&mut self, view: &View, done: Iteration) -> Option<Arc<Plan>> {
-        let mut plan = view.ledger.plan_of(view.run).cloned();
-        if let Some(job) = self.job.take_if(|job| job.ended.get()) {
-            let new = job.result.take().flatten();
-            if let Some(basis) = &mut self.basis {
-                basis.idle_corrections = if new.is_some() { 0 } else { basis.idle_corrections + 1 };
-            }
-            (plan, self.blocked) = (new.map(Arc::new).or(plan), false);
-        }
+        let plan = self.take_result().or_else(|| view.ledger.plan_of(view.run).cloned());
         let is_staffed = |plan: &Arc<Plan>| view.ledger.place(plan.clone(), 0).is_staffed();
         let workable = plan.clone().filter(is_staffed);
         let next = (view.run.opened() + 1).min(view.ledger.goal(view.run));
         let (nodes, cohorts) = (nodes(view, workable.is_some()), cohorts(view, next));
-        let is_upheaval = self.basis.as_ref().is_none_or(|basis| differ(&basis.cohorts, &cohorts));
+        let is_upheaval = self.basis.as_ref().is_none_or(|basis| {
+            differ(&basis.cohorts, &cohorts) || differ(&basis.assumed, &cohorts)
+        });
         let has_more = done < view.ledger.goal(view.run);
         let must_wait = workable.is_none() || is_upheaval && view.run.opened() < next;
         let may_start = self.job.is_none() || must_wait && !self.blocked;
         if has_more && may_start && (must_wait || self.wants_correction(view, &nodes, &cohorts)) {
-            self.start(view, plan, nodes, (cohorts, next), workable.is_some());
+            self.start(view, plan, nodes, (cohorts, next, 0), workable.is_some());
             self.blocked = must_wait;
         }
         workable.filter(|_| !self.blocked)
+    }
+
+    /// The plan to prefetch under, while batches arrive for a run that has nothing to compute.
+    /// The batches so far are taken as a sample of `expected_rows`. They are sampled again as they
+    /// grow, since a radar that sends late may see another storm.
+    pub fn plan_ahead(&mut self, view: &View, expected_rows: u64) -> Option<Arc<Plan>> {
+        if self.job.is_some() && self.blocked {
+            return self.take_result();
+        }
+        let (plan, next) = (view.ledger.plan_of(view.run).cloned(), view.run.done + 1);
+        let cohorts = cohorts(view, next);
+        let basis = self.basis.as_ref();
+        if basis.is_some_and(|basis| !differ(&basis.cohorts, &cohorts)) {
+            return plan;
+        }
+        let nodes = nodes(view, true);
+        let gap = CORRECTION_GAP.max(GAP_PER_NODE * nodes.len() as u32);
+        if basis.is_none_or(|it| it.from < next || view.cx.rt.now() >= it.at + gap) {
+            self.start(view, plan, nodes, (cohorts, next, expected_rows), true);
+            self.blocked = true;
+        }
+        None
+    }
+
+    /// The plan that stands after the job, if that has ended.
+    fn take_result(&mut self) -> Option<Arc<Plan>> {
+        let job = self.job.take_if(|job| job.ended.get())?;
+        let new = job.result.take().flatten();
+        if let Some(basis) = &mut self.basis {
+            basis.idle_corrections = if new.is_some() { 0 } else { basis.idle_corrections + 1 };
+        }
+        self.blocked = false;
+        new.map(Arc::new).or(job.previous)
     }
 
     /// The last iteration, of the next few, whose observations are still those that were planned.
@@ -149,7 +181,7 @@ impl Planning {
         view: &View,
         previous: Option<Arc<Plan>>,
         nodes: Vec<Capacity>,
-        (cohorts, next): (Cohorts, Iteration),
+        (cohorts, next, expected_rows): (Cohorts, Iteration, u64),
         may_keep: bool,
     ) {
         let same_work = self.basis.take().filter(|basis| !differ(&basis.cohorts, &cohorts));
@@ -158,14 +190,19 @@ impl Planning {
         let measurements = newer.or(older).unwrap_or_default();
         let (from, idle_corrections) =
             same_work.map_or((next, 0), |b| (b.from, b.idle_corrections));
-        let portions = view.sim().live(next).flat_map(|(_, portions)| portions);
-        let parcels: Vec<_> =
-            portions.map(|p| (p.parcel, view.ledger.parcels[&p.parcel].rows)).collect();
+        let mut assumed = cohorts.clone();
+        assumed.entry(next).and_modify(|rows| *rows = expected_rows.max(*rows));
+        let mut parcels = Vec::new();
+        for (first, portions) in view.sim().live(next) {
+            let scale = assumed[&first] as f64 / cohorts[&first].max(1) as f64;
+            parcels.extend(portions.iter().map(|p| (p.parcel, (p.rows as f64 * scale) as u64)));
+        }
         let (cx, coordinator) = (view.cx.clone(), view.coordinator.clone());
         let at = cx.rt.now();
         self.basis = Some(Basis {
             nodes: nodes.clone(),
             cohorts,
+            assumed,
             from,
             at,
             idle_corrections,
@@ -174,6 +211,7 @@ impl Planning {
         let (name, definition) = (view.sim().name.clone(), view.sim().definition.clone());
         let (result, ended) = (Rc::new(Cell::new(None)), Rc::new(Cell::new(false)));
         let (task_result, task_ended) = (result.clone(), ended.clone());
+        let kept = previous.clone();
         let task = view.cx.rt.spawn(async move {
             let outlines = coordinator.outlines.collect(&cx, &parcels).await;
             let job = move || {
@@ -188,7 +226,7 @@ impl Planning {
             coordinator.planning_s.update(|sum| sum + (cx.rt.now() - at).as_secs_f64());
             coordinator.stirred.notify();
         });
-        self.job = Some(Job { result, ended, _task: task });
+        self.job = Some(Job { previous: kept, result, ended, _task: task });
     }
 
     /// The mean costs under `plan`, if there are enough to go by.

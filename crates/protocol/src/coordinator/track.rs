@@ -5,10 +5,13 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratus_planner::Plan;
+
 use super::Coordinator;
 use super::budget::{Budget, USUAL_WINDOW};
 use super::planning::Planning;
 use super::precedence::Allowance;
+use super::prefetch::Prefetch;
 use super::tally::Tally;
 use crate::context::Cx;
 use crate::ledger::{Cause, Decision, Member, Presence, Run, Simulation};
@@ -33,6 +36,7 @@ pub(super) struct View<'a> {
 pub(super) struct Track {
     pub tallies: BTreeMap<Iteration, Tally>,
     pub planning: Planning,
+    prefetch: Prefetch,
     /// Since when the next commit has been due.
     pub due_since: Option<Time>,
     pub iterations_s: VecDeque<(Iteration, f64)>,
@@ -47,6 +51,15 @@ pub(super) struct Track {
 impl View<'_> {
     pub fn sim(&self) -> &Simulation {
         &self.ledger.simulations[&self.run.sim]
+    }
+
+    /// The decision that makes `plan` the run's, unless it is already.
+    pub fn adopt(&self, plan: Arc<Plan>) -> Option<Decision> {
+        self.ledger.plan_of(self.run).is_none_or(|old| !Arc::ptr_eq(old, &plan)).then(|| {
+            let (from, blocks) = (self.run.opened() + 1, plan.assignments.len());
+            tracing::info!(sim = self.sim().name, from, blocks, "a new plan");
+            Decision::Plan(self.id, plan)
+        })
     }
 
     fn live_rows(&self, iteration: Iteration) -> u64 {
@@ -72,6 +85,7 @@ impl Track {
         self.tallies = self.tallies.split_off(&(run.done + 1));
         self.due_since =
             (run.done < ledger.goal(run)).then(|| self.due_since.unwrap_or(view.cx.rt.now()));
+        self.prefetch.review(view, is_tick, &mut self.planning, decisions);
         let Some(done) = self.commit(view, decisions) else { return };
         let opened = run.opened() + u64::from(self.open(view, done, is_tick, decisions));
         let started = view.sim().started;
@@ -113,11 +127,7 @@ impl Track {
             return 0;
         }
         let Some(plan) = self.planning.review(view, done) else { return 0 };
-        if ledger.plan_of(run).is_none_or(|old| !Arc::ptr_eq(old, &plan)) {
-            let blocks = plan.assignments.len();
-            tracing::info!(sim = view.sim().name, from = run.opened() + 1, blocks, "a new plan");
-            decisions.push(Decision::Plan(id, plan));
-        }
+        decisions.extend(view.adopt(plan));
         if run.open.iter().skip((done - run.done) as usize).any(|open| !open.is_staffed()) {
             decisions.push(Decision::Replace(id));
         }

@@ -99,6 +99,9 @@ impl Memory {
         for (_, run) in ledger.runs_of(id.sim).chain(ledger.active_runs()) {
             let starts_here = ledger.simulations[&run.sim].state(run.done) == id.state();
             let Some(next) = run.open.front() else {
+                if starts_here && run.is_prefetching {
+                    return Need::Now;
+                }
                 need = if starts_here { Need::Next } else { need };
                 continue;
             };

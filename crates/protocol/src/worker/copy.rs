@@ -16,6 +16,7 @@ impl Stage {
     /// Gets the block's record from its runner as it is, flushes it, and gives the receipt.
     pub(super) async fn copy(&self, block: Block) {
         let (cx, name) = (&self.cx, Name::Block(self.id(block)));
+        self.opened().await;
         while !self.confirm(block).await {
             let waiting = cx.meter.awaited_copies.enter();
             self.await_predecessor(block).await;

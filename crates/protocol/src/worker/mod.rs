@@ -25,10 +25,10 @@ use crate::attribution::attribute;
 use crate::context::Cx;
 use crate::ledger::{Definition, Placement};
 use crate::message::{Area, BlockResult, Share};
-use crate::runtime::Task;
+use crate::runtime::{Task, beside};
 use crate::{BlockId, Iteration, Ledger, RunId, StateId};
 
-/// One open iteration of one run, under one plan.
+/// One iteration of one run, under one plan. Until it is open, it only fetches its inputs.
 struct Stage {
     cx: Cx,
     run: RunId,
@@ -40,7 +40,8 @@ struct Stage {
     definition: Arc<Definition>,
     /// The positions in the plan that name this node, in any rank.
     seats: Rc<[usize]>,
-    chain_blocks: u8,
+    /// It is only known once the iteration is open.
+    chain_blocks: Cell<u8>,
     is_replay: bool,
     /// Whether the leader has been told that a block is ready.
     is_announced: Cell<bool>,
@@ -82,8 +83,9 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
         let sim = &ledger.simulations[&run.sim];
         let Some(checkpoint) = ledger.checkpoints.get(&sim.state(run.done)) else { continue };
         let plans_before = [checkpoint.plan()].into_iter().chain(run.open.iter().map(|p| &p.plan));
+        let prefetched = ledger.prefetched_placement(run);
         for ((iteration, placement), plan_before) in
-            (run.done + 1..).zip(&run.open).zip(plans_before)
+            (run.done + 1..).zip(run.open.iter().chain(&prefetched)).zip(plans_before)
         {
             if placement.absent.contains(&me) {
                 continue;
@@ -106,7 +108,7 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
                         plan: placement.plan.clone(),
                         before: (sim.state(iteration - 1), plan_before.clone()),
                         definition: sim.definition.clone(),
-                        chain_blocks: placement.chain_blocks,
+                        chain_blocks: Cell::default(),
                         is_replay: run.replay_to.is_some(),
                     };
                     Shift {
@@ -116,12 +118,16 @@ fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, It
                         tasks: Vec::new(),
                     }
                 });
+            shift.stage.chain_blocks.set(placement.chain_blocks);
             attribute(Some(sim.id), || shift.take_on(placement, me));
             shifts.insert((id, iteration), shift);
         }
     }
-    cx.meter.is_engaged.set(!shifts.is_empty());
-    cx.observations.retire(ledger);
+    cx.meter.is_engaged.set(shifts.values().any(|shift| shift.stage.is_open(ledger)));
+    cx.observations.retire(ledger, |run, block| {
+        let mut of_run = shifts.range((run, 0)..=(run, Iteration::MAX));
+        of_run.any(|(_, shift)| shift.duties.iter().any(|duty| duty.block() == block))
+    });
     cx.kernels.review(cx, ledger, me);
 }
 
@@ -164,12 +170,16 @@ fn duties(placement: &Placement, seats: &[usize], me: NodeId) -> Vec<Duty> {
 
 impl Stage {
     async fn perform(&self, duties: &[Duty]) {
-        let _busy = self.cx.meter.duties.enter();
+        let busy = async {
+            self.opened().await;
+            let _busy = self.cx.meter.duties.enter();
+            std::future::pending().await
+        };
         let copies = duties.iter().filter_map(|&duty| match duty {
             Duty::Copy(block) => Some(self.copy(block)),
             _ => None,
         });
-        join(self.compute(duties), join_all(copies)).await;
+        beside(busy, join(self.compute(duties), join_all(copies))).await;
         self.cx.outbox.hurry();
     }
 
@@ -180,6 +190,14 @@ impl Stage {
     /// This iteration's placement, or an earlier one's, while it is open.
     fn placement<'a>(&self, ledger: &'a Ledger, iteration: Iteration) -> Option<&'a Placement> {
         ledger.runs.get(&self.run)?.placement(iteration)
+    }
+
+    fn is_open(&self, ledger: &Ledger) -> bool {
+        self.placement(ledger, self.state.iteration).is_some()
+    }
+
+    async fn opened(&self) {
+        self.cx.when(|ledger| self.is_open(ledger)).await;
     }
 
     fn has_started(&self, ledger: &Ledger) -> bool {

@@ -1,15 +1,18 @@
 //! The observations that this node's blocks trigger. They are fetched once, not each iteration.
 //!
 //! Batches that begin in the same iteration also end together, so each such cohort is fetched
-//! and kept as one run of rows for each area.
+//! and kept as one run of rows for each area. A cohort grows until its iteration starts, and is
+//! fetched in rounds as it does. Each round takes the parcels that follow those of the round
+//! before, and the last is chosen after the start, so every parcel is in exactly one.
 
-use std::cell::RefCell;
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
-use stratus_grid::RowFormat;
+use futures_util::{StreamExt, stream};
+use stratus_grid::{Block, RowFormat};
 use stratus_kernel::Observations as Sorted;
 use stratus_planner::NodeId;
 
@@ -26,6 +29,9 @@ const GRACE_ITERATIONS: u64 = 8;
 const MANY_MEMBERS: usize = 64;
 /// Three times as many large parcels still fit in a node's spare memory.
 const FEW_PARCELS_EACH: usize = 5;
+/// Prefetching pauses when its rows take this part of the node's memory, as they may under a plan
+/// that was made before most of them arrived.
+const PREFETCH_MEMORY_DIVISOR: u64 = 4;
 
 #[derive(Default)]
 pub(crate) struct Observations {
@@ -35,10 +41,21 @@ pub(crate) struct Observations {
 }
 
 struct Slot {
-    rows: Option<Sorted>,
+    part: Rc<Part>,
     /// It is dropped once the run has committed this iteration.
     keep_until: Iteration,
+    /// Whether only iterations that have not started have asked for it.
+    is_prefetched: bool,
     _fetching: Rc<Task>,
+}
+
+/// One area's part of a cohort.
+#[derive(Default)]
+struct Part {
+    /// The rows that have arrived, until all have.
+    runs: RefCell<Vec<Bytes>>,
+    bytes: Cell<usize>,
+    sorted: OnceCell<Sorted>,
 }
 
 /// Fetches one cohort's rows for some areas.
@@ -46,13 +63,18 @@ struct Collection {
     cx: Cx,
     sim: SimId,
     first: Iteration,
-    areas: Vec<Area>,
-    /// The likely size of these areas' part of a parcel, for each of its rows.
-    bytes_per_row: f64,
+    format: RowFormat,
+    /// A part that is dropped is never filled again, since it may have missed a round.
+    parts: Vec<(Area, Weak<Part>)>,
+    blocks_in_plan: usize,
+}
+
+/// Fetches some of the cohort's parcels.
+struct Round<'a> {
+    of: &'a Collection,
     /// Asking only one holder of each parcel spares the others from reading it; but in a large
     /// cluster links cost more, and with few parcels that holder is swamped.
     uses_every_copy: bool,
-    runs: RefCell<Vec<Vec<Bytes>>>,
 }
 
 impl Observations {
@@ -60,40 +82,39 @@ impl Observations {
         self.slots.borrow().len()
     }
 
-    /// Starts to fetch whatever `areas` lack for the stage's iteration, of the batches that are fixed.
+    /// Starts to fetch whatever `areas` lack for the stage's iteration. New cohorts can appear
+    /// until that has started, so it must be called again then.
     pub(super) fn request(&self, stage: &Stage, areas: &[Area]) {
         let (ledger, mut slots) = (stage.cx.ledger(), self.slots.borrow_mut());
         let Some(sim) = ledger.simulations.get(&stage.state.sim) else { return };
-        for (first, portions) in sim.live(stage.state.iteration).filter(|it| it.0 <= sim.started) {
+        let is_prefetched = !stage.has_started(&ledger);
+        for (first, _) in sim.live(stage.state.iteration) {
             let last = stage.definition.last_iteration(first);
             let keep_until = last.min(stage.state.iteration + GRACE_ITERATIONS);
             let mut missing = Vec::new();
             for &area in areas {
                 match slots.get_mut(&(stage.run, first, area)) {
-                    Some(slot) => slot.keep_until = slot.keep_until.max(keep_until),
-                    None => missing.push(area),
+                    Some(slot) => {
+                        slot.keep_until = slot.keep_until.max(keep_until);
+                        slot.is_prefetched &= is_prefetched;
+                    }
+                    None => missing.push((area, Rc::<Part>::default())),
                 }
             }
             if missing.is_empty() {
                 continue;
             }
-            let format = stage.definition.row_format();
-            let members = ledger.members.alive();
             let collection = Collection {
                 cx: stage.cx.clone(),
                 sim: sim.id,
                 first,
-                bytes_per_row: format.row_bytes() as f64 * missing.len() as f64
-                    / stage.plan.assignments.len() as f64,
-                uses_every_copy: portions.len() * 3 < members
-                    || members > MANY_MEMBERS && portions.len() <= members * FEW_PARCELS_EACH,
-                runs: vec![Vec::new(); missing.len()].into(),
-                areas: missing.clone(),
+                format: stage.definition.row_format(),
+                parts: missing.iter().map(|(area, part)| (*area, Rc::downgrade(part))).collect(),
+                blocks_in_plan: stage.plan.assignments.len(),
             };
-            let parcels = portions.iter().map(|portion| portion.parcel).collect();
-            let task = Rc::new(stage.cx.rt.spawn(collection.run(stage.run, parcels, format)));
-            for area in missing {
-                let slot = Slot { rows: None, keep_until, _fetching: task.clone() };
+            let task = Rc::new(stage.cx.rt.spawn(collection.run()));
+            for (area, part) in missing {
+                let slot = Slot { part, keep_until, is_prefetched, _fetching: task.clone() };
                 slots.insert((stage.run, first, area), slot);
             }
         }
@@ -107,43 +128,92 @@ impl Observations {
             // Once the iteration is closed its cohorts may be gone, and a step would be wrong.
             stage.placement(&ledger, stage.state.iteration)?;
             let cohorts = ledger.simulations[&stage.state.sim].live(stage.state.iteration);
-            cohorts.map(|(first, _)| slots.get(&(stage.run, first, area))?.rows.clone()).collect()
+            let sorted = |first| slots.get(&(stage.run, first, area))?.part.sorted.get().cloned();
+            cohorts.map(|(first, _)| sorted(first)).collect()
         };
         self.filled.until(all).await
     }
 
-    /// Drops the rows that are no longer used.
-    pub(super) fn retire(&self, ledger: &Ledger) {
-        self.slots.borrow_mut().retain(|(run, ..), slot| {
-            ledger.runs.get(run).is_some_and(|run| run.done < slot.keep_until)
+    /// Drops the rows that are no longer used. Those that were only prefetched go as soon as this
+    /// node has no duty for their block.
+    pub(super) fn retire(&self, ledger: &Ledger, has_duty: impl Fn(RunId, Block) -> bool) {
+        self.slots.borrow_mut().retain(|&(id, _, area), slot| {
+            ledger.runs.get(&id).is_some_and(|run| run.done < slot.keep_until)
+                && (!slot.is_prefetched || has_duty(id, area.block))
         });
+    }
+
+    fn prefetched_bytes(&self) -> u64 {
+        let slots = self.slots.borrow();
+        slots.values().filter(|it| it.is_prefetched).map(|it| it.part.bytes.get() as u64).sum()
     }
 }
 
 impl Collection {
-    async fn run(self, run: RunId, parcels: Vec<ParcelId>, format: RowFormat) {
-        fetch_all(&self.cx, &self, parcels).await;
-        let (cx, first) = (&self.cx, self.first);
-        let merge = async |(&area, runs): (&Area, Vec<Bytes>)| {
+    async fn run(self) {
+        // Rounds overlap, so that one slow holder does not delay the parcels of the others.
+        let rounds = stream::unfold(Some(0), async |taken: Option<usize>| {
+            let taken = taken?;
+            Some(self.cx.until(|ledger| self.next_round(ledger, taken)).await)
+        });
+        let fetch = async |(round, parcels)| fetch_all(&self.cx, &round, parcels).await;
+        rounds.for_each_concurrent(None, fetch).await;
+        let sort = async |(_, part): &(Area, Weak<Part>)| {
+            let (format, runs) = (self.format, part.upgrade()?.runs.take());
             let rows = match runs.is_empty() {
                 true => Sorted::default(),
-                false => cx.urgently(move || Sorted::sort(format, &runs)).await,
+                false => self.cx.urgently(move || Sorted::sort(format, &runs)).await,
             };
-            if let Some(slot) = cx.observations.slots.borrow_mut().get_mut(&(run, first, area)) {
-                slot.rows = Some(rows);
-            }
-            cx.observations.filled.notify();
+            part.upgrade()?.sorted.set(rows).expect("a part has one collection");
+            self.cx.observations.filled.notify();
+            Some(())
         };
-        join_all(self.areas.iter().zip(self.runs.take()).map(merge)).await;
+        join_all(self.parts.iter().map(sort)).await;
+    }
+
+    /// The round for the parcels after the first `taken`, if it is due; and how many have then
+    /// been taken, unless no more can come.
+    #[expect(clippy::type_complexity, reason = "it is an item and a state for `unfold`")]
+    fn next_round(
+        &self,
+        ledger: &Ledger,
+        taken: usize,
+    ) -> Option<((Round<'_>, Vec<ParcelId>), Option<usize>)> {
+        let sim = ledger.simulations.get(&self.sim)?;
+        let (portions, members) = (sim.cohorts.get(&self.first)?, ledger.members.alive());
+        let (new, is_last) = (&portions[taken..], sim.started >= self.first);
+        let is_worthwhile = || {
+            let (config, answers) = (&self.cx.config, new.len().min(members) as u64);
+            let bytes = self.likely_bytes(new.iter().map(|portion| portion.rows).sum());
+            let room = config.memory_bytes / PREFETCH_MEMORY_DIVISOR;
+            answers > 0
+                && bytes >= answers * config.min_prefetch_bytes
+                && bytes + self.cx.observations.prefetched_bytes() <= room
+        };
+        (is_last || is_worthwhile()).then(|| {
+            let uses_every_copy = portions.len() * 3 < members
+                || members > MANY_MEMBERS && portions.len() <= members * FEW_PARCELS_EACH;
+            let parcels = new.iter().map(|portion| portion.parcel).collect();
+            ((Round { of: self, uses_every_copy }, parcels), (!is_last).then_some(portions.len()))
+        })
+    }
+
+    fn wanted(&self) -> impl Iterator<Item = &(Area, Weak<Part>)> {
+        self.parts.iter().filter(|(_, part)| part.strong_count() > 0)
+    }
+
+    /// The likely size of these areas' part of so many rows.
+    fn likely_bytes(&self, rows: u64) -> u64 {
+        rows * (self.format.row_bytes() * self.wanted().count()) as u64 / self.blocks_in_plan as u64
     }
 }
 
-impl Errand for Collection {
+impl Errand for Round<'_> {
     type Item = ParcelId;
 
     fn sources(&self, ledger: &Ledger, &parcel: &ParcelId) -> Holders {
         let mut holders = ledger.holders(Name::Parcel(parcel));
-        if let Some((me, _)) = self.cx.me.get().filter(|_| self.uses_every_copy) {
+        if let Some((me, _)) = self.of.cx.me.get().filter(|_| self.uses_every_copy) {
             // Holders are neighbours in the ring, so a node needs links to only a third of them.
             let alike = holders.iter().position(|holder| holder.0 % 3 == me.0 % 3);
             let turn = alike.unwrap_or(me.0 as usize % holders.len().max(1));
@@ -153,22 +223,25 @@ impl Errand for Collection {
     }
 
     fn bytes(&self, parcel: &ParcelId) -> usize {
-        let rows = self.cx.ledger().parcels.get(parcel).map_or(0, |parcel| parcel.rows);
-        (rows as f64 * self.bytes_per_row) as usize
+        let rows = self.of.cx.ledger().parcels.get(parcel).map_or(0, |parcel| parcel.rows);
+        self.of.likely_bytes(rows) as usize
     }
 
     async fn attempt(&self, source: NodeId, parcels: &[ParcelId]) -> Option<()> {
-        let (parcels, areas) = (parcels.to_vec(), self.areas.clone());
-        let want = Want::Rows { sim: self.sim, first: self.first, parcels, areas };
-        let (Answer::Rows(sizes), mut body) = call(&self.cx, source, want, Bytes::new()).await?
-        else {
+        let Collection { ref cx, sim, first, .. } = *self.of;
+        let (areas, parts): (Vec<_>, Vec<_>) = self.of.wanted().cloned().unzip();
+        let want = Want::Rows { sim, first, parcels: parcels.to_vec(), areas };
+        let (Answer::Rows(sizes), mut body) = call(cx, source, want, Bytes::new()).await? else {
             return None;
         };
-        (sizes.len() == self.areas.len() && sizes.iter().sum::<usize>() == body.len())
-            .then_some(())?;
+        (sizes.len() == parts.len() && sizes.iter().sum::<usize>() == body.len()).then_some(())?;
         // No wait lies between here and success, so no parcel's rows can be taken twice.
-        for (runs, size) in self.runs.borrow_mut().iter_mut().zip(sizes) {
-            runs.extend((size > 0).then(|| body.split_to(size)));
+        for (part, size) in parts.iter().zip(sizes) {
+            let run = body.split_to(size);
+            if let Some(part) = part.upgrade().filter(|_| size > 0) {
+                part.runs.borrow_mut().push(run);
+                part.bytes.update(|bytes| bytes + size);
+            }
         }
         Some(())
     }

@@ -71,6 +71,7 @@ impl Stage {
             }
         };
         let tries = duties.iter().zip(&sources).map(async |(&duty, sources)| {
+            self.opened().await;
             if let Some(sources) = sources {
                 self.run_kernel(duty, &gather, sources).await;
             }
@@ -164,7 +165,7 @@ impl Stage {
 
     async fn step(&self, block: Block, inputs: Inputs, shards: Vec<Totals>) -> Result<(), Failure> {
         let (cx, id) = (&self.cx, self.id(block));
-        let history = History::for_disk(cx, id, self.chain_blocks);
+        let history = History::for_disk(cx, id, self.chain_blocks.get());
         // The digest and the coding take each part as it is made, while it is in the cache.
         let step = move |kernel: &dyn Kernel, input: &Input, definition: &Definition| {
             let schema = &definition.model.state;
@@ -233,7 +234,7 @@ impl Stage {
 }
 
 impl Duty {
-    fn block(self) -> Block {
+    pub(super) fn block(self) -> Block {
         match self {
             Duty::Step(block, _) | Duty::Copy(block) | Duty::Shard(Area { block, .. }) => block,
         }

@@ -176,6 +176,7 @@ impl World {
             |table| ledger.simulations.values().any(|sim| !sim.archive[table].all.is_empty());
         let marks = [
             ("observations were divided", assignments.any(|it| it.shards.len() > 1)),
+            ("inputs were prefetched", ledger.runs.values().any(|run| run.is_prefetching)),
             ("a commit was recomputed", ledger.runs.values().any(|run| run.replay_to.is_some())),
             ("the newest commit was recomputed", ledger.runs.values().any(is_lost)),
             (

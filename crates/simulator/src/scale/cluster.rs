@@ -124,6 +124,7 @@ impl Cluster {
             memory_bytes: MEMORY_BYTES,
             disk_bytes: DISK_BYTES,
             archive: Default::default(),
+            min_prefetch_bytes: Config::MIN_PREFETCH_BYTES,
             checker: |_| Ok(()),
             loader: storm::loader(),
         };

@@ -10,6 +10,7 @@ mod forks;
 mod large;
 mod leases;
 mod loading;
+mod prefetching;
 mod room;
 mod rules;
 mod scene;

@@ -1,0 +1,141 @@
+//! Decides when nodes prefetch: when they fetch an iteration's inputs before it is asked for.
+//!
+//! A cycle's batches take seconds to arrive, and `run` is only called after the last. Meanwhile
+//! the leader plans from those that are in, and nodes fetch their blocks and rows under that plan.
+//! This only fills caches. If the plan changes or prefetching stops, they fetch what they lack.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use super::planning::Planning;
+use super::track::View;
+use crate::ledger::{Decision, Run, Simulation, Worklist};
+use crate::{Iteration, Ledger, RunId, Time};
+
+/// Prefetching stops when no batch has arrived for this long.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// It begins when one part in this many of the expected rows is in, which is enough of a sample.
+const SAMPLE_DIVISOR: u64 = 8;
+/// It also waits until each node has this many answers' worth of rows to fetch.
+const MIN_ANSWERS_PER_NODE: u64 = 16;
+/// With no earlier cycle to go by, one row is expected for this many cells. The observations then
+/// cost about as much as the cells, and a plan that balances both also suits other mixes.
+const CELLS_PER_EXPECTED_ROW: u64 = 8;
+/// What is prefetched for all simulations takes at most this part of the cluster's memory.
+const MEMORY_DIVISOR: u64 = 4;
+
+/// Finds the runs that are receiving batches, without looking at the idle ones.
+#[derive(Default)]
+pub(super) struct Arrivals(RefCell<Worklist>);
+
+/// What the leader has seen of the batches for a run's next iteration.
+#[derive(Default)]
+pub(super) struct Prefetch {
+    /// That iteration, and its number of new rows.
+    seen: (Iteration, u64),
+    /// When that number was last seen to grow.
+    grew_at: Option<Time>,
+    /// That number in the cycle before.
+    previous_rows: Option<u64>,
+    /// That number when prefetching last stopped. It begins again only at twice as many, so
+    /// that a simulation which is never run has each row fetched twice on average.
+    stopped_at_rows: u64,
+}
+
+impl Arrivals {
+    /// The head runs that have batches waiting, of the simulations that have changed.
+    pub fn runs(&self, ledger: &Ledger) -> Vec<RunId> {
+        let mut sims = self.0.borrow_mut().take(ledger);
+        sims.retain(|sim| sim.cohorts.contains_key(&(sim.started + 1)));
+        sims.into_iter().filter_map(|sim| Some(ledger.head(sim.id)?.0)).collect()
+    }
+}
+
+impl Prefetch {
+    /// Plans ahead, and starts or stops prefetching.
+    pub fn review(
+        &mut self,
+        view: &View,
+        is_tick: bool,
+        planning: &mut Planning,
+        decisions: &mut Vec<Decision>,
+    ) {
+        let View { ledger, id, run, .. } = *view;
+        let (sim, is_due) = (view.sim(), run.done < ledger.goal(run));
+        if is_due && !run.is_prefetching || run.replay_to.is_some() || run.done != sim.started {
+            return;
+        }
+        if !is_tick && !is_due && !planning.has_news(view) {
+            return view.coordinator.arrivals.0.borrow_mut().keep(sim.id);
+        }
+        self.count_rows(sim, view.cx.rt.now());
+        if !self.is_wanted(view) {
+            if run.is_prefetching {
+                self.stopped_at_rows = self.seen.1;
+                decisions.push(Decision::Prefetch(id, false));
+            }
+        } else if !is_due {
+            view.coordinator.arrivals.0.borrow_mut().keep(sim.id);
+            if let Some(plan) = planning.plan_ahead(view, self.expected_rows(sim)) {
+                decisions.extend(view.adopt(plan));
+                decisions.extend((!run.is_prefetching).then_some(Decision::Prefetch(id, true)));
+            }
+        }
+    }
+
+    /// The first look at a cohort is no growth: a new leader sees those that have waited for days.
+    fn count_rows(&mut self, sim: &Simulation, now: Time) {
+        let first = sim.started + 1;
+        let Some(portions) = sim.cohorts.get(&first) else { return };
+        let rows = portions.iter().map(|portion| portion.rows).sum();
+        if self.seen.0 != first {
+            let previous_rows = Some(self.seen.1).filter(|&rows| rows > 0);
+            *self = Prefetch { previous_rows, ..Prefetch::default() };
+        } else if rows > self.seen.1 {
+            self.grew_at = Some(now);
+        }
+        self.seen = (first, rows);
+    }
+
+    fn expected_rows(&self, sim: &Simulation) -> u64 {
+        let cells = sim.definition.grid.whole().volume() as u64;
+        self.previous_rows.unwrap_or(cells / CELLS_PER_EXPECTED_ROW)
+    }
+
+    fn is_wanted(&self, view: &View) -> bool {
+        let (sim, (first, rows)) = (view.sim(), self.seen);
+        let answers = MIN_ANSWERS_PER_NODE * view.ledger.members.alive() as u64;
+        let is_worth_starting = || {
+            rows >= (self.expected_rows(sim) / SAMPLE_DIVISOR).max(2 * self.stopped_at_rows)
+                && rows * row_bytes(sim) >= answers * view.cx.config.min_prefetch_bytes
+                && view.allowance.rest.is_zero()
+        };
+        first == sim.started + 1
+            && sim.halt.is_none()
+            && self.grew_at.is_some_and(|at| view.cx.rt.now() < at + IDLE_TIMEOUT)
+            && (view.run.is_prefetching || is_worth_starting())
+            && fits_in_memory(view)
+    }
+}
+
+/// Whether there is room for this run's inputs, after those of the runs that go before it.
+fn fits_in_memory(view: &View) -> bool {
+    let ledger = view.ledger;
+    let sim = |run: &Run| &ledger.simulations[&run.sim];
+    let rank = |id: RunId, run: &Run| (-i64::from(sim(run).definition.priority), id);
+    let input_bytes = |run: &Run| {
+        let portions = sim(run).live(run.done + 1).flat_map(|(_, portions)| portions);
+        let rows: u64 = portions.map(|portion| portion.rows).sum();
+        sim(run).definition.state_bytes() + rows * row_bytes(sim(run))
+    };
+    let before = ledger
+        .active_runs()
+        .filter(|&(id, run)| run.is_prefetching && rank(id, run) < rank(view.id, view.run));
+    let bytes = before.map(|(_, run)| input_bytes(run)).sum::<u64>() + input_bytes(view.run);
+    let working = ledger.members.iter().filter(|member| member.works());
+    bytes <= working.map(|member| member.memory_bytes).sum::<u64>() / MEMORY_DIVISOR
+}
+
+fn row_bytes(sim: &Simulation) -> u64 {
+    sim.definition.row_format().row_bytes() as u64
+}
