@@ -1,15 +1,20 @@
 //! Reads a trigger's log, and gives each record to whatever can fold it.
 
+mod gather;
+#[cfg(test)]
+mod tests;
+
 use std::array::from_fn;
 use std::sync::Arc;
 
 use stratus_grid::{Cell, Origin, Region};
 
-use super::lanes::{Lanes, quanta};
+use super::lanes::Lanes;
 use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
 use super::refusal::{Refusal, malformed};
 use super::shard::{Shard, ShardWriter};
+use super::statistics::Statistics;
 use super::sums::Footprint;
 use super::vectors::{self, Vectors};
 use crate::wasm::abi::{Word, record};
@@ -26,7 +31,7 @@ struct Item {
 }
 
 enum Keep {
-    Combined(Lanes),
+    Combined(Box<Lanes>),
     Ordered(Lists),
 }
 
@@ -37,7 +42,7 @@ pub(in crate::wasm) struct Collector {
     /// One for all the items that share a nearest cell.
     footprints: Vec<Footprint>,
     keep: Keep,
-    statistics: Vec<i128>,
+    statistics: Statistics,
 }
 
 impl Collector {
@@ -49,9 +54,9 @@ impl Collector {
             footprints: Vec::new(),
             keep: match model.ordered {
                 true => Keep::Ordered(Lists::new(model)),
-                false => Keep::Combined(Lanes::new(model)),
+                false => Keep::Combined(Box::new(Lanes::new(model))),
             },
-            statistics: vec![0; model.statistics.len()],
+            statistics: Statistics::new(&model.statistics),
         }
     }
 
@@ -65,7 +70,7 @@ impl Collector {
     /// Starts a step.
     pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
         self.region = region;
-        self.statistics.fill(0);
+        self.statistics.clear();
         match &mut self.keep {
             Keep::Combined(lanes) => lanes.begin(region),
             Keep::Ordered(lists) => {
@@ -149,12 +154,15 @@ impl Collector {
             }
             let next = Record::first(log, &sizes).filter(|next| next.item < self.items.len());
             let Record { kind, site, item, words, rest } = next.ok_or_else(malformed)?;
+            if kind == record::SPREAD {
+                log = self.read_spreads(v, log, &sizes, item)?;
+                continue;
+            }
             let folded = match kind {
                 record::POINT => self.point(item, words),
-                record::SPREAD => self.spread(item, words),
                 record::BOX => self.cells(item, words),
                 record::STATISTICS if self.inside(item, [0; 3]).is_some() => {
-                    count(&mut self.statistics, &self.model, words)
+                    self.statistics.add(v, words)
                 }
                 _ => Ok(()),
             };
@@ -163,7 +171,7 @@ impl Collector {
         }
     }
 
-    /// Folds records until one needs care, and returns the log from that one on.
+    /// Folds records until one needs care or starts a group, and returns the log from that one on.
     #[inline(always)]
     fn read_quickly<'a, const N: usize>(
         &mut self,
@@ -172,19 +180,26 @@ impl Collector {
         sizes: &[usize; 4],
     ) -> &'a [Word] {
         let Keep::Combined(lanes) = &mut self.keep else { return log };
-        let Some((sums, mut target)) = lanes.quick() else { return log };
+        let (Some(sums), run, mut target) = lanes.quick() else { return log };
         while let Some(Record { kind, item, words, rest, .. }) = Record::first(log, sizes)
-            && let Some(item) = self.items.get(item)
+            && let Some([item, later @ ..]) = self.items.get(item..)
         {
+            let has_company = |count: usize| {
+                later.get(count - 2).is_some_and(|it: &Item| it.footprint == item.footprint)
+            };
             let footprint @ Footprint { centre, .. } = &self.footprints[item.footprint];
             let left = match kind {
                 record::POINT => sums.add_points(&mut target, *centre, log),
+                record::SPREAD
+                    if run.as_ref().is_some_and(|run| run.is_quicker(footprint, has_company)) =>
+                {
+                    log
+                }
                 record::SPREAD if sums.add_spread(v, &mut target, footprint, words) => rest,
                 record::BOX if sums.add_box(v, &mut target, footprint, words) => rest,
                 record::SPREAD | record::BOX => log,
                 _ if (0..3).any(|axis| centre[axis] as u64 >= target.extent[axis] as u64) => rest,
-                // A refusal fails the step, so it does not matter that some were counted.
-                _ => count(&mut self.statistics, &self.model, words).map_or(log, |()| rest),
+                _ => self.statistics.add(v, words).map_or(log, |()| rest),
             };
             if std::mem::replace(&mut log, left).len() == left.len() {
                 break;
@@ -276,6 +291,7 @@ impl Collector {
     pub fn complete(&mut self, z: u32, shards: &[Shard<'_>]) -> Result<(), Failure> {
         match &mut self.keep {
             Keep::Combined(lanes) => {
+                lanes.flush();
                 shards.iter().for_each(|shard| lanes.import(z, shard));
                 let Some((cell, field)) = lanes.first_overflow(z) else { return Ok(()) };
                 Err(Failure::certain(format!(
@@ -317,19 +333,6 @@ impl Collector {
     /// This step's statistics, with those of `shards`.
     pub fn statistics(&self, shards: &[Shard<'_>]) -> Vec<i128> {
         let of_shards = |index| shards.iter().map(|shard| shard.statistic(index)).sum::<i128>();
-        self.statistics.iter().enumerate().map(|(index, own)| own + of_shards(index)).collect()
+        self.statistics.sums().enumerate().map(|(index, own)| own + of_shards(index)).collect()
     }
-}
-
-/// Adds to the statistics, for an observation whose nearest cell is in the region.
-#[inline(always)]
-fn count(sums: &mut [i128], model: &Model, values: &[Word]) -> Result<(), Refusal> {
-    for (index, ((sum, statistic), &word)) in
-        sums.iter_mut().zip(&model.statistics).zip(values).enumerate()
-    {
-        let value = f64::from_le_bytes(word);
-        *sum +=
-            i128::from(quanta(value / statistic.quantum).ok_or(Refusal::Statistic(index, value))?);
-    }
-    Ok(())
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use stratus_grid::{Cell, Region};
 
 use super::refusal::{MOST_TOTALS_BYTES, Refusal, too_many_totals};
+use super::runs::Run;
 use super::shard::{Shard, ShardWriter};
 use super::sums::{Sums, Target};
 use super::vectors::{LINE_LANES, SMALL, round_small};
@@ -34,6 +35,8 @@ pub(super) struct Lanes {
     /// The quantum of each lane of a patch, if every field is a sum.
     patch_quanta: Option<Vec<f64>>,
     sums: Option<Sums>,
+    /// Holds spreads that are counted in `headroom`, but are not in the ring yet.
+    run: Option<Run>,
     region: Region,
     /// The open planes, up to `depth` of them. Every row starts a cache line. All zero between
     /// steps.
@@ -54,6 +57,7 @@ impl Lanes {
             |fold: &Fold| if let Fold::Sum(quantum) = *fold { Some(quantum) } else { None };
         let quanta: Option<Vec<f64>> = folds.iter().map(quantum).collect();
         Lanes {
+            run: Run::new(&folds, model.reach.emit),
             folds,
             sums: quanta.as_ref().and_then(|quanta| Sums::new(quanta, model.reach.emit)),
             patch_quanta: quanta.map(|quanta| quanta.repeat(MOST_PATCH_CELLS)),
@@ -68,7 +72,7 @@ impl Lanes {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.ring)
+        size_of_val(&*self.ring) + self.run.as_ref().map_or(0, Run::bytes)
     }
 
     pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
@@ -101,6 +105,8 @@ impl Lanes {
     /// Folds one transition into a cell of the region.
     #[inline(always)]
     pub fn add(&mut self, cell: Cell, values: impl Iterator<Item = f64>) -> Result<(), Refusal> {
+        // A run adds without looking for overflow, so it may not come after a large value.
+        self.flush();
         let (first, mut largest) = (self.first_lane(cell), 0);
         let lanes = self.ring[first..].iter_mut().zip(&self.folds).zip(values);
         for (field, ((lane, &fold), value)) in lanes.enumerate() {
@@ -111,7 +117,7 @@ impl Lanes {
                 _ => value.is_finite().then(|| rank(value)),
             };
             let addend = addend.ok_or(Refusal::Value(field, value))?;
-            largest |= addend.unsigned_abs();
+            largest |= if let Fold::Sum(_) = fold { addend.unsigned_abs() } else { 0 };
             if combine(fold, lane, addend) {
                 *self.carries.entry((cell, field)).or_default() += addend.signum();
             }
@@ -120,9 +126,9 @@ impl Lanes {
         Ok(())
     }
 
-    /// The quick way to fold transitions, if the model has one.
+    /// The quick ways to fold transitions that the model has.
     #[inline(always)]
-    pub fn quick(&mut self) -> Option<(&Sums, Target<'_>)> {
+    pub fn quick(&mut self) -> (Option<&Sums>, Option<&mut Run>, Target<'_>) {
         let target = Target {
             ring: &mut self.ring,
             planes: &self.planes,
@@ -130,7 +136,15 @@ impl Lanes {
             extent: self.region.extent().map(i64::from),
             headroom: &mut self.headroom,
         };
-        Some((self.sums.as_ref()?, target))
+        (self.sums.as_ref(), self.run.as_mut(), target)
+    }
+
+    /// Brings the ring up to date. It must be, before a plane is closed.
+    #[inline(always)]
+    pub fn flush(&mut self) {
+        if let Some(run) = self.run.as_mut().filter(|run| run.is_open()) {
+            run.flush(&mut self.ring);
+        }
     }
 
     /// Adds a shard's totals for plane `z`.
@@ -159,6 +173,7 @@ impl Lanes {
 
     /// Moves plane `z` into a shard's totals.
     pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
+        self.flush();
         let used = self.region.extent()[2] as usize * self.folds.len();
         for row in self.region.plane(z).rows() {
             let first = self.first_lane(row);
@@ -198,7 +213,7 @@ fn combine(fold: Fold, lane: &mut i64, addend: i64) -> bool {
 
 /// Read as unsigned, rises with `value`, from above zero. It puts -0.0 below 0.0, so that the
 /// order of arrival cannot choose between them.
-fn rank(value: f64) -> i64 {
+pub(super) fn rank(value: f64) -> i64 {
     let bits = value.to_bits() as i64;
     if bits < 0 { !bits } else { bits | i64::MIN }
 }

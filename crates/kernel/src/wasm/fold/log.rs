@@ -19,11 +19,17 @@ impl<'a> Record<'a> {
     #[inline(always)]
     pub fn first(log: &'a [Word], sizes: &[usize; 4]) -> Option<Record<'a>> {
         let (&header, body) = log.split_first()?;
-        let header = u64::from_le_bytes(header);
-        let (kind, site, item) = (header as u8, header as u32 >> 8, (header >> 32) as usize);
+        let (kind, site, item) = unpack_header(header);
         let (words, rest) = body.split_at_checked(*sizes.get(usize::from(kind))?)?;
         Some(Record { kind, site, item, words, rest })
     }
+}
+
+/// A record's kind, site and item.
+#[inline(always)]
+pub(super) fn unpack_header(word: Word) -> (u8, u32, usize) {
+    let header = u64::from_le_bytes(word);
+    (header as u8, header as u32 >> 8, (header >> 32) as usize)
 }
 
 /// How many words follow the header, for each kind of record.

@@ -2,16 +2,20 @@
 //!
 //! `collector` reads the log. Totals are kept in `lanes`, or for an ordered model in `lists`.
 //! Where every field is a sum, `spreads`, `boxes` and `points` add whole records at a time.
+//! `groups` and `runs` add the spreads of crowded cells, and all spreads of any other model.
 
 mod boxes;
 mod collector;
+mod groups;
 mod lanes;
 mod lists;
 mod log;
 mod points;
 mod refusal;
+mod runs;
 mod shard;
 mod spreads;
+mod statistics;
 mod sums;
 mod vectors;
 

@@ -29,8 +29,12 @@ impl Sums {
         let [planes, rows, cells] = footprint.kept.clone();
         // Without the cells beyond the region, the padding after each row stays zero.
         let (values, along_x) = (v.table(values), v.table(&along_x[..cells.end]));
-        let weight = v.bound([v.table(along_z), v.table(along_y), along_x]);
-        let bound = weight * weight * weight * (v.bound([values]) * self.largest_scale + 1.0) + 1.0;
+        // From zero, AVX2 would make a subnormal number, on which arithmetic is slow.
+        let least = v.splat(1e-90);
+        let weight = v.larger_in(v.larger_in(least, v.table(along_z)), v.table(along_y));
+        let weight = v.largest(v.larger_in(weight, along_x));
+        let value = v.largest(v.larger_in(least, values));
+        let bound = weight * weight * weight * (value * self.largest_scale + 1.0) + 1.0;
         if !(bound < SMALL && bound < *target.headroom) {
             return false;
         }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use stratus_grid::Margin;
 
-use super::vectors::{Index, LINE_LANES};
+use super::vectors::{Index, LINE_LANES, is_power_of_two};
 
 /// What a strip of this many vectors needs fits in registers.
 pub(super) const MOST_VECTORS: usize = 4;
@@ -87,7 +87,7 @@ impl Sums {
     /// `None` unless every quantum is a power of two.
     pub fn new(quanta: &[f64], reach: Margin) -> Option<Sums> {
         let (fields, widths) = (quanta.len(), reach.map(|cells| 2 * cells as usize + 1));
-        let exact = quanta.iter().all(|quantum| quantum.to_bits() << 12 == 0);
+        let exact = quanta.iter().copied().all(is_power_of_two);
         if !(exact && (1..=MOST_ROW_LANES).contains(&(fields * widths[2]))) {
             return None;
         }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 use std::mem::transmute;
 use std::ops::Range;
 
-use super::operations::{Index, LINE_LANES, ROUNDER, Vectors};
+use super::operations::{Divisor, Index, LINE_LANES, ROUNDER, SMALL, Vectors};
 use crate::wasm::abi::Word;
 
 const N: usize = 4;
@@ -41,21 +41,22 @@ impl Vectors<N> for Avx2 {
 
     /// There is no maximum of 64-bit integers, so it compares only their upper halves.
     #[inline(always)]
-    fn bound<const TABLES: usize>(self, tables: [[__m256i; 2]; TABLES]) -> f64 {
+    fn larger(self, most: __m256d, values: __m256d) -> __m256d {
         // SAFETY: `self` proves the instructions.
         unsafe {
-            // From zero it would make a subnormal number, on which arithmetic is slow.
-            let mut most = _mm256_set1_epi32((1e-90_f64.to_bits() >> 32) as i32);
-            let size = _mm256_set1_epi32(i32::MAX);
-            for [low, high] in tables {
-                let (low, high) = (_mm256_castsi256_ps(low), _mm256_castsi256_ps(high));
-                let uppers = _mm256_castps_si256(_mm256_shuffle_ps::<0b11_01_11_01>(low, high));
-                most = _mm256_max_epi32(most, _mm256_and_si256(uppers, size));
-            }
+            let sizes = _mm256_castpd_si256(_mm256_andnot_pd(_mm256_set1_pd(-0.0), values));
+            _mm256_castsi256_pd(_mm256_max_epi32(_mm256_castpd_si256(most), sizes))
+        }
+    }
+
+    #[inline(always)]
+    fn largest(self, most: __m256d) -> f64 {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let most = _mm256_castpd_si256(most);
             let most =
                 _mm_max_epi32(_mm256_castsi256_si128(most), _mm256_extracti128_si256::<1>(most));
             let most = _mm_max_epi32(most, _mm_shuffle_epi32::<0b01_00_11_10>(most));
-            let most = _mm_max_epi32(most, _mm_shuffle_epi32::<0b10_11_00_01>(most));
             _mm_cvtsd_f64(_mm_castsi128_pd(_mm_or_si128(most, _mm_set1_epi64x(u32::MAX.into()))))
         }
     }
@@ -136,6 +137,114 @@ impl Vectors<N> for Avx2 {
             }
             let [a, b, c, d] = transmute::<__m256d, [f64; N]>(sums);
             (a + c) + (b + d)
+        }
+    }
+
+    #[inline(always)]
+    fn load_words(self, words: &[Word; N]) -> __m256d {
+        // SAFETY: `self` proves the instruction, and `words` is a whole vector.
+        unsafe { _mm256_loadu_pd(words.as_ptr().cast()) }
+    }
+
+    #[inline(always)]
+    fn parts(self, _: usize) -> usize {
+        2
+    }
+
+    #[inline(always)]
+    fn part(self, table: [__m256i; 2], index: usize) -> __m256d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm256_castsi256_pd(table[index]) }
+    }
+
+    #[inline(always)]
+    fn larger_in(self, most: __m256d, table: [__m256i; 2]) -> __m256d {
+        self.larger(self.larger(most, self.part(table, 0)), self.part(table, 1))
+    }
+
+    #[inline(always)]
+    fn store(self, words: &mut [Word; N], values: __m256d) {
+        // SAFETY: `self` proves the instruction, and `words` is a whole vector.
+        unsafe { _mm256_storeu_pd(words.as_mut_ptr().cast(), values) }
+    }
+
+    #[inline(always)]
+    fn add(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm256_add_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn subtract(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm256_sub_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn add_bits(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm256_castsi256_pd(_mm256_add_epi64(_mm256_castpd_si256(a), _mm256_castpd_si256(b)))
+        }
+    }
+
+    #[inline(always)]
+    fn subtract_bits(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm256_castsi256_pd(_mm256_sub_epi64(_mm256_castpd_si256(a), _mm256_castpd_si256(b)))
+        }
+    }
+
+    #[inline(always)]
+    fn divide(self, values: __m256d, by: Divisor) -> __m256d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let (inverse, rest) = (self.splat(by.inverse), self.splat(by.inverse_rest));
+            let near = _mm256_fmadd_pd(values, inverse, _mm256_mul_pd(values, rest));
+            _mm256_fmadd_pd(_mm256_fnmadd_pd(near, self.splat(by.quantum), values), inverse, near)
+        }
+    }
+
+    /// Of two equal numbers it keeps the bits that both have, which decides between zeros.
+    #[inline(always)]
+    fn greater(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm256_and_pd(_mm256_max_pd(b, a), _mm256_or_pd(b, _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b)))
+        }
+    }
+
+    #[inline(always)]
+    fn are_small(self, values: __m256d) -> bool {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let sizes = _mm256_andnot_pd(self.splat(-0.0), values);
+            _mm256_movemask_pd(_mm256_cmp_pd::<_CMP_NLT_UQ>(sizes, self.splat(SMALL))) == 0
+        }
+    }
+
+    #[inline(always)]
+    fn transpose(self, [a, b, c, d]: [__m256d; N]) -> [__m256d; N] {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let (even_ab, odd_ab) = (_mm256_unpacklo_pd(a, b), _mm256_unpackhi_pd(a, b));
+            let (even_cd, odd_cd) = (_mm256_unpacklo_pd(c, d), _mm256_unpackhi_pd(c, d));
+            [
+                _mm256_permute2f128_pd::<0x20>(even_ab, even_cd),
+                _mm256_permute2f128_pd::<0x20>(odd_ab, odd_cd),
+                _mm256_permute2f128_pd::<0x31>(even_ab, even_cd),
+                _mm256_permute2f128_pd::<0x31>(odd_ab, odd_cd),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn accumulate_bits(self, lanes: &mut [i64; N], values: __m256d) {
+        // SAFETY: `self` proves the instructions, and `lanes` is a whole vector.
+        unsafe {
+            let sums = self.add_bits(_mm256_loadu_pd(lanes.as_ptr().cast()), values);
+            _mm256_storeu_pd(lanes.as_mut_ptr().cast(), sums);
         }
     }
 }

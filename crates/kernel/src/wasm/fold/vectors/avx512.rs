@@ -3,7 +3,7 @@
 use std::arch::x86_64::*;
 use std::ops::Range;
 
-use super::operations::{Index, Vectors};
+use super::operations::{Divisor, Index, SMALL, Vectors};
 use crate::wasm::abi::Word;
 
 const N: usize = 8;
@@ -36,15 +36,18 @@ impl Vectors<N> for Avx512 {
     }
 
     #[inline(always)]
-    fn bound<const TABLES: usize>(self, tables: [__m512i; TABLES]) -> f64 {
+    fn larger(self, most: __m512d, values: __m512d) -> __m512d {
         // SAFETY: `self` proves the instructions.
         unsafe {
-            let (mut most, size) = (_mm512_setzero_si512(), _mm512_set1_epi64(i64::MAX));
-            for table in tables {
-                most = _mm512_max_epu64(most, _mm512_and_si512(table, size));
-            }
-            f64::from_bits(_mm512_reduce_max_epu64(most))
+            let sizes = _mm512_castpd_si512(_mm512_abs_pd(values));
+            _mm512_castsi512_pd(_mm512_max_epu64(_mm512_castpd_si512(most), sizes))
         }
+    }
+
+    #[inline(always)]
+    fn largest(self, most: __m512d) -> f64 {
+        // SAFETY: `self` proves the instructions.
+        unsafe { f64::from_bits(_mm512_reduce_max_epu64(_mm512_castpd_si512(most))) }
     }
 
     #[inline(always)]
@@ -115,6 +118,114 @@ impl Vectors<N> for Avx512 {
                 sums = _mm512_add_pd(sums, vector);
             }
             _mm512_reduce_add_pd(sums)
+        }
+    }
+
+    #[inline(always)]
+    fn load_words(self, words: &[Word; N]) -> __m512d {
+        // SAFETY: `self` proves the instruction, and `words` is a whole vector.
+        unsafe { _mm512_loadu_pd(words.as_ptr().cast()) }
+    }
+
+    #[inline(always)]
+    fn parts(self, _: usize) -> usize {
+        1
+    }
+
+    #[inline(always)]
+    fn part(self, table: __m512i, _: usize) -> __m512d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm512_castsi512_pd(table) }
+    }
+
+    #[inline(always)]
+    fn larger_in(self, most: __m512d, table: __m512i) -> __m512d {
+        self.larger(most, self.part(table, 0))
+    }
+
+    #[inline(always)]
+    fn store(self, words: &mut [Word; N], values: __m512d) {
+        // SAFETY: `self` proves the instruction, and `words` is a whole vector.
+        unsafe { _mm512_storeu_pd(words.as_mut_ptr().cast(), values) }
+    }
+
+    #[inline(always)]
+    fn add(self, a: __m512d, b: __m512d) -> __m512d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm512_add_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn subtract(self, a: __m512d, b: __m512d) -> __m512d {
+        // SAFETY: `self` proves the instruction.
+        unsafe { _mm512_sub_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn add_bits(self, a: __m512d, b: __m512d) -> __m512d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm512_castsi512_pd(_mm512_add_epi64(_mm512_castpd_si512(a), _mm512_castpd_si512(b)))
+        }
+    }
+
+    #[inline(always)]
+    fn subtract_bits(self, a: __m512d, b: __m512d) -> __m512d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm512_castsi512_pd(_mm512_sub_epi64(_mm512_castpd_si512(a), _mm512_castpd_si512(b)))
+        }
+    }
+
+    #[inline(always)]
+    fn divide(self, values: __m512d, by: Divisor) -> __m512d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let (inverse, rest) = (self.splat(by.inverse), self.splat(by.inverse_rest));
+            let near = _mm512_fmadd_pd(values, inverse, _mm512_mul_pd(values, rest));
+            _mm512_fmadd_pd(_mm512_fnmadd_pd(near, self.splat(by.quantum), values), inverse, near)
+        }
+    }
+
+    /// Of two equal numbers it keeps the bits that both have, which decides between zeros.
+    #[inline(always)]
+    fn greater(self, a: __m512d, b: __m512d) -> __m512d {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            _mm512_mask_and_pd(_mm512_max_pd(b, a), _mm512_cmp_pd_mask::<_CMP_EQ_OQ>(a, b), a, b)
+        }
+    }
+
+    #[inline(always)]
+    fn are_small(self, values: __m512d) -> bool {
+        // SAFETY: `self` proves the instructions.
+        unsafe { _mm512_cmp_pd_mask::<_CMP_NLT_UQ>(_mm512_abs_pd(values), self.splat(SMALL)) == 0 }
+    }
+
+    /// Three rounds of separating the even words of two rows from the odd ones.
+    #[inline(always)]
+    fn transpose(self, mut rows: [__m512d; N]) -> [__m512d; N] {
+        // SAFETY: `self` proves the instructions.
+        unsafe {
+            let even = _mm512_setr_epi64(0, 2, 4, 6, 8, 10, 12, 14);
+            let odd = _mm512_setr_epi64(1, 3, 5, 7, 9, 11, 13, 15);
+            for _ in 0..3 {
+                let before = rows;
+                for n in 0..N / 2 {
+                    rows[n] = _mm512_permutex2var_pd(before[2 * n], even, before[2 * n + 1]);
+                    rows[n + N / 2] = _mm512_permutex2var_pd(before[2 * n], odd, before[2 * n + 1]);
+                }
+            }
+            rows
+        }
+    }
+
+    #[inline(always)]
+    fn accumulate_bits(self, lanes: &mut [i64; N], values: __m512d) {
+        // SAFETY: `self` proves the instructions, and `lanes` is a whole vector.
+        unsafe {
+            let sums = self.add_bits(_mm512_loadu_pd(lanes.as_ptr().cast()), values);
+            _mm512_storeu_pd(lanes.as_mut_ptr().cast(), sums);
         }
     }
 }

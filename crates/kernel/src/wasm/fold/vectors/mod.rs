@@ -14,5 +14,7 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 pub(super) use {avx2::Avx2, avx512::Avx512};
 
-pub(super) use operations::{Index, LINE_LANES, SMALL, Vectors, round_small};
+pub(super) use operations::{
+    Divisor, Index, LINE_LANES, ROUNDER, SMALL, Vectors, is_power_of_two, round_small,
+};
 pub(super) use portable::Portable;

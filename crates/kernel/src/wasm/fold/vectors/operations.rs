@@ -18,6 +18,11 @@ pub fn round_small(value: f64) -> i64 {
     (value + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits()) as i64
 }
 
+/// Dividing by such a quantum is the same as multiplying by its inverse.
+pub fn is_power_of_two(quantum: f64) -> bool {
+    quantum.to_bits() << 12 == 0
+}
+
 /// A word's place in a table, as the places of its two halves, which is what AVX2 can permute by.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 #[repr(transparent)]
@@ -35,6 +40,26 @@ impl Index {
     }
 }
 
+/// A quantum, prepared so that dividing by it needs only multiplications.
+///
+/// A product with both parts of the inverse is within one unit in the last place of the quotient.
+/// By Markstein's theorem, one correction with the exact remainder then rounds it correctly.
+#[derive(Clone, Copy)]
+pub struct Divisor {
+    pub(super) quantum: f64,
+    /// Correctly rounded.
+    pub inverse: f64,
+    /// What that rounding left out.
+    pub(super) inverse_rest: f64,
+}
+
+impl Divisor {
+    pub fn new(quantum: f64) -> Divisor {
+        let inverse = 1.0 / quantum;
+        Divisor { quantum, inverse, inverse_rest: (-inverse).mul_add(quantum, 1.0) / quantum }
+    }
+}
+
 /// Vectors of `N` lanes. Holding one proves that the processor has its instructions.
 pub trait Vectors<const N: usize>: Copy {
     type Floats: Copy;
@@ -47,9 +72,22 @@ pub trait Vectors<const N: usize>: Copy {
 
     fn table(self, words: &[Word]) -> Self::Table<'_>;
 
-    /// The largest absolute value or a little more; not finite if any value is not. The forms
-    /// differ in how much more, so it may only choose between equal ways to fold.
-    fn bound<const TABLES: usize>(self, tables: [Self::Table<'_>; TABLES]) -> f64;
+    /// How many vectors a table of `length` words takes. It is a constant where tables are limited.
+    fn parts(self, length: usize) -> usize;
+
+    /// One of those vectors, with zero beyond the table's end.
+    fn part(self, table: Self::Table<'_>, index: usize) -> Self::Floats;
+
+    /// In each lane, notes the absolute value of `values`, if it is larger than what `most` has
+    /// noted. That starts as a positive number, and only [`largest`](Self::largest) can read it.
+    fn larger(self, most: Self::Floats, values: Self::Floats) -> Self::Floats;
+
+    /// Notes all of a table.
+    fn larger_in(self, most: Self::Floats, table: Self::Table<'_>) -> Self::Floats;
+
+    /// The largest value that was noted, or a little more; not finite if any value was not. The
+    /// forms differ in how much more, so it may only choose between equal ways to fold.
+    fn largest(self, most: Self::Floats) -> f64;
 
     /// The word at each index, and zero beyond the table's end. A form whose tables are limited
     /// takes only indices within that limit.
@@ -75,4 +113,31 @@ pub trait Vectors<const N: usize>: Copy {
 
     /// The sum of all the lanes, with the same caution.
     fn total<const VECTORS: usize>(self, vectors: [Self::Floats; VECTORS]) -> f64;
+
+    fn load_words(self, words: &[Word; N]) -> Self::Floats;
+
+    fn store(self, words: &mut [Word; N], values: Self::Floats);
+
+    fn add(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+
+    fn subtract(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+
+    /// Adds the lanes' bits as integers, modulo 2^64.
+    fn add_bits(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+
+    fn subtract_bits(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+
+    /// The correctly rounded quotient, wherever its size is between 2^-100 and [`SMALL`].
+    fn divide(self, values: Self::Floats, by: Divisor) -> Self::Floats;
+
+    /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a NaN.
+    fn greater(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
+
+    /// Whether every value is less than [`SMALL`] in size.
+    fn are_small(self, values: Self::Floats) -> bool;
+
+    fn transpose(self, rows: [Self::Floats; N]) -> [Self::Floats; N];
+
+    /// Adds the bits of `values` as integers.
+    fn accumulate_bits(self, lanes: &mut [i64; N], values: Self::Floats);
 }

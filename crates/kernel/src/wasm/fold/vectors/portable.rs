@@ -3,7 +3,7 @@
 use std::array::from_fn;
 use std::ops::Range;
 
-use super::operations::{Index, Vectors, round_small};
+use super::operations::{Divisor, Index, SMALL, Vectors, round_small};
 use crate::wasm::abi::Word;
 
 const N: usize = 4;
@@ -22,14 +22,13 @@ impl Vectors<N> for Portable {
     }
 
     #[inline(always)]
-    fn bound<const TABLES: usize>(self, tables: [&[Word]; TABLES]) -> f64 {
-        let mut most = 0;
-        for table in tables {
-            for &word in table {
-                most = most.max(i64::from_le_bytes(word) & i64::MAX);
-            }
-        }
-        f64::from_bits(most as u64)
+    fn larger(self, most: [f64; N], values: [f64; N]) -> [f64; N] {
+        from_fn(|n| f64::from_bits(most[n].to_bits().max(values[n].abs().to_bits())))
+    }
+
+    #[inline(always)]
+    fn largest(self, most: [f64; N]) -> f64 {
+        f64::from_bits(most.iter().fold(0, |bits, size| size.to_bits().max(bits)))
     }
 
     #[inline(always)]
@@ -76,5 +75,78 @@ impl Vectors<N> for Portable {
     fn total<const VECTORS: usize>(self, vectors: [[f64; N]; VECTORS]) -> f64 {
         let sums: [f64; N] = from_fn(|n| vectors.iter().map(|vector| vector[n]).sum());
         sums.iter().sum()
+    }
+
+    #[inline(always)]
+    fn load_words(self, words: &[Word; N]) -> [f64; N] {
+        words.map(f64::from_le_bytes)
+    }
+
+    #[inline(always)]
+    fn parts(self, length: usize) -> usize {
+        length.div_ceil(N)
+    }
+
+    #[inline(always)]
+    fn part(self, table: &[Word], index: usize) -> [f64; N] {
+        from_fn(|n| f64::from_le_bytes(*table.get(index * N + n).unwrap_or(&[0; 8])))
+    }
+
+    #[inline(always)]
+    fn larger_in(self, mut most: [f64; N], table: &[Word]) -> [f64; N] {
+        for word in table {
+            most[0] = f64::from_bits(most[0].to_bits().max(u64::from_le_bytes(*word) << 1 >> 1));
+        }
+        most
+    }
+
+    #[inline(always)]
+    fn store(self, words: &mut [Word; N], values: [f64; N]) {
+        *words = values.map(f64::to_le_bytes);
+    }
+
+    #[inline(always)]
+    fn add(self, a: [f64; N], b: [f64; N]) -> [f64; N] {
+        from_fn(|n| a[n] + b[n])
+    }
+
+    #[inline(always)]
+    fn subtract(self, a: [f64; N], b: [f64; N]) -> [f64; N] {
+        from_fn(|n| a[n] - b[n])
+    }
+
+    #[inline(always)]
+    fn add_bits(self, a: [f64; N], b: [f64; N]) -> [f64; N] {
+        from_fn(|n| f64::from_bits(a[n].to_bits().wrapping_add(b[n].to_bits())))
+    }
+
+    #[inline(always)]
+    fn subtract_bits(self, a: [f64; N], b: [f64; N]) -> [f64; N] {
+        from_fn(|n| f64::from_bits(a[n].to_bits().wrapping_sub(b[n].to_bits())))
+    }
+
+    #[inline(always)]
+    fn divide(self, values: [f64; N], by: Divisor) -> [f64; N] {
+        values.map(|value| value / by.quantum)
+    }
+
+    #[inline(always)]
+    fn greater(self, a: [f64; N], b: [f64; N]) -> [f64; N] {
+        from_fn(|n| if b[n] >= a[n] && b[n].total_cmp(&a[n]).is_gt() { b[n] } else { a[n] })
+    }
+
+    #[inline(always)]
+    fn are_small(self, values: [f64; N]) -> bool {
+        values.iter().fold(true, |all, value| all & (value.abs() < SMALL))
+    }
+
+    #[inline(always)]
+    fn transpose(self, rows: [[f64; N]; N]) -> [[f64; N]; N] {
+        from_fn(|column| from_fn(|row| rows[row][column]))
+    }
+
+    #[inline(always)]
+    fn accumulate_bits(self, lanes: &mut [i64; N], values: [f64; N]) {
+        *lanes = from_fn(|n| lanes[n].wrapping_add(values[n].to_bits() as i64));
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use proptest::prelude::*;
 
-use super::{Avx2, Avx512, Index, Portable, Vectors};
+use super::{Avx2, Avx512, Divisor, Index, Portable, SMALL, Vectors};
 
 fn check<const N: usize>(
     v: impl Vectors<N>,
@@ -33,16 +33,40 @@ fn check<const N: usize>(
     assert!((total - squares).abs() <= squares * 1e-12);
 
     let largest = table.iter().fold(0.0, |most: f64, value| most.max(value.abs()));
-    let bound = v.bound([v.table(&[]), v.table(&words)]);
+    let most = v.larger_in(v.larger_in(v.splat(1e-90), v.table(&[])), v.table(&words));
+    assert_eq!(v.are_small(v.splat(2.0 * largest)), 2.0 * largest < SMALL);
+    let bound = v.largest(most);
     assert!(largest <= bound && bound <= largest * 1.001 + 1e-89);
     for spoiler in [f64::NAN, -f64::NAN, f64::NEG_INFINITY] {
         let mut spoiled = [[0; 8]; 8];
         spoiled[places[0]] = spoiler.to_le_bytes();
-        assert!(!v.bound([v.table(&spoiled), v.table(&words)]).is_finite());
+        assert!(!v.largest(v.larger_in(most, v.table(&spoiled))).is_finite());
+        assert!(!v.are_small(v.splat(spoiler)));
     }
 }
 
+fn quotient<const N: usize>(v: impl Vectors<N>, value: f64, quantum: f64) -> f64 {
+    let mut words = [[0; 8]; N];
+    v.store(&mut words, v.divide(v.splat(value), Divisor::new(quantum)));
+    f64::from_le_bytes(words[N - 1])
+}
+
 proptest! {
+    #[test]
+    fn dividing_by_a_prepared_quantum_rounds_correctly_near_every_tie(
+        quantum in prop_oneof![1e-100..1e-99, 0.5..1.0, 1e99..1e100, Just(0.1), Just(1_f64.next_down())],
+        quanta in 0..1_i64 << 51,
+    ) {
+        for shift in 0..52 {
+            let tie: f64 = ((quanta >> shift) as f64 + 0.5) * quantum;
+            for value in [tie.next_down(), tie, tie.next_up(), -tie] {
+                let expected = value / quantum;
+                Avx2::detect().inspect(|&v| assert_eq!(quotient(v, value, quantum), expected));
+                Avx512::detect().inspect(|&v| assert_eq!(quotient(v, value, quantum), expected));
+            }
+        }
+    }
+
     #[test]
     fn every_form_does_plain_arithmetic(
         halves in prop::collection::vec((1 - (1_i64 << 52))..(1 << 52) - 1, 0..=8),
