@@ -20,7 +20,8 @@ pub(super) const USUAL_WINDOW: u64 = 6;
 /// A commit takes longer in a large cluster, so each this many members add an iteration.
 const MEMBERS_PER_ITERATION: u64 = 250;
 pub(super) const WIDEST_WINDOW: u64 = 12;
-const WINDOW_BYTES_PER_NODE: u64 = 256 << 20;
+/// Five iterations of an 80 MB share. A node keeps nearly as many for the codec in any case.
+const WINDOW_BYTES_PER_NODE: u64 = 448 << 20;
 const LONGEST_CHAIN: u64 = 12;
 /// The fewest and the most commits that readers hold at once.
 const LEASES: [usize; 2] = [2, 256];
