@@ -9,7 +9,7 @@ PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
+.PHONY: help audit browser fuzz test lint demo bench scale soak random-models planted launchers setup dependencies lock tools
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -17,6 +17,7 @@ help:
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
 	cargo test --workspace --locked
+	cargo test --locked --release -p stratus-simulator --test scale -- --ignored
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
 
 ## rustfmt, clippy, ruff and mypy.
@@ -35,6 +36,10 @@ demo: setup
 ## Time the main job: make bench ARGS="--nodes 16 --size stand-in --scenario calm"
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
+
+## Time it on simulated machines: make scale ARGS="--nodes 400 --scenario forecast-day"
+scale:
+	cargo run --locked --release --bin stratus-scale -- $(ARGS)
 
 ## The fault tests that run for minutes, and 2,000 random models.
 soak: random-models
