@@ -1,42 +1,54 @@
 //! Measures the codec on saved iterations of one block of four float32 fields.
 //!
-//!     cargo run --release -p stratus-codec --example measure -- CHAIN FILE...
+//!     cargo run --release -p stratus-codec --example measure -- COPIES FILE...
 //!
-//! Each file is one iteration's cells, oldest first. Every CHAIN-th is coded with no past.
+//! Each file is one iteration's cells, oldest first, and together they make one chain. COPIES of
+//! the block are coded in turn, as a node's blocks are, so with enough of them no past is cached.
 
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use stratus_codec::{HISTORY, decode_chain, encode};
+use stratus_codec::{HISTORY, decode, decode_chain, encode};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
+
+fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let value = work();
+    *total += start.elapsed();
+    value
+}
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let chain: usize = arguments.next().ok_or("usage: measure CHAIN FILE...")?.parse()?;
+    let copies: usize = arguments.next().ok_or("usage: measure COPIES FILE...")?.parse()?;
     let schema = Schema(vec![Field { name: String::new(), dtype: Dtype::F4 }; 4]);
-    let mut iterations = Vec::new();
+    let mut pasts = [vec![Vec::<Cells>::new(); copies], vec![Vec::new(); copies]];
+    let (mut chain, mut times) = (Vec::new(), [Duration::ZERO; 3]);
     for path in arguments {
         let bytes = std::fs::read(path)?;
         let region = Region { low: [0; 3], high: [1, 1, (bytes.len() / schema.bytes()) as u32] };
-        iterations.push(Cells::new(region, bytes));
+        let mut coded = Default::default();
+        let [runner, holder] = &mut pasts;
+        for (sent, received) in runner.iter_mut().zip(holder) {
+            let cells = Cells::new(region, bytes.clone());
+            coded = timed(&mut times[0], || encode(&cells, &schema, sent));
+            let copy = timed(&mut times[1], || decode(&coded, region, &schema, received))?;
+            for (past, cells) in [(sent, cells), (received, copy)] {
+                past.insert(0, cells);
+                past.truncate(HISTORY);
+            }
+        }
+        chain.push(coded);
     }
-    let values = iterations.iter().map(|cells| cells.bytes().len() / 4).sum::<usize>() as f64;
-    let (mut coded_bytes, mut encoding, mut decoding) = (0, Duration::ZERO, Duration::ZERO);
-    for chain in iterations.chunks(chain) {
-        let past = |index: usize| -> Vec<_> {
-            chain[..index].iter().rev().take(HISTORY).cloned().collect()
-        };
-        let start = Instant::now();
-        let coded: Vec<_> = (0..).zip(chain).map(|(k, it)| encode(it, &schema, &past(k))).collect();
-        encoding += start.elapsed();
-        let start = Instant::now();
-        let decoded = decode_chain(&coded, chain[0].region(), &schema, &[])?;
-        decoding += start.elapsed();
-        assert_eq!(decoded, past(chain.len()));
-        coded_bytes += coded.iter().map(|coded| coded.len()).sum::<usize>();
-    }
-    let [encoding, decoding] = [encoding, decoding].map(|time| time.as_nanos() as f64 / values);
-    let bits = coded_bytes as f64 * 8.0 / values;
-    println!("a value: {bits:.2} bits, {encoding:.2} ns to encode, {decoding:.2} ns to decode");
+    let region = pasts[0][0][0].region();
+    let end = timed(&mut times[2], || decode_chain(&chain, region, &schema, &[]))?;
+    assert!(end == pasts[0][0] && end == pasts[1][0]);
+    times[2] *= copies as u32;
+    let cells = region.volume() as f64;
+    let sizes = Vec::from_iter(chain.iter().map(|coded| coded.len() as f64 / cells));
+    println!("bytes a cell: {:.2}; {sizes:.2?}", sizes.iter().sum::<f64>() / sizes.len() as f64);
+    let [encoding, one, all] =
+        times.map(|time| time.as_nanos() as f64 / cells / (chain.len() * copies) as f64);
+    println!("ns a cell: {encoding:.1} to encode, {one:.1} to decode, {all:.1} in a chain");
     Ok(())
 }

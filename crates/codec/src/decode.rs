@@ -1,13 +1,13 @@
 //! Decodes a chain of iterations a tile at a time, so that only its end ever leaves the cache.
 
-use std::ops::Range;
+use std::collections::VecDeque;
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema, Work};
 
-use crate::pack::Packer;
-use crate::predict::{Direction, HISTORY, Predictor};
-use crate::tile::{TILE_CELLS, tile_at};
+use crate::pack::Unpacker;
+use crate::predict::{HISTORY, ORDER};
+use crate::tile::Tiles;
 
 /// Why bytes could not be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,8 +32,8 @@ pub fn decode(
 
 /// Decodes consecutive iterations, oldest first, which follow those in `previous`. Returns what
 /// `previous` would be for the iteration after them.
-pub fn decode_chain(
-    mut chain: &[Bytes],
+pub fn decode_chain<'a>(
+    mut chain: &'a [Bytes],
     region: Region,
     schema: &Schema,
     previous: &[Cells],
@@ -58,73 +58,66 @@ pub fn decode_chain(
     if known.is_empty() {
         return Err(DecodeError::MissingHistory);
     }
-    let made = Chain::new(chain, schema, raw_bytes).follow(&known)?;
+    let link = |(depth, bytes): (_, &'a Bytes)| Link::new(bytes, raw_bytes, depth);
+    let links = (known.len()..).zip(chain).map(link).collect::<Result<Vec<_>, _>>()?;
+    let made = follow(links, schema, &known).ok_or(DecodeError::Malformed)?;
     let made = made.into_iter().map(|bytes| Cells::new(region, bytes));
     Ok(made.chain(known).take(HISTORY).collect())
 }
 
-struct Chain<'a> {
-    schema: &'a Schema,
-    raw_bytes: usize,
-    /// Each iteration, oldest first.
-    links: Vec<Link<'a>>,
-    /// One tile in the last few iterations, newest first, and then room for the next.
-    recent: [Vec<u8>; HISTORY + 1],
-    packer: Packer,
-}
-
+/// One iteration of a chain.
 enum Link<'a> {
     Raw(&'a [u8]),
-    /// The tiles that have not been decoded.
-    Coded(&'a [u8]),
+    /// The tiles that have not been decoded, and the order of their predictors.
+    Coded(Unpacker<'a>, usize),
 }
 
-impl<'a> Chain<'a> {
-    fn new(chain: &'a [Bytes], schema: &'a Schema, raw_bytes: usize) -> Chain<'a> {
-        let link = |bytes: &'a Bytes| match bytes.len() == raw_bytes {
-            true => Link::Raw(bytes),
-            false => Link::Coded(bytes),
-        };
-        let (links, packer) = (chain.iter().map(link).collect(), Packer::new(schema.bytes()));
-        Chain { schema, raw_bytes, links, recent: Default::default(), packer }
-    }
-
-    /// The last few iterations, newest first.
-    fn follow(mut self, known: &[Cells]) -> Result<Vec<Vec<u8>>, DecodeError> {
-        let kept = 0..self.links.len().min(HISTORY);
-        let mut made = Vec::from_iter(kept.map(|_| Vec::with_capacity(self.raw_bytes)));
-        for start in (0..self.raw_bytes).step_by(TILE_CELLS * self.schema.bytes()) {
-            self.follow_tile(tile_at(start, self.schema.bytes(), self.raw_bytes), known)?;
-            made.iter_mut().zip(&self.recent).for_each(|(all, tile)| all.extend_from_slice(tile));
+impl<'a> Link<'a> {
+    /// For an iteration that has `depth` known ones before it.
+    fn new(bytes: &'a [u8], raw_bytes: usize, depth: usize) -> Result<Link<'a>, DecodeError> {
+        if bytes.len() == raw_bytes {
+            return Ok(Link::Raw(bytes));
         }
-        match self.links.iter().all(|link| matches!(link, Link::Raw(_) | Link::Coded([]))) {
-            true => Ok(made),
-            false => Err(DecodeError::Malformed),
+        let mut unpacker = Unpacker::new(bytes).ok_or(DecodeError::Malformed)?;
+        match unpacker.pop_bytes(1).map(|order| usize::from(order[0])) {
+            Some(order @ ..=ORDER) if order < depth => Ok(Link::Coded(unpacker, order)),
+            Some(..=ORDER) => Err(DecodeError::MissingHistory),
+            _ => Err(DecodeError::Malformed),
         }
     }
+}
 
-    fn follow_tile(&mut self, tile: Range<usize>, known: &[Cells]) -> Result<(), DecodeError> {
-        self.recent.iter_mut().for_each(|bytes| bytes.resize(tile.len(), 0));
-        for (bytes, cells) in self.recent.iter_mut().zip(known) {
-            bytes.copy_from_slice(&cells.bytes()[tile.clone()]);
-        }
-        for (depth, link) in (known.len()..).zip(&mut self.links) {
-            let [past @ .., next] = &mut self.recent;
+/// The last few iterations of `links`, newest first.
+fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<Vec<u8>>> {
+    let (mut tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
+    let kept = links.len().min(HISTORY);
+    let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
+    // A tile of the iterations that are not kept. Each reuses the room of one that is too old.
+    let mut passing = vec![Vec::new(); (links.len() - kept).min(HISTORY + 1)];
+    for tile in tiles.within(0..raw_bytes).rev() {
+        passing.iter_mut().for_each(|room| room.resize(tile.len(), 0));
+        let mut kept = made.iter_mut().rev().map(|all| &mut all[tile.clone()]);
+        let mut spare = passing.iter_mut().map(Vec::as_mut_slice);
+        let mut recent = VecDeque::<&mut [u8]>::with_capacity(2 * HISTORY + 1);
+        for (later, link) in (0..links.len()).rev().zip(&mut links) {
+            let next = match later < HISTORY {
+                true => kept.next(),
+                false => spare.next().or_else(|| recent.pop_back()),
+            }?;
             match link {
                 Link::Raw(bytes) => next.copy_from_slice(&bytes[tile.clone()]),
-                Link::Coded(coded) => {
-                    let predictor = coded.split_off_first().copied().and_then(Predictor::numbered);
-                    let predictor = predictor.ok_or(DecodeError::Malformed)?;
-                    if predictor.depth() > depth {
-                        return Err(DecodeError::MissingHistory);
-                    }
-                    self.packer.unpack(coded, next).ok_or(DecodeError::Malformed)?;
-                    let past = past.each_ref().map(Vec::as_slice);
-                    predictor.apply(Direction::ToValues, self.schema, past, next);
+                Link::Coded(unpacker, order) => {
+                    let past = |age: usize| match recent.get(age) {
+                        Some(values) => &**values,
+                        None => &known[age - recent.len()].bytes()[tile.clone()],
+                    };
+                    let past = std::array::from_fn(|age| past(age.min(*order)));
+                    tiles.decode(next, past, *order, unpacker)?;
                 }
             }
-            self.recent.rotate_right(1);
+            recent.push_front(next);
         }
-        Ok(())
     }
+    let has_more = |link: &Link| matches!(link, Link::Coded(rest, _) if !rest.is_empty());
+    (!links.iter().any(has_more)).then_some(made)
 }

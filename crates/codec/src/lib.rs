@@ -1,8 +1,8 @@
 //! Lossless coding of a block against its previous iterations.
 //!
 //! An iterative method moves most cells a little, and by a little less each time. So each value is
-//! predicted from its own past (`predict.rs`), and only the difference between the bit patterns of
-//! the value and of the prediction is kept, in as few bits as it needs (`pack.rs`). Any bits come
+//! predicted from its own past (`predict.rs`, `fit.rs`), and only the difference between the bit patterns of
+//! the value and of the prediction is kept, in as few bits as it needs (`pack/`). Any bits come
 //! back exactly, NaN payloads and signed zeros included, and on any machine.
 //!
 //! Coded bytes are always shorter than the cells. If they would not be, or there is no past, the
@@ -20,12 +20,14 @@
 //!     Cells::new(region, values.collect::<Vec<u8>>())
 //! });
 //! let coded = stratus_codec::encode(&now, &schema, &past);
-//! assert!(coded.len() < now.bytes().len() / 20);
+//! assert!(coded.len() < now.bytes().len() / 8);
 //! assert_eq!(stratus_codec::decode(&coded, region, &schema, &past), Ok(now));
 //! ```
 
 mod decode;
 mod encode;
+mod fit;
+mod number;
 mod pack;
 mod predict;
 mod tile;

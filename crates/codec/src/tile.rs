@@ -1,11 +1,226 @@
-//! The cells that share a predictor, and are worked on together while they are in the cache.
+//! Codes a tile: the cells that share their predictors.
+//!
+//! For each type of field in turn, a tile pushes the residuals and then the predictors. Last comes
+//! a byte that says whether it changed at all. If it did not, that byte is all that it pushes.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
-/// The most cells in a tile.
-pub const TILE_CELLS: usize = 512;
+use stratus_grid::{Dtype, Schema};
 
-/// The bytes of the tile that starts at `start`, in a block of `block_bytes`.
-pub fn tile_at(start: usize, cell_bytes: usize, block_bytes: usize) -> Range<usize> {
-    start..block_bytes.min(start + TILE_CELLS * cell_bytes)
+use crate::fit::fit;
+use crate::number::Number;
+use crate::pack::{Packer, ROW_BYTES, Unpacker};
+use crate::predict::{Past, Pattern, Predictor};
+
+const TILE_CELLS: usize = 4096;
+
+/// The cells that are predicted and then packed while they are in the first-level cache. With a
+/// multiple of 32, only the last strip of a block can end in a part of a row.
+const STRIP_CELLS: usize = 64;
+
+/// How far ahead the past is prefetched. The encoder samples a whole tile before it codes any of it.
+const ENCODER_LEAD_BYTES: usize = 64 << 10;
+const DECODER_LEAD_BYTES: usize = 4 << 10;
+
+const UNCHANGED: u8 = 0;
+const CHANGED: u8 = 1;
+
+/// The fields of one type, which are coded as one array.
+struct Group {
+    dtype: Dtype,
+    /// Where they are in a cell.
+    offsets: Vec<usize>,
+    cell_bytes: usize,
+}
+
+/// Working memory for one strip.
+#[derive(Default)]
+struct Scratch {
+    pattern: Pattern,
+    residuals: Vec<u8>,
+    widths: Vec<u8>,
+}
+
+/// Codes the tiles of one schema.
+pub struct Tiles {
+    cell_bytes: usize,
+    groups: Vec<Group>,
+    scratch: Scratch,
+}
+
+/// Calls a function that is generic over [`Number`].
+macro_rules! for_type {
+    ($dtype:expr, $function:ident $arguments:tt) => {
+        match $dtype {
+            Dtype::F4 => $function::<f32, 4> $arguments,
+            Dtype::F8 => $function::<f64, 8> $arguments,
+            Dtype::I4 => $function::<i32, 4> $arguments,
+            Dtype::I8 => $function::<i64, 8> $arguments,
+        }
+    };
+}
+
+impl Tiles {
+    pub fn new(schema: &Schema) -> Tiles {
+        let cell_bytes = schema.bytes();
+        let group = |dtype| {
+            let fields = schema.offsets().filter(|(field, _)| field.dtype == dtype);
+            let offsets = Vec::from_iter(fields.map(|(_, offset)| offset));
+            (!offsets.is_empty()).then_some(Group { dtype, offsets, cell_bytes })
+        };
+        let groups = [Dtype::F4, Dtype::F8, Dtype::I4, Dtype::I8].into_iter().filter_map(group);
+        Tiles { cell_bytes, groups: groups.collect(), scratch: Scratch::default() }
+    }
+
+    /// The bytes of each tile of a block, from the one that starts at `from`.
+    pub fn within(
+        &self,
+        Range { start: from, end }: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = Range<usize>> + use<> {
+        pieces(from..end, TILE_CELLS * self.cell_bytes)
+    }
+
+    /// Pushes a tile's `values`.
+    pub fn encode(&mut self, values: &[u8], past: Past, order: usize, packer: &mut Packer) {
+        if past[0] == values {
+            return packer.push_bytes(&[UNCHANGED]);
+        }
+        for group in &self.groups {
+            let past = past.map(|bytes| group.select(bytes));
+            let (past, values) = (past.each_ref().map(|it| &**it), group.select(values));
+            let (shape, scratch) = ((group.offsets.len(), order), &mut self.scratch);
+            for_type!(group.dtype, encode_array(&values, past, shape, scratch, packer));
+        }
+        packer.push_bytes(&[CHANGED]);
+    }
+
+    /// Pops a tile's `values`.
+    pub fn decode(
+        &mut self,
+        values: &mut [u8],
+        past: Past,
+        order: usize,
+        unpacker: &mut Unpacker,
+    ) -> Option<()> {
+        if unpacker.pop_bytes(1)? == [UNCHANGED] {
+            values.copy_from_slice(past[0]);
+            return Some(());
+        }
+        for group in self.groups.iter().rev() {
+            let past = past.map(|bytes| group.select(bytes));
+            let past = past.each_ref().map(|it| &**it);
+            let (shape, scratch) = ((group.offsets.len(), order), &mut self.scratch);
+            let mut decode = |array: &mut [u8]| {
+                for_type!(group.dtype, decode_array(array, past, shape, scratch, unpacker))
+            };
+            if group.is_whole() {
+                decode(values)?;
+            } else {
+                let mut array = vec![0; past[0].len()];
+                decode(&mut array)?;
+                group.scatter(&array, values);
+            }
+        }
+        Some(())
+    }
+}
+
+fn pieces(all: Range<usize>, size: usize) -> impl DoubleEndedIterator<Item = Range<usize>> {
+    all.clone().step_by(size).map(move |start| start..all.end.min(start + size))
+}
+
+impl Group {
+    fn is_whole(&self) -> bool {
+        self.offsets.len() * self.dtype.bytes() == self.cell_bytes
+    }
+
+    /// These fields of `cells`.
+    fn select<'a>(&self, cells: &'a [u8]) -> Cow<'a, [u8]> {
+        fn gather<const N: usize>(group: &Group, cells: &[u8]) -> Vec<u8> {
+            let fields = group.offsets.len();
+            let mut array = vec![[0; N]; cells.len() / group.cell_bytes * fields];
+            for (field, &offset) in group.offsets.iter().enumerate() {
+                let rows = array.chunks_exact_mut(fields).zip(cells.chunks_exact(group.cell_bytes));
+                rows.for_each(|(row, cell)| row[field].copy_from_slice(&cell[offset..offset + N]));
+            }
+            array.into_flattened()
+        }
+        match self.dtype.bytes() {
+            _ if self.is_whole() => cells.into(),
+            4 => gather::<4>(self, cells).into(),
+            _ => gather::<8>(self, cells).into(),
+        }
+    }
+
+    fn scatter(&self, array: &[u8], cells: &mut [u8]) {
+        let words = self.dtype.bytes() / 4;
+        let places = self.offsets.iter().flat_map(|offset| (offset / 4..).take(words));
+        for (word, place) in places.enumerate() {
+            let rows = array.as_chunks::<4>().0.chunks_exact(self.offsets.len() * words);
+            let cells = cells.as_chunks_mut().0.chunks_exact_mut(self.cell_bytes / 4);
+            cells.zip(rows).for_each(|(cell, row)| cell[place] = row[word]);
+        }
+    }
+}
+
+impl Scratch {
+    /// Makes room for a strip of `bytes`, and pads it with zeros to whole rows.
+    #[inline(always)]
+    fn resize(&mut self, bytes: usize) {
+        for words in [&mut self.residuals, &mut self.widths] {
+            words.truncate(bytes);
+            words.resize(bytes.next_multiple_of(ROW_BYTES), 0);
+        }
+    }
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn encode_array<T: Number<N>, const N: usize>(
+    values: &[u8],
+    past: Past,
+    (fields, order): (usize, usize),
+    scratch: &mut Scratch,
+    packer: &mut Packer,
+) {
+    let fit = |field| fit::<T, N>(values, past, (field, fields), order);
+    let predictors = Vec::from_iter((0..fields).map(fit));
+    scratch.pattern.set(&predictors, STRIP_CELLS);
+    for strip in pieces(0..values.len(), STRIP_CELLS * fields * N) {
+        scratch.resize(strip.len());
+        let Scratch { pattern, residuals, widths } = scratch;
+        let past = past.map(|bytes| &bytes[strip.start..]);
+        let values = &values[strip];
+        let residual = |at: usize, guess| T::residual(values.as_chunks().0[at], guess);
+        pattern.apply::<T, N>(past, &mut residuals[..values.len()], widths, residual);
+        packer.push(residuals, widths, past.map(|it| it.as_ptr().wrapping_add(ENCODER_LEAD_BYTES)));
+    }
+    let mut header = Vec::with_capacity(fields * Predictor::<N>::bytes(order));
+    predictors.iter().for_each(|predictor| predictor.write(order, &mut header));
+    packer.push_bytes(&header);
+}
+
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512vl", "x86_64+avx2"))]
+fn decode_array<T: Number<N>, const N: usize>(
+    values: &mut [u8],
+    past: Past,
+    (fields, order): (usize, usize),
+    scratch: &mut Scratch,
+    unpacker: &mut Unpacker,
+) -> Option<()> {
+    let header = unpacker.pop_bytes(fields * Predictor::<N>::bytes(order))?;
+    let predictors = header.chunks(Predictor::<N>::bytes(order)).map(Predictor::<N>::read);
+    scratch.pattern.set(&Vec::from_iter(predictors), STRIP_CELLS);
+    for strip in pieces(0..values.len(), STRIP_CELLS * fields * N).rev() {
+        scratch.resize(strip.len());
+        let Scratch { pattern, residuals, widths } = scratch;
+        let (past, values) = (past.map(|bytes| &bytes[strip.start..]), &mut values[strip]);
+        pattern.apply::<T, N>(past, values, widths, |_, guess| guess);
+        let upcoming = past.map(|it| it.as_ptr().wrapping_sub(DECODER_LEAD_BYTES));
+        unpacker.pop(residuals, widths, upcoming)?;
+        for (guess, &residual) in values.as_chunks_mut().0.iter_mut().zip(residuals.as_chunks().0) {
+            *guess = T::corrected(*guess, residual);
+        }
+    }
+    Some(())
 }

@@ -38,17 +38,19 @@ fn iterations() -> impl Strategy<Value = (Schema, Vec<Cells>)> {
     let word = prop_oneof![any::<u32>(), prop::sample::select(special.to_vec())];
     let damage =
         prop::collection::vec((0..=HISTORY, prop_oneof![0..8usize, 0..9999usize], word), 0..99);
-    (dtypes, 1..1200u32, damage).prop_map(|(dtypes, count, damage)| {
-        let schema = schema_of(&dtypes);
-        let mut iterations = converging(&schema, count);
-        for (age, place, word) in damage {
-            let mut bytes = iterations[age].bytes().to_vec();
-            let words = bytes.as_chunks_mut().0;
-            words[place % words.len()] = word.to_le_bytes();
-            iterations[age] = Cells::new(iterations[age].region(), bytes);
-        }
-        (schema, iterations)
-    })
+    (dtypes, prop_oneof![9 => 1..1200u32, 1 => 4090..9000u32], damage).prop_map(
+        |(dtypes, count, damage)| {
+            let schema = schema_of(&dtypes);
+            let mut iterations = converging(&schema, count);
+            for (age, place, word) in damage {
+                let mut bytes = iterations[age].bytes().to_vec();
+                let words = bytes.as_chunks_mut().0;
+                words[place % words.len()] = word.to_le_bytes();
+                iterations[age] = Cells::new(iterations[age].region(), bytes);
+            }
+            (schema, iterations)
+        },
+    )
 }
 
 proptest! {
@@ -82,7 +84,7 @@ proptest! {
     #[test]
     fn a_chain_ends_where_its_iterations_did_from_whichever_it_starts(
         (schema, iterations) in iterations(),
-        raw in prop::collection::vec(prop::bool::weighted(0.2), 1..9),
+        raw in prop::collection::vec(prop::bool::weighted(0.2), 1..15),
         known in 0..=HISTORY,
     ) {
         let mut past = iterations[..known].to_vec();
@@ -117,11 +119,47 @@ fn with_no_past_the_cells_are_not_even_copied() {
     assert_eq!(encode(&cells, &schema, &[]).as_ptr(), cells.bytes().as_ptr());
 }
 
+/// The bits for each value of a field that is `value(iteration, noise)`, with uniform noise.
+fn bits_a_value(dtype: Dtype, value: impl Fn(i32, [f64; 3]) -> f64) -> f64 {
+    let (schema, count) = (schema_of(&[dtype]), 20_000);
+    let noise = |cell| [2f64, 3.0, 5.0].map(|prime| (f64::from(cell) * prime.sqrt()).fract());
+    let iteration = |k| cells_of(&schema, count, |cell| value(k, noise(cell)));
+    let iterations = Vec::from_iter((0..=HISTORY as i32).rev().map(iteration));
+    encode(&iterations[0], &schema, &iterations[1..]).len() as f64 * 8.0 / f64::from(count)
+}
+
 #[test]
-fn a_converging_field_takes_under_five_bits_a_value() {
-    let schema = schema_of(&[Dtype::F4; 4]);
-    let iterations = converging(&schema, 5000);
-    assert!(encode(&iterations[0], &schema, &iterations[1..]).len() * 8 < 5000 * 4 * 5);
+fn a_sum_of_decaying_or_turning_modes_takes_a_few_bits() {
+    let decaying = |k, [a, b, c]: [f64; 3]| 5.0 + a + b * 0.9f64.powi(k) + c * 0.6f64.powi(k);
+    let wave = |k, [a, b, _]: [f64; 3]| 5.0 + a * (0.5 * f64::from(k) + 6.0 * b).sin();
+    assert!(bits_a_value(Dtype::F4, decaying) < 4.0);
+    assert!(bits_a_value(Dtype::F4, wave) < 4.0);
+    assert!(bits_a_value(Dtype::F8, decaying) < 12.0);
+}
+
+#[test]
+fn counters_take_a_bit_and_cells_that_do_not_change_take_less() {
+    assert!(bits_a_value(Dtype::I4, |k, [a, ..]| (a * 999.0).floor() * f64::from(k)) < 1.1);
+    assert!(bits_a_value(Dtype::F4, |_, [a, ..]| a) < 0.1);
+}
+
+#[test]
+fn neither_zeros_nor_many_magnitudes_widen_the_other_residuals() {
+    let sparse =
+        |k, [a, b, _]: [f64; 3]| if b < 0.9 { 0.0 } else { (a * 9e3 * f64::from(k)).sin() };
+    let tracer = |k, [a, b, _]: [f64; 3]| (-60.0 * a).exp() * (1.0 + b * 0.9f64.powi(k));
+    assert!(bits_a_value(Dtype::F4, sparse) < 7.0);
+    assert!(bits_a_value(Dtype::F4, tracer) < 4.0);
+}
+
+#[test]
+fn a_few_erratic_or_missing_cells_do_not_spoil_the_prediction_of_the_rest() {
+    let erratic = |k, [a, b, c]: [f64; 3]| match c {
+        ..0.05 => (a * 9e3 * f64::from(k * k)).sin(),
+        ..0.1 => f64::NAN,
+        _ => 5.0 + a + b * 0.01 * 0.9f64.powi(k),
+    };
+    assert!(bits_a_value(Dtype::F4, erratic) < 7.0);
 }
 
 #[test]
@@ -142,10 +180,10 @@ fn the_format_is_stable() {
     let schema = schema_of(&[Dtype::F4, Dtype::F8, Dtype::I4]);
     let turn = |k: i32, cell: u32| f64::from((k - cell as i32 % 50).pow(2)) * 1e-4;
     let at = |k: i32, cell| {
-        f64::from(cell) * 1.1 + f64::from(1 << (3 - k)) * 0.01 * f64::from(cell % 7) + turn(k, cell)
+        f64::from(cell) * 1.1 + f64::from(1 << (5 - k)) * 0.01 * f64::from(cell % 7) + turn(k, cell)
     };
-    let iterations = [3, 2, 1, 0].map(|k| cells_of(&schema, 700, |cell| at(k, cell)));
+    let iterations = [5, 4, 3, 2, 1, 0].map(|k| cells_of(&schema, 5000, |cell| at(k, cell)));
     let coded = encode(&iterations[0], &schema, &iterations[1..]);
     let hash = coded.iter().fold(0u32, |hash, &byte| hash.wrapping_mul(31) ^ u32::from(byte));
-    assert_eq!((coded.len(), hash), (4052, 2_556_210_902));
+    assert_eq!((coded.len(), hash), (5863, 2_020_200_903));
 }

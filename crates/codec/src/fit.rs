@@ -1,0 +1,152 @@
+//! Chooses a field's predictor from a sample of a tile. The choice is sent with the tile, so this
+//! file is no part of the format.
+
+use std::array::from_fn;
+
+use crate::number::Number;
+use crate::predict::{HISTORY, ORDER, Past, Predictor, Spread, guess, width};
+
+const SAMPLES: usize = 64;
+
+/// A change whose part that newer changes do not explain is below this fraction gets no weight.
+const MIN_PIVOT: f64 = 1e-13;
+
+/// A predictor that leaves no more than this for each value is not worth improving on.
+const GOOD_BITS: i16 = 4;
+
+type Column<T> = [T; SAMPLES];
+
+/// The sampled values of one field: now, and then in each iteration before.
+struct Sample<const N: usize>([Column<[u8; N]>; HISTORY + 1]);
+
+/// The predictor for `field` of `fields`, with weights for `order` changes.
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512cd+avx512vl", "x86_64+avx2"))]
+pub fn fit<T: Number<N>, const N: usize>(
+    values: &[u8],
+    past: Past,
+    (field, fields): (usize, usize),
+    order: usize,
+) -> Predictor<N> {
+    let cells = values.len() / N / fields;
+    // One cell from each stretch of the tile, at offsets that do not line up with its rows.
+    let places: Column<usize> = from_fn(|n| (n * cells + n * 39 % 64 * cells / 64) / SAMPLES);
+    let mut sample = Sample([[[0; N]; SAMPLES]; HISTORY + 1]);
+    for (column, bytes) in sample.0.iter_mut().zip([values].into_iter().chain(past)) {
+        for (value, cell) in column.iter_mut().zip(&places) {
+            *value = bytes.as_chunks().0[cell * fields + field];
+        }
+    }
+    // Plain least squares is best if errors are alike, but a few large changes can mislead it.
+    let mut changes = sample.changes::<T>();
+    let plain = sample.with_weights::<T>(least_squares(&changes, order));
+    if plain.0 <= GOOD_BITS * SAMPLES as i16 {
+        return plain.1;
+    }
+    normalise(&mut changes);
+    let robust = sample.with_weights::<T>(least_squares(&changes, order));
+    if plain.0 <= robust.0 { plain.1 } else { robust.1 }
+}
+
+impl<const N: usize> Sample<N> {
+    /// The change to predict, and then the earlier ones. Those that are not finite count as zero.
+    #[inline(always)]
+    fn changes<T: Number<N>>(&self) -> [Column<f64>; HISTORY] {
+        let mut changes = [[0.0; SAMPLES]; HISTORY];
+        for (column, pair) in changes.iter_mut().zip(self.0.windows(2)) {
+            for (n, out) in column.iter_mut().enumerate() {
+                let change: f64 = T::change(pair[0][n], pair[1][n]).into();
+                *out = if change.is_finite() { change } else { 0.0 };
+            }
+        }
+        changes
+    }
+
+    /// The bits that the sample would take, and the predictor with the spread that suits it best.
+    #[inline(always)]
+    fn with_weights<T: Number<N>>(&self, weights: [f64; ORDER]) -> (i16, Predictor<N>) {
+        let weights = weights.map(T::weight_bytes);
+        let (mut lengths, mut exponents) = ([0; SAMPLES], [0; SAMPLES]);
+        let [now, a, b, c, d, e] = &self.0;
+        for n in 0..SAMPLES {
+            let guess = guess::<T, N>([a[n], b[n], c[n], d[n], e[n]], weights);
+            let mut residual = [0; 8];
+            residual[..N].copy_from_slice(&T::residual(now[n], guess));
+            lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
+            exponents[n] = T::exponent(guess) as i16;
+        }
+        let (bits, spread) = best_spread(&lengths, &exponents);
+        (bits, Predictor { weights, spread })
+    }
+}
+
+/// Scales each cell's changes, so that the largest is 1.
+#[inline(always)]
+fn normalise(changes: &mut [Column<f64>; HISTORY]) {
+    for n in 0..SAMPLES {
+        let larger =
+            |most: f64, it: &Column<f64>| if it[n].abs() > most { it[n].abs() } else { most };
+        let scale = 1.0 / changes.iter().fold(f64::MIN_POSITIVE, larger);
+        changes.iter_mut().for_each(|column| column[n] *= scale);
+    }
+}
+
+/// Solves the normal equations by Gaussian elimination.
+#[inline(always)]
+fn least_squares([next, earlier @ ..]: &[Column<f64>; HISTORY], order: usize) -> [f64; ORDER] {
+    let mut rows = [[0.0; ORDER + 1]; ORDER];
+    for i in 0..order {
+        for k in i..order {
+            rows[i][k] = dot(&earlier[i], &earlier[k]);
+        }
+        rows[i][ORDER] = dot(&earlier[i], next);
+    }
+    let mut inverses: [f64; ORDER] = from_fn(|i| rows[i][i] * MIN_PIVOT);
+    for i in 0..ORDER {
+        let pivot = rows[i];
+        inverses[i] = if pivot[i] > inverses[i] { 1.0 / pivot[i] } else { 0.0 };
+        for (r, row) in rows.iter_mut().enumerate().skip(i + 1) {
+            (r..=ORDER).for_each(|k| row[k] -= pivot[r] * inverses[i] * pivot[k]);
+        }
+    }
+    let mut weights = [0.0; ORDER];
+    for i in (0..ORDER).rev() {
+        let known: f64 = (i + 1..ORDER).map(|k| rows[i][k] * weights[k]).sum();
+        weights[i] = (rows[i][ORDER] - known) * inverses[i];
+    }
+    weights
+}
+
+#[inline(always)]
+fn dot(a: &Column<f64>, b: &Column<f64>) -> f64 {
+    let mut sums = [0.0; 8];
+    for (a, b) in a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0) {
+        (0..8).for_each(|lane| sums[lane] += a[lane] * b[lane]);
+    }
+    sums.iter().sum()
+}
+
+/// Searches near the mean error, taken as relative and then as absolute.
+#[inline(always)]
+fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, Spread) {
+    let (mut length_sum, mut error_sum, mut normal) = (0, 0, 0);
+    for (&length, &exponent) in lengths.iter().zip(exponents) {
+        length_sum += i32::from(length);
+        error_sum += if exponent > 0 { i32::from(length + exponent) } else { 0 };
+        normal += i32::from(exponent > 0);
+    }
+    let (length, error) = (length_sum / SAMPLES as i32, error_sum / normal.max(1));
+    let relative = [0, length - 1, length, length + 1].map(|width| (0, width.max(0)));
+    let absolute = (error - 7..error + 2).filter(|&width| width > 0).map(|width| (width, 0));
+    let mut best = (i16::MAX, Spread::default());
+    for (absolute, relative) in relative.into_iter().chain(absolute) {
+        let mut bits = 0;
+        for (&length, &exponent) in lengths.iter().zip(exponents) {
+            let width = width(absolute, relative, exponent.into()).min(64) as i16;
+            bits += width + (2 * (length - width)).max(1);
+        }
+        if bits < best.0 {
+            best = (bits, Spread { absolute: absolute as u16, relative: relative as u8 });
+        }
+    }
+    best
+}
