@@ -37,6 +37,9 @@ impl<'a> Encoder<'a> {
 
     /// Codes what it can of `so_far`: all the cells that have been made, from the first on.
     pub fn advance(&mut self, so_far: &[u8]) {
+        if !self.may_pay() {
+            return;
+        }
         for tile in self.tiles.within(self.done_bytes..self.raw_bytes) {
             let Some(values) = so_far.get(tile.clone()).filter(|_| self.may_pay()) else { return };
             let (previous, order) = (self.previous, self.previous.len() - 1);

@@ -47,6 +47,9 @@ impl Contents {
             (Want::Cells { boxes, .. }, _) => {
                 Contents::Boxes(boxes.into_iter().map(|(_, region)| region).collect())
             }
+            (Want::Halos(_, _, boxes), _) => {
+                Contents::Boxes(boxes.into_iter().map(|it| it.region).collect())
+            }
             (Want::Copy(name, ..), Answer::Copy(label)) => Contents::of(name, label.history),
             (Want::Totals(id, _), _) => Contents::Totals(id.block),
             _ => Contents::NoCells,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use stratus_grid::{Block, Key, Region};
+use stratus_grid::{Block, Digest, Key, Region};
 use stratus_kernel::{Failure, Totals};
 use stratus_planner::NodeId;
 
@@ -55,6 +55,8 @@ pub(crate) enum Want {
         boxes: Vec<(Block, Region)>,
         field: Option<usize>,
     },
+    /// Boxes of a state that this run's steps read, which may be coded against their past.
+    Halos(RunId, StateId, Vec<HaloBox>),
     Totals(BlockId, Share),
     /// A record to keep, coded against at most this many earlier iterations.
     Copy(Name, u8),
@@ -75,6 +77,25 @@ pub(crate) enum Want {
     Lookup(FileId, BTreeMap<u32, Vec<u64>>),
     /// Flush the body as this record.
     Keep(Name, Label),
+}
+
+/// A part of a block that a step reads.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct HaloBox {
+    pub block: Block,
+    pub region: Region,
+    /// How many earlier iterations of it the asker has or is fetching. `None` if it keeps none.
+    pub history: Option<u8>,
+}
+
+/// How a box of a halo was coded.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct HaloCoding {
+    pub bytes: usize,
+    /// How many earlier iterations it was coded against.
+    pub history: u8,
+    /// Of its cells, unless they were sent raw. Decoding against a different past would not fail.
+    pub digest: Option<Digest>,
 }
 
 /// The observations that can reach a block, or a share of them.
@@ -103,6 +124,8 @@ pub(crate) enum Answer {
     Status(Box<Status>),
     /// The body is the boxes' cells, one box after another.
     Cells,
+    /// The body is the boxes, one after another, each coded like this.
+    Halos(Vec<HaloCoding>),
     Totals(Totals),
     /// The body is the record's payload.
     Copy(Label),

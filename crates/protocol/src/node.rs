@@ -82,10 +82,11 @@ impl Node {
     }
 
     /// How many values of each kind it has in memory. With no simulations, it soon has none.
-    pub fn values_held(&self) -> [(&'static str, usize); 6] {
+    pub fn values_held(&self) -> [(&'static str, usize); 7] {
         let Context { shelf, observations, kernels, outbox, .. } = &*self.cx;
         [
             ("records", shelf.catalog.borrow().len()),
+            ("halo streams", shelf.halos.len()),
             ("decoded values", shelf.memory.borrow().len()),
             ("totals and failures", shelf.attempts.borrow().len()),
             ("runs of rows", observations.len()),

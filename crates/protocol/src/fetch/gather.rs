@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use stratus_grid::{Block, Cells, Region};
 use stratus_planner::{NodeId, Plan};
 
+use super::halo::{Exchange, Wanted};
 use super::{Errand, await_value, call, fetch_all};
 use crate::context::Cx;
 use crate::ledger::{Definition, Holders};
@@ -75,6 +76,8 @@ impl<'a> Gather<'a> {
                 None => remote.push(block),
             }
         }
+        let exchange = self.exchange();
+        let _expected = exchange.as_ref().map(|it| it.expect(&self.boxes(&remote)));
         fetch_all(self.cx, self, remote).await;
     }
 
@@ -103,6 +106,49 @@ impl<'a> Gather<'a> {
     fn cell_bytes(&self) -> usize {
         let schema = &self.definition.model.state;
         self.field().map_or(schema.bytes(), |field| schema.0[field].dtype.bytes())
+    }
+
+    fn exchange(&self) -> Option<Exchange<'a>> {
+        let Purpose::Step(run) = self.purpose else { return None };
+        Some(Exchange { cx: self.cx, definition: self.definition, run, state: self.state })
+    }
+
+    fn boxes(&self, blocks: &[Block]) -> Vec<Wanted> {
+        let boxes = |&block: &Block| {
+            let (regions, moved) = &self.wanted[&block];
+            regions.iter().map(move |&region| Wanted { block, region, recurs: !moved })
+        };
+        blocks.iter().flat_map(boxes).collect()
+    }
+
+    async fn fetch_halos(
+        &self,
+        exchange: Exchange<'_>,
+        source: NodeId,
+        blocks: &[Block],
+    ) -> Option<Vec<Cells>> {
+        let boxes = self.boxes(blocks);
+        let (parts, sizes): (_, Vec<_>) = exchange.fetch(source, &boxes).await?.into_iter().unzip();
+        for (wanted, bytes) in boxes.iter().zip(sizes) {
+            self.cx.meter.count(|counters| match wanted.recurs {
+                true => counters.halo_bytes += bytes as u64,
+                false => counters.migrated_bytes += bytes as u64,
+            });
+        }
+        Some(parts)
+    }
+
+    async fn fetch_window(&self, source: NodeId, blocks: &[Block]) -> Option<Vec<Cells>> {
+        let boxes = Vec::from_iter(self.boxes(blocks).iter().map(|it| (it.block, it.region)));
+        let want = Want::Cells { state: self.state, boxes: boxes.clone(), field: self.field() };
+        let (Answer::Cells, mut body) = call(self.cx, source, want, Bytes::new()).await? else {
+            return None;
+        };
+        (body.len() == blocks.iter().map(|block| self.bytes(block)).sum::<usize>()).then_some(())?;
+        let cut = |(_, part): (Block, Region)| {
+            Cells::new(part, body.split_to(part.volume() * self.cell_bytes()))
+        };
+        Some(boxes.into_iter().map(cut).collect())
     }
 
     fn take_whole(&self, block: Block, cells: Cells) {
@@ -156,23 +202,14 @@ impl Errand for Gather<'_> {
         if self.cx.me.get().is_some_and(|(me, _)| me == source) {
             return self.take_local(blocks).await;
         }
-        let boxes =
-            blocks.iter().flat_map(|&b| self.wanted[&b].0.iter().map(move |&part| (b, part)));
-        let want = Want::Cells { state: self.state, boxes: boxes.collect(), field: self.field() };
-        let (Answer::Cells, mut body) = call(self.cx, source, want, Bytes::new()).await? else {
-            return None;
+        let parts = match self.exchange() {
+            Some(exchange) => self.fetch_halos(exchange, source, blocks).await?,
+            None => self.fetch_window(source, blocks).await?,
         };
-        (body.len() == blocks.iter().map(|block| self.bytes(block)).sum::<usize>()).then_some(())?;
+        let mut parts = parts.into_iter();
         for block in blocks {
-            let (boxes, moved) = &self.wanted[block];
-            let cut =
-                |&part: &Region| Cells::new(part, body.split_to(part.volume() * self.cell_bytes()));
-            self.arrived.borrow_mut().insert(*block, boxes.iter().map(cut).collect());
-            self.cx.meter.count(|counters| match self.purpose {
-                Purpose::Step(_) if *moved => counters.migrated_bytes += self.bytes(block) as u64,
-                Purpose::Step(_) => counters.halo_bytes += self.bytes(block) as u64,
-                Purpose::Read(_) => {}
-            });
+            let parts = parts.by_ref().take(self.wanted[block].0.len()).collect();
+            self.arrived.borrow_mut().insert(*block, parts);
         }
         self.arrival.notify();
         Some(())

@@ -2,6 +2,7 @@
 
 mod doubts;
 mod gather;
+mod halo;
 mod serve;
 mod sources;
 

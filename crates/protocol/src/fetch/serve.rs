@@ -6,12 +6,13 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use stratus_grid::{Block, Cells, Region};
 
+use super::halo::Exchange;
 use crate::context::Cx;
 use crate::ledger::Definition;
-use crate::message::{Answer, Area, Share, Want};
+use crate::message::{Answer, Area, HaloBox, Share, Want};
 use crate::runtime::unless;
 use crate::shelf::{self, Label};
-use crate::{BlockId, Index, Iteration, Name, ParcelId, SimId, StateId, archive};
+use crate::{BlockId, Index, Iteration, Name, ParcelId, RunId, SimId, StateId, archive};
 
 /// A question is sent back after this long, so that none is held for a node that has vanished.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -23,6 +24,7 @@ pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (An
         cx.joined().await;
         match want {
             Want::Cells { state, boxes, field } => cells(cx, index, state, &boxes, field).await,
+            Want::Halos(run, state, boxes) => halos(cx, index, run, state, &boxes).await,
             Want::Totals(id, share) => {
                 let look = || async move { attempt(cx, id, share) };
                 await_value(cx, index, Name::Block(id), look).await
@@ -93,6 +95,21 @@ pub(super) fn append(
     }
 }
 
+/// The whole block that each box is in.
+async fn blocks(
+    cx: &Cx,
+    index: Index,
+    state: StateId,
+    boxes: impl Iterator<Item = (Block, Region)>,
+) -> Option<Vec<Cells>> {
+    let whole = async |(block, part): (Block, Region)| {
+        let id = state.block(block);
+        let cells = await_value(cx, index, Name::Block(id), || shelf::cells(cx, id)).await?;
+        (!part.is_empty() && cells.region().encloses(&part)).then_some(cells)
+    };
+    join_all(boxes.map(whole)).await.into_iter().collect()
+}
+
 async fn cells(
     cx: &Cx,
     index: Index,
@@ -100,21 +117,19 @@ async fn cells(
     boxes: &[(Block, Region)],
     field: Option<usize>,
 ) -> Served {
-    let whole = |&(block, _): &(Block, Region)| {
-        let id = state.block(block);
-        await_value(cx, index, Name::Block(id), move || shelf::cells(cx, id))
-    };
-    let blocks: Vec<Cells> =
-        join_all(boxes.iter().map(whole)).await.into_iter().collect::<Option<_>>()?;
+    let blocks = blocks(cx, index, state, boxes.iter().copied()).await?;
     let definition = cx.ledger().definition_of(state)?;
     let parts = || blocks.iter().zip(boxes).map(|(cells, &(_, part))| (cells, part));
-    if parts().any(|(cells, part)| part.is_empty() || !cells.region().encloses(&part)) {
-        return None;
-    }
     let mut body =
         Vec::with_capacity(parts().map(|(c, part)| part.volume() * c.cell_bytes()).sum());
     parts().for_each(|(cells, part)| append(cells, part, &definition, field, &mut body));
     Some((Answer::Cells, body.into()))
+}
+
+async fn halos(cx: &Cx, index: Index, run: RunId, state: StateId, boxes: &[HaloBox]) -> Served {
+    let blocks = blocks(cx, index, state, boxes.iter().map(|it| (it.block, it.region))).await?;
+    let definition = cx.ledger().definition_of(state)?;
+    Some(Exchange { cx, definition: &definition, run, state }.answer(boxes, &blocks))
 }
 
 fn attempt(cx: &Cx, id: BlockId, share: Share) -> Served {

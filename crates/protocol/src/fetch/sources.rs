@@ -120,7 +120,9 @@ pub(crate) async fn call(
             cx.meter.transferred(node, bytes, took, cx.rt.now());
             cx.meter.count(|counters| match (&want, &reply.answer) {
                 (_, Answer::Totals(totals)) => counters.halo_bytes += totals.0.len() as u64,
-                (Want::Cells { .. }, _) => counters.halo_bytes += reply.omitted_bytes as u64,
+                (Want::Cells { .. } | Want::Halos(..), _) => {
+                    counters.halo_bytes += reply.omitted_bytes as u64
+                }
                 (Want::Copy(..), _) => counters.copy_bytes += bytes as u64,
                 (Want::Rows { .. }, _) => counters.observation_bytes += bytes as u64,
                 _ => {}

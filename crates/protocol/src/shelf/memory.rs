@@ -8,12 +8,16 @@ use stratus_codec::HISTORY;
 use stratus_grid::Cells;
 
 use super::SortedRows;
+use crate::ledger::ANCHOR_INTERVAL;
 use crate::{BlockId, Iteration, Ledger, Name, Time};
 
 /// How long a value that no run needs stays after its last use. A reader takes a few requests to
 /// read a commit; a parcel is asked for by every node at the start of a cycle.
-const IDLE_CELLS: Duration = Duration::from_secs(2);
+const IDLE_RUNNING: Duration = Duration::from_secs(2);
 const IDLE_PARCEL: Duration = Duration::from_secs(20);
+/// The same when its simulation is stopped, and so makes no more values. A user may then read it
+/// field by field, or run one more iteration.
+pub(super) const IDLE_STOPPED: Duration = Duration::from_secs(30);
 /// Memory for values that may be asked for again, on a node of ordinary size.
 const SPARE_BYTES: usize = 192 << 20;
 
@@ -35,6 +39,8 @@ enum Need {
     History(Iteration),
     /// The next run will start from it.
     Next,
+    /// The next run's first records would be smaller for it.
+    NextHistory,
     /// It may be asked for, for this long after its last use.
     Perhaps(Duration),
     Never,
@@ -66,28 +72,43 @@ impl Memory {
         Some(value.clone())
     }
 
-    /// Keeps what runs are using; then their history, newest first, while both fit in half of the
-    /// node's `memory_bytes`; and some of the rest, most recently used first.
-    pub(super) fn evict(&mut self, ledger: &Ledger, now: Time, memory_bytes: usize) {
-        let (mut history, mut spare, mut evicted) = (Vec::new(), Vec::new(), Vec::new());
-        let mut working_room = memory_bytes / 2;
-        for (&name, (value, used)) in &self.values {
+    /// Fills half of the node's `memory_bytes`, less `taken_bytes`: with what runs are using, then
+    /// their history, newest first, and then what was used lately. That last has some room besides.
+    pub(super) fn evict(
+        &mut self,
+        ledger: &Ledger,
+        now: Time,
+        memory_bytes: usize,
+        taken_bytes: usize,
+    ) {
+        let (mut history, mut recent, mut old) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut room, mut evicted) = ((memory_bytes / 2).saturating_sub(taken_bytes), Vec::new());
+        for (&name, &(ref value, used)) in &self.values {
             let bytes = match value {
                 Value::Cells(cells) => cells.bytes().len(),
                 // Evicting it would free nothing, and the next question would load a second one.
                 Value::Parcel(rows) if Arc::strong_count(rows) > 1 => continue,
                 Value::Parcel(rows) => rows.bytes(),
             };
+            let used_within = |idle: Duration| now < used + idle;
             match self.need(ledger, name) {
-                Need::Now => working_room = working_room.saturating_sub(bytes),
+                Need::Now => room = room.saturating_sub(bytes),
                 Need::History(iteration) => history.push((iteration, name, bytes)),
-                Need::Next => spare.push((*used, name, bytes)),
-                Need::Perhaps(idle) if now < *used + idle => spare.push((*used, name, bytes)),
-                Need::Perhaps(_) | Need::Never => evicted.push(name),
+                Need::Next if used_within(IDLE_STOPPED) => recent.push(((true, used), name, bytes)),
+                Need::Next => old.push((used, name, bytes)),
+                Need::Perhaps(idle) if used_within(idle) => {
+                    recent.push(((true, used), name, bytes))
+                }
+                Need::NextHistory if used_within(IDLE_STOPPED) => {
+                    recent.push(((false, used), name, bytes));
+                }
+                Need::Perhaps(_) | Need::NextHistory | Need::Never => evicted.push(name),
             }
         }
-        let spare_room = (memory_bytes / 16).max(SPARE_BYTES).min(memory_bytes / 4);
-        evicted.extend(overflow(history, working_room).chain(overflow(spare, spare_room)));
+        let spare = (memory_bytes / 16).max(SPARE_BYTES).min(memory_bytes / 4);
+        let room = room - fill(history, room, &mut evicted);
+        let recent_bytes = fill(recent, room + spare, &mut evicted);
+        fill(old, spare.saturating_sub(recent_bytes), &mut evicted);
         evicted.iter().for_each(|name| drop(self.values.remove(name)));
     }
 
@@ -95,40 +116,44 @@ impl Memory {
         let Name::Block(id) = name else {
             return if ledger.keeps(name) { Need::Perhaps(IDLE_PARCEL) } else { Need::Never };
         };
-        let mut need = if ledger.keeps(name) { Need::Perhaps(IDLE_CELLS) } else { Need::Never };
+        let is_running = ledger.runs_of(id.sim).any(|(_, run)| !run.open.is_empty());
+        let idle = if is_running { IDLE_RUNNING } else { IDLE_STOPPED };
+        let mut need = if ledger.keeps(name) { Need::Perhaps(idle) } else { Need::Never };
+        // Older cells are kept until the last record that may be coded against them is made.
+        let chain_end = (id.iteration + 1).next_multiple_of(ANCHOR_INTERVAL) - 1;
+        let last_user = BlockId { iteration: chain_end.min(id.iteration + HISTORY as u64), ..id };
         for (_, run) in ledger.runs_of(id.sim).chain(ledger.active_runs()) {
             let starts_here = ledger.simulations[&run.sim].state(run.done) == id.state();
-            let Some(next) = run.open.front() else {
-                if starts_here && run.is_prefetching {
-                    return Need::Now;
-                }
-                need = if starts_here { Need::Next } else { need };
-                continue;
-            };
-            // Older cells are kept until the last record that may be coded against them is made.
-            let last_user = BlockId { iteration: id.iteration + HISTORY as u64, ..id };
-            let is_history = next.chain_blocks > 0
+            let is_own = run.sim == id.sim && id.iteration <= run.opened();
+            let is_history = is_own
                 && last_user.iteration > run.done
                 && !self.values.contains_key(&Name::Block(last_user));
-            let is_own = run.sim == id.sim && id.iteration <= run.opened();
-            if starts_here || is_own && id.iteration > run.done {
-                return Need::Now;
-            }
-            need = if is_own && is_history { Need::History(id.iteration) } else { need };
+            need = match run.open.front() {
+                Some(_) if starts_here || is_own && id.iteration > run.done => return Need::Now,
+                Some(next) if is_history && next.chain_blocks > 0 => Need::History(id.iteration),
+                None if starts_here && run.is_prefetching => return Need::Now,
+                None if starts_here => Need::Next,
+                None if is_history && matches!(need, Need::Never) => Need::NextHistory,
+                _ => need,
+            };
         }
         need
     }
 }
 
-/// The values that do not fit in `room`, if those of the highest merit go in first.
-fn overflow<Merit: Ord>(
+/// Puts `values` into `room`, highest merit first, and evicts the rest. Returns the bytes kept.
+fn fill<Merit: Ord>(
     mut values: Vec<(Merit, Name, usize)>,
     room: usize,
-) -> impl Iterator<Item = Name> {
+    evicted: &mut Vec<Name>,
+) -> usize {
     values.sort_unstable();
-    let mut total = 0;
-    values.into_iter().rev().filter_map(move |(_, name, bytes)| {
-        total += bytes;
-        (total > room).then_some(name)
-    })
+    let mut total: usize = values.iter().map(|&(_, _, bytes)| bytes).sum();
+    for (_, name, bytes) in values {
+        if total > room {
+            evicted.push(name);
+            total -= bytes;
+        }
+    }
+    total
 }

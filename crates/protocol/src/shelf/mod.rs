@@ -2,6 +2,7 @@
 
 mod catalog;
 mod compaction;
+mod halos;
 mod load;
 mod memory;
 mod parcel;
@@ -16,6 +17,7 @@ use stratus_kernel::{Failure, Totals};
 
 use catalog::Catalog;
 pub(crate) use catalog::{flushed, release_unwanted, restock, rotted, store};
+pub(crate) use halos::{Direction, Halos, Stream};
 pub(crate) use load::{cells, copy, parcel};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
@@ -36,6 +38,7 @@ const PROBE_PAUSE: [Duration; 2] = [Duration::from_millis(500), Duration::from_s
 pub(crate) struct Shelf {
     pub catalog: RefCell<Catalog>,
     pub memory: RefCell<Memory>,
+    pub halos: Halos,
     /// What open iterations made besides cells: shards' totals, and failures.
     pub attempts: RefCell<BTreeMap<(BlockId, Share), Result<Totals, Failure>>>,
     /// Set when a record that may have been promised is lost. Only joining again clears it.
@@ -89,7 +92,8 @@ pub(crate) async fn tidy(cx: &Cx) {
             compaction::release_room(cx);
         }
         let memory_bytes = cx.config.memory_bytes as usize;
-        cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), memory_bytes);
+        let halo_bytes = cx.shelf.halos.evict(&cx.ledger(), cx.rt.now(), memory_bytes);
+        cx.shelf.memory.borrow_mut().evict(&cx.ledger(), cx.rt.now(), memory_bytes, halo_bytes);
         let is_open = |id: &BlockId| cx.ledger().is_open(id.sim, id.iteration);
         cx.shelf.attempts.borrow_mut().retain(|(id, _), _| is_open(id));
         cx.shelf.signals.borrow_mut().retain(|&name, signal| {

@@ -5,6 +5,7 @@
 
 mod age;
 mod archive;
+mod differences;
 mod faults;
 mod forks;
 mod large;
