@@ -10,6 +10,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
+from serving.client import Client
 from stratus import Sum, nearby
 from stratus.client import simulation as client
 from stratus.client import state as reading
@@ -55,6 +56,19 @@ def test_a_lazy_field_is_indexed_like_an_array(cluster, name, monkeypatch, key):
     monkeypatch.setattr(reading, "WINDOW_BYTES", 2000)
     state = cluster.simulation(name, nudging(), CASE.initial).read()
     np.testing.assert_array_equal(state.t[key], CASE.initial["t"][key], strict=True)
+
+
+def test_a_small_window_of_an_old_commit_is_right_without_a_replay(cluster, name):
+    initial = {"t": np.random.default_rng(5).random((CASE.shape[0], 300, 300), "f4")}
+    simulation = cluster.simulation(name, nudging(), initial)
+    simulation.observe(CASE.batch(0))
+    simulation.run(6)
+    window = {"y": slice(10, 20), "x": slice(0, 15)}
+    wanted = stratus.reference(nudging(), initial, [(1, CASE.batch(0))], until=5)
+    old = simulation.read(5)
+    assert np.array_equal(old.t.isel(window), wanted.t.isel(window))
+    path = f"/v1/simulations/{name}/iterations/5/cells?if_stored=true"
+    assert Client(cluster.url, cluster.token).send("GET", path).status == 409
 
 
 def test_a_tag_keeps_a_commit_that_would_have_expired(cluster, name):

@@ -69,6 +69,15 @@ impl Region {
         }
     }
 
+    /// Adds it to a list, joining boxes wherever one box is no larger than the two.
+    pub fn join_into(mut self, boxes: &mut Vec<Region>) {
+        let pays = |a: &Region, b: &Region| a.hull(b).volume() <= a.volume() + b.volume();
+        while let Some(position) = boxes.iter().position(|old| pays(old, &self)) {
+            self = boxes.swap_remove(position).hull(&self);
+        }
+        boxes.push(self);
+    }
+
     /// Its cells at `z`.
     #[inline]
     pub fn plane(&self, z: u32) -> Region {

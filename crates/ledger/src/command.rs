@@ -57,6 +57,8 @@ pub enum Command {
         retention: u64,
         saw: Index,
     },
+    /// Takes or renews a lease, and asks for the commit to be recomputed if it is not on disk.
+    Replay(SimId, Iteration),
     Pin {
         sim: SimId,
         iteration: Option<Iteration>,
@@ -145,6 +147,10 @@ impl Ledger {
             Command::Cancel(sim) => self.cancel(sim)?,
             Command::SetRetention { sim, retention, saw } => {
                 return self.set_retention(sim, retention, saw);
+            }
+            Command::Replay(sim, iteration) => {
+                self.pin(sim, Some(iteration), None, None)?;
+                self.simulation_mut(sim)?.pins.entry(iteration).or_default().wants_replay = true;
             }
             Command::Pin { sim, iteration, reader, user } => {
                 return self.pin(sim, iteration, reader, user);

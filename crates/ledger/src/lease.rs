@@ -18,6 +18,8 @@ const MOST_READERS: usize = 256;
 pub struct Lease {
     /// The entry that last renewed it.
     pub renewed: Index,
+    /// Whether a reader waits for the whole commit to be recomputed. Small reads do not.
+    pub wants_replay: bool,
     /// Whose quota it counts against while it waits for its commit.
     pub(crate) user: Option<String>,
     readers: BTreeSet<Reader>,

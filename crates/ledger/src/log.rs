@@ -38,6 +38,7 @@ impl Entry {
                 command,
                 Command::Sync
                     | Command::Pin { .. }
+                    | Command::Replay(..)
                     | Command::Release(..)
                     | Command::Declare { .. }
                     | Command::Load { .. }

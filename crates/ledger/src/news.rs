@@ -40,7 +40,11 @@ impl Ledger {
         let command_is_routine = |it: &Command| {
             matches!(
                 it,
-                Command::Sync | Command::Pin { .. } | Command::Release(..) | Command::Archive(..)
+                Command::Sync
+                    | Command::Pin { .. }
+                    | Command::Replay(..)
+                    | Command::Release(..)
+                    | Command::Archive(..)
             )
         };
         match entry.decisions.iter().all(decision_is_routine)

@@ -12,6 +12,7 @@ use crate::fetch::Doubts;
 use crate::ledger::{Feed, News, Witness};
 use crate::member::{Leadership, Outbox};
 use crate::meter::Meter;
+use crate::recompute::Allowances;
 use crate::runtime::{Runtime, Signal};
 use crate::shelf::Shelf;
 use crate::worker::{Kernels, Observations};
@@ -38,6 +39,7 @@ pub(crate) struct Context {
     pub outbox: Outbox,
     pub intake: Intake,
     pub leases: Leases,
+    pub allowances: Allowances,
     pub kernels: Kernels,
     pub observations: Observations,
     pub doubts: Doubts,
@@ -61,6 +63,7 @@ impl Context {
             outbox: Outbox::default(),
             intake: Intake::default(),
             leases: Leases::default(),
+            allowances: Allowances::default(),
             kernels: Kernels::default(),
             observations: Observations::default(),
             doubts: Doubts::default(),

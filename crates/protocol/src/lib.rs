@@ -19,6 +19,7 @@
 //! | `client` | takes in batches and initial states, and reads commits |
 //! | `worker` | takes the steps and holds the copies that the ledger gives this node |
 //! | `archive` | seals batch ids and old commits into `files`, merges them, and reads them |
+//! | `recompute` | computes a few cells of a commit again, from their dependency cone |
 //! | `fetch` | asks other nodes for values, and answers them |
 //! | `shelf` | the values that this node holds, on disk and in memory |
 //! | `runtime` | lets all of these be written as `async` functions over events and effects |
@@ -37,6 +38,7 @@ mod message;
 mod meter;
 mod node;
 mod questions;
+mod recompute;
 mod request;
 mod runtime;
 mod shelf;

@@ -17,6 +17,7 @@ use stratus_planner::NodeId;
 use crate::archive::Row;
 use crate::ledger::{Command, Feed, Outcome, SnapshotId, SnapshotRequest, Summary, Witness};
 use crate::meter::Usage;
+use crate::recompute::{Recomputation, Series};
 use crate::shelf::Label;
 use crate::{
     Activity, BlockId, Counters, FileId, Index, Iteration, Lane, Name, ParcelId, RunId, SimId,
@@ -75,6 +76,17 @@ pub(crate) enum Want {
     },
     /// The rows of a segment that have these keys, by page.
     Lookup(FileId, BTreeMap<u32, Vec<u64>>),
+    /// The chains that lead from after this iteration to this commit.
+    Inventory(StateId, Iteration),
+    /// Boxes of a stored block, in each iteration from `first` to that of `newest`.
+    Boxes {
+        newest: BlockId,
+        first: Iteration,
+        boxes: Vec<Region>,
+    },
+    Recompute(Box<Recomputation>),
+    /// Rebuild and claim the blocks of this commit that no node can serve.
+    Rebuild(StateId),
     /// Flush the body as this record.
     Keep(Name, Label),
 }
@@ -133,6 +145,13 @@ pub(crate) enum Answer {
     Rows(Vec<usize>),
     Outline(Vec<Key>),
     Found(Vec<Row>),
+    /// The chains, and the summaries of the commit's own blocks.
+    Inventory(Vec<Series>, Vec<(Block, Summary)>),
+    /// The body is each box's chain of differences, whose payloads have these sizes.
+    Boxes(Vec<usize>),
+    /// Each target's statistics. The body is their cells.
+    Recomputed(Vec<Vec<i128>>),
+    Rebuilt,
     Kept(Witness),
     /// The model failed when computing the value.
     Failed(Failure),

@@ -127,6 +127,13 @@ impl World {
         }
     }
 
+    /// Makes its process recompute cones wrongly, in a way of its own.
+    pub fn corrupt_cones(&mut self, host: HostId) {
+        if let Some(process) = &self[host].process {
+            process.processor.gauge.cone_error.store(host.0 as u8 + 1, Relaxed);
+        }
+    }
+
     /// Asks the node on `host` to hand over its work and stop, as SIGTERM does.
     pub fn drain(&mut self, host: HostId) {
         self[host].leaving = true;

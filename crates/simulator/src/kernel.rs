@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 
 use stratus_grid::{Cell, Cells, Origin};
 use stratus_kernel::{Failure, Input, Kernel, Made, Observations, Outcome, Totals};
@@ -16,6 +16,8 @@ pub(crate) struct Gauge {
     cells: AtomicU32,
     /// While this is set, every call runs out of time, as it might on a starved machine.
     pub starved: AtomicBool,
+    /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
+    pub cone_error: AtomicU8,
 }
 
 struct Hashing {
@@ -76,6 +78,14 @@ impl Hashing {
 }
 
 impl Kernel for Hashing {
+    /// Only cones call this form.
+    fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
+        let outcome = self.step_in_parts(input, shards, &mut |_, _| ())?;
+        let mut bytes = outcome.cells.bytes().to_vec();
+        bytes[0] ^= self.gauge.cone_error.load(Relaxed);
+        Ok(Outcome { cells: Cells::new(input.region, bytes), ..outcome })
+    }
+
     fn step_in_parts(
         &self,
         input: &Input<'_>,

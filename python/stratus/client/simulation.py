@@ -172,7 +172,7 @@ class Simulation:
         """A commit, by number or tag or else the newest, as a lazy Dataset.
 
         It stays that iteration however far the simulation runs. One that has been superseded is
-        recomputed and checked against its digest, so its first values take longer.
+        recomputed and checked, so its first values take longer.
         """
         return self._state(iteration).dataset()
 

@@ -84,7 +84,7 @@ impl Drop for UploadId {
 impl Intake {
     /// Counts a request against this node's memory until the guard is dropped. `input_to` is the
     /// simulation that it brings data for, if any.
-    pub(super) fn admit(
+    pub fn admit(
         &self,
         cx: &Cx,
         bytes: usize,

@@ -10,8 +10,9 @@ use stratus_planner::Plan;
 
 use super::{log, look};
 use crate::context::Cx;
-use crate::fetch::{Gather, Purpose};
+use crate::fetch::{self, Gather, Purpose};
 use crate::ledger::Command;
+use crate::recompute;
 use crate::request::Outcome;
 use crate::runtime::{beside, unless};
 use crate::{Error, Iteration, Ledger, Response, SimId, StateId, Time};
@@ -50,6 +51,14 @@ pub(super) async fn read(
         return Err(Error::Invalid(format!("the state has no such field, or no cells {region}")));
     };
     let _room = cx.intake.admit(cx, region.volume() * cell_bytes, None)?;
+    let is_stored = stored(&cx.ledger(), sim, iteration, region).is_some();
+    if !is_stored
+        && !if_stored
+        && let Some(cells) = from_cone(cx, sim, iteration, region).await?
+    {
+        let cut = move || fetch::cut(&cells, region, &definition, field);
+        return Ok(Response::Cells(cx.urgently(cut).await.bytes().clone()));
+    }
     let parts = loop {
         let (state, plan) = match if_stored {
             true => stored(&cx.ledger(), sim, iteration, region).ok_or_else(not_stored)?,
@@ -67,6 +76,19 @@ pub(super) async fn read(
     };
     let cells = cx.urgently(move || Cells::assemble(region, cell_bytes, &parts)).await;
     Ok(Response::Cells(cells.bytes().clone()))
+}
+
+/// Recomputes just these cells, if their commit is not on disk and that is cheaper than a replay.
+async fn from_cone(
+    cx: &Cx,
+    sim: SimId,
+    iteration: Iteration,
+    region: Region,
+) -> Result<Option<Cells>, Error> {
+    // The lease keeps the commit's anchor and batches, and logging it brings the ledger up to date.
+    log(cx, Command::Pin { sim, iteration: Some(iteration), reader: None, user: None }).await?;
+    let is_stored = stored(&cx.ledger(), sim, iteration, region).is_some();
+    Ok(if is_stored { None } else { recompute::read(cx, sim, iteration, region).await })
 }
 
 /// Waits until a commit that has to last has all its copies.
@@ -94,18 +116,18 @@ async fn await_stored(
             }
             return Ok(found);
         }
-        log(cx, pin.clone()).await?;
+        log(cx, Command::Replay(sim, iteration)).await?;
         let settled = |ledger: &Ledger| {
             let simulation = ledger.simulation(sim)?;
             ledger.check_kept(simulation, iteration)?;
-            let lapsed = !simulation.pins.contains_key(&iteration);
+            let lapsed = !simulation.pins.get(&iteration).is_some_and(|lease| lease.wants_replay);
             Ok((lapsed || stored(ledger, sim, iteration, region).is_some()).then_some(()))
         };
         // Renewing shows that somebody still waits, without which the replay is given up.
         let renew = async {
             loop {
                 cx.rt.sleep(RENEWAL).await;
-                log(cx, pin.clone()).await.ok();
+                log(cx, Command::Replay(sim, iteration)).await.ok();
             }
         };
         beside(renew, while_progressing(cx, sim, settled)).await?;

@@ -1,12 +1,17 @@
 //! Decides what has to be computed again, and when leases end.
 //!
 //! A commit that is wanted but cannot be read is recomputed from the newest one before it that
-//! can. Waiting for its holders might be quicker, but they may never come back.
+//! can. Waiting for its holders might be quicker, but they may never come back. The
+//! head's own commit first gets as long as that replay would take to have its lost blocks rebuilt.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
+use super::Coordinator;
 use super::budget::Budget;
+use super::rebuilds::Rebuilds;
+use crate::context::Cx;
 use crate::ledger::{
     ANCHOR_INTERVAL, Cause, Decision, Member, Presence, Run, Simulation, Worklist,
 };
@@ -27,12 +32,20 @@ pub(super) struct Course {
     worklist: Worklist,
     /// Since when each checkpoint has had a block that cannot be read.
     unreadable: BTreeMap<StateId, Time>,
+    rebuilds: Rebuilds,
     /// When this leader first saw each lease's last renewal.
     leases: BTreeMap<(SimId, Iteration), (Index, Time)>,
 }
 
 impl Course {
-    pub fn steer(&mut self, ledger: &Ledger, iteration: Duration, now: Time) -> Vec<Decision> {
+    pub fn steer(
+        &mut self,
+        cx: &Cx,
+        leader: &Rc<Coordinator>,
+        ledger: &Ledger,
+        iteration: Duration,
+    ) -> Vec<Decision> {
+        let now = cx.rt.now();
         self.iteration = iteration;
         if now < self.next_look {
             return Vec::new();
@@ -46,6 +59,7 @@ impl Course {
         let unreadable = states.iter().filter(|&&state| !is_in_reach(ledger, state));
         let since = |&state| (state, self.unreadable.get(&state).copied().unwrap_or(now));
         self.unreadable = unreadable.map(since).collect();
+        self.rebuilds.retain(|state| self.unreadable.contains_key(state));
         self.leases.retain(|(sim, k), (renewal, _)| {
             let lease = ledger.simulations.get(sim).and_then(|sim| sim.pins.get(k));
             lease.is_some_and(|lease| lease.renewed == *renewal)
@@ -53,6 +67,9 @@ impl Course {
         let mut decisions = Vec::new();
         for sim in sims {
             self.end_leases(ledger, sim, now, &mut decisions);
+            if let Some(state) = self.to_rebuild(ledger, sim, now) {
+                self.rebuilds.ensure(cx, leader, ledger, state);
+            }
             self.steer_head(ledger, sim, now, &mut decisions);
             self.steer_replay(ledger, sim, now, &mut decisions);
             if !self.is_at_rest(ledger, sim) {
@@ -107,6 +124,12 @@ impl Course {
         }
     }
 
+    /// The commit that the head goes on from, if it has been out of reach for a while.
+    fn to_rebuild(&self, ledger: &Ledger, sim: &Simulation, now: Time) -> Option<StateId> {
+        let state = sim.state(ledger.head(sim.id)?.1.done);
+        (now >= *self.unreadable.get(&state)? + PATIENCE).then_some(state)
+    }
+
     /// Takes the head back to a commit that can be read, or forwards to one that is back.
     fn steer_head(&self, ledger: &Ledger, sim: &Simulation, now: Time, out: &mut Vec<Decision>) {
         let Some((id, head)) = ledger.head(sim.id) else { return };
@@ -131,7 +154,10 @@ impl Course {
         // Where there is no room for both, the head goes before readers; but not before those who
         // keep an old anchor, since serving them frees it.
         let is_head_first = head_done < ledger.goal(head) && ledger.is_cramped();
-        let awaited = sim.pins.keys().copied().filter(|&k| self.is_awaited(sim, k));
+        // A commit past its retention is replayed unasked, so that its anchor can expire.
+        let asked =
+            sim.pins.iter().filter(|&(&k, lease)| lease.wants_replay || k < sim.oldest_due());
+        let awaited = asked.map(|(&k, _)| k).filter(|&k| self.is_awaited(sim, k));
         let served = awaited.filter(|&k| !is_head_first || k < sim.oldest_due());
         let computable = |k: Iteration| sim.halt.as_ref().is_none_or(|halt| k < halt.iteration);
         let wanted = sim.lasting().chain(served);
@@ -171,7 +197,10 @@ impl Course {
         };
         let from = self.newest_readable(ledger, sim, iteration).unwrap_or(iteration);
         let replay = self.iteration.mul_f64((iteration - from) as f64);
-        waited >= PATIENCE && (waited >= replay || checkpoint.all_holders().any(|it| it.is_empty()))
+        let is_being_rebuilt =
+            self.to_rebuild(ledger, sim, now) == Some(state) && !self.rebuilds.has_ended(state);
+        let is_gone = !is_being_rebuilt && checkpoint.all_holders().any(|it| it.is_empty());
+        waited >= PATIENCE && (waited >= replay || is_gone)
     }
 
     /// The newest commit up to `last` that can be read and whose later batches are all kept.

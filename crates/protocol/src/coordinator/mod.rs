@@ -16,6 +16,7 @@ mod precedence;
 mod prefetch;
 mod quarrels;
 mod ration;
+mod rebuilds;
 mod speed;
 mod status;
 mod tally;
@@ -123,6 +124,7 @@ impl Coordinator {
             tracing::info!(term = coordinator.term.0, "no longer leading");
             coordinator.task.take();
             coordinator.tracks.take();
+            coordinator.course.take();
             coordinator.outlines.clear();
             coordinator.deposed.notify();
             if cx.leadership.hint() == Some(cx.config.address) {
@@ -315,7 +317,7 @@ impl Coordinator {
             let iteration = precedence::usual_iteration(ledger, active.iter().zip(tracks));
             decisions.extend(watch.judge(ledger, &outdone, iteration, now));
             decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
-            decisions.extend(self.course.borrow_mut().steer(ledger, watch.iteration(), now));
+            decisions.extend(self.course.borrow_mut().steer(cx, self, ledger, watch.iteration()));
         }
         decisions
     }

@@ -58,7 +58,7 @@ impl<'a> Gather<'a> {
         for (position, part) in parts {
             let (boxes, moved) = self.wanted.entry(assignments[position].block).or_default();
             *moved |= own.is_some_and(|own| part.intersect(&own).is_some());
-            join_boxes(boxes, part);
+            part.join_into(boxes);
             blocks.push(assignments[position].block);
         }
         blocks.sort_unstable();
@@ -152,11 +152,7 @@ impl<'a> Gather<'a> {
     }
 
     fn take_whole(&self, block: Block, cells: Cells) {
-        let cut = |&part: &Region| {
-            let mut bytes = Vec::new();
-            super::serve::append(&cells, part, self.definition, self.field(), &mut bytes);
-            Cells::new(part, bytes)
-        };
+        let cut = |&part: &Region| super::cut(&cells, part, self.definition, self.field());
         let parts = match self.field() {
             None => vec![cells.clone()],
             Some(_) => self.wanted[&block].0.iter().map(cut).collect(),
@@ -214,13 +210,4 @@ impl Errand for Gather<'_> {
         self.arrival.notify();
         Some(())
     }
-}
-
-/// Adds a box to a list, joining boxes wherever one box is no larger than the two.
-fn join_boxes(boxes: &mut Vec<Region>, mut new: Region) {
-    let pays = |old: &Region, new: &Region| old.hull(new).volume() <= old.volume() + new.volume();
-    while let Some(position) = boxes.iter().position(|old| pays(old, &new)) {
-        new = boxes.swap_remove(position).hull(&new);
-    }
-    boxes.push(new);
 }

@@ -8,5 +8,5 @@ mod sources;
 
 pub(crate) use doubts::Doubts;
 pub(crate) use gather::{Gather, Purpose};
-pub(crate) use serve::{await_value, serve};
+pub(crate) use serve::{await_value, cut, serve};
 pub(crate) use sources::{Errand, call, fetch_all, fetch_one};

@@ -10,16 +10,23 @@ use super::halo::Exchange;
 use crate::context::Cx;
 use crate::ledger::Definition;
 use crate::message::{Answer, Area, HaloBox, Share, Want};
+use crate::recompute;
 use crate::runtime::unless;
 use crate::shelf::{self, Label};
 use crate::{BlockId, Index, Iteration, Name, ParcelId, RunId, SimId, StateId, archive};
 
 /// A question is sent back after this long, so that none is held for a node that has vanished.
 const PATIENCE: Duration = Duration::from_secs(30);
+/// Longer, since asking again begins the work again.
+const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);
 
 type Served = Option<(Answer, Bytes)>;
 
 pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (Answer, Bytes) {
+    let timeout = match want {
+        Want::Recompute(_) | Want::Rebuild(_) => RECOMPUTATION_TIMEOUT,
+        _ => PATIENCE,
+    };
     let serving = async {
         cx.joined().await;
         match want {
@@ -38,10 +45,24 @@ pub(crate) async fn serve(cx: &Cx, index: Index, want: Want, body: Bytes) -> (An
             Want::Lookup(file, pages) => {
                 Some((Answer::Found(archive::serve_lookup(cx, file, pages).await?), Bytes::new()))
             }
+            Want::Inventory(state, floor) => {
+                Some((recompute::serve_inventory(cx, state, floor)?, Bytes::new()))
+            }
+            Want::Boxes { newest, first, boxes } => {
+                recompute::serve_boxes(cx, newest, first, boxes).await
+            }
+            Want::Recompute(request) => {
+                cx.when(|ledger| ledger.index >= index).await;
+                recompute::serve(cx, &request).await
+            }
+            Want::Rebuild(state) => {
+                cx.when(|ledger| ledger.index >= index).await;
+                recompute::rebuild(cx, state).await.map(|()| (Answer::Rebuilt, Bytes::new()))
+            }
             Want::Keep(name, label) => keep(cx, index, name, label, body).await,
         }
     };
-    match cx.rt.within(PATIENCE, serving).await {
+    match cx.rt.within(timeout, serving).await {
         Some(served) => served.unwrap_or((Answer::Missing, Bytes::new())),
         None => (Answer::Later, Bytes::new()),
     }
@@ -73,8 +94,15 @@ pub(crate) async fn await_value<T, F: Future<Output = Option<T>>>(
     }
 }
 
+/// `part` of `cells`: whole cells, or one field of each.
+pub(crate) fn cut(cells: &Cells, part: Region, of: &Definition, field: Option<usize>) -> Cells {
+    let mut bytes = Vec::new();
+    append(cells, part, of, field, &mut bytes);
+    Cells::new(part, bytes)
+}
+
 /// Appends `part` of `cells` to `out`: whole cells, or one field of each.
-pub(super) fn append(
+fn append(
     cells: &Cells,
     part: Region,
     definition: &Definition,

@@ -10,6 +10,10 @@ use crate::ledger::Holdings;
 use crate::message::encode;
 use crate::{BlockId, Effect, FileId, Found, Ledger, Name, Record, StateId};
 
+/// Chains that a move or their length has ended may take this share of the disk until the next
+/// anchor. Without them, rebuilding a lost block would have to recompute its neighbours too.
+const SUPERSEDED_DISK_DIVISOR: u64 = 32;
+
 /// Every record in it has its whole chain in it too.
 #[derive(Default)]
 pub(crate) struct Catalog {
@@ -250,11 +254,26 @@ pub(super) fn lose(cx: &Cx, mut name: Name, serial: u64) {
     }
 }
 
+/// Whether a superseded block lies between the last anchor and a head that is under way.
+fn may_help_rebuild(ledger: &Ledger, name: Name) -> bool {
+    let Name::Block(id) = name else { return false };
+    ledger.head(id.sim).is_some_and(|(_, head)| {
+        let anchor = ledger.simulations[&id.sim].anchors.range(..=head.done).next_back();
+        head.open.front().is_some_and(|next| next.chain_blocks > 0)
+            && anchor.is_some_and(|&anchor| anchor < id.iteration && id.iteration < head.done)
+    })
+}
+
 /// Releases every record that the ledger does not want and that no wanted one was coded against.
-/// Those of open iterations are spared if this incarnation may have given receipts for them.
+/// Those of open iterations are spared if this incarnation may have given receipts for them,
+/// and some superseded ones are spared while there is room.
 pub(crate) fn release_unwanted(cx: &Cx, may_have_promised: bool) {
     let (ledger, mut catalog) = (cx.ledger(), cx.shelf.catalog.borrow_mut());
     let (mut unwanted, mut base) = (Vec::new(), None);
+    let has_room = cx.shelf.failed_write.get().is_none() && ledger.full_disks() == 0;
+    let mut spare_bytes = if has_room { cx.config.disk_bytes / SUPERSEDED_DISK_DIVISOR } else { 0 };
+    // Whether the chain that `base` belongs to is kept only as long as there is room.
+    let mut is_spare = false;
     for (&name, entry) in catalog.entries.iter_mut().rev() {
         let in_flight = match name {
             Name::Block(id) => may_have_promised && ledger.is_open(id.sim, id.iteration),
@@ -265,7 +284,14 @@ pub(crate) fn release_unwanted(cx: &Cx, may_have_promised: bool) {
         if entry.flushed && !in_flight {
             entry.payload = None;
         }
-        if base == Some(name) || in_flight || !entry.flushed || ledger.keeps(name) {
+        let (is_wanted, is_base) =
+            (in_flight || !entry.flushed || ledger.keeps(name), base == Some(name));
+        is_spare = !is_wanted
+            && if is_base { is_spare } else { spare_bytes > 0 && may_help_rebuild(&ledger, name) };
+        if is_spare {
+            spare_bytes = spare_bytes.saturating_sub(entry.bytes);
+        }
+        if is_wanted || is_base || is_spare {
             base = predecessor(name).filter(|_| entry.label.history > 0);
         } else {
             unwanted.push(name);

@@ -12,7 +12,7 @@ use super::{History, Label, SortedRows};
 use crate::context::Cx;
 use crate::ledger::Definition;
 use crate::runtime::OnDrop;
-use crate::{BlockId, Name, ParcelId};
+use crate::{BlockId, Iteration, Name, ParcelId};
 
 /// A block's cells, if this node has them.
 pub(crate) async fn cells(cx: &Cx, id: BlockId) -> Option<Cells> {
@@ -49,6 +49,24 @@ pub(crate) async fn copy(cx: &Cx, name: Name, most_history: u8) -> Option<(Label
             Some(cx.urgently(encode).await)
         }
         _ => read(cx, name).await.map(|(entry, payload)| (entry.label, payload)),
+    }
+}
+
+/// The payloads that decode a block in each iteration from `first` to that of `newest`, in order.
+pub(crate) async fn records(
+    cx: &Cx,
+    newest: BlockId,
+    first: Iteration,
+) -> Option<Vec<(Iteration, Bytes)>> {
+    let (mut records, mut id) = (Vec::new(), newest);
+    loop {
+        let (entry, payload) = read(cx, Name::Block(id)).await?;
+        records.push((id.iteration, payload));
+        if id.iteration <= first && entry.label.history == 0 {
+            records.reverse();
+            return Some(records);
+        }
+        id = id.earlier(1)?;
     }
 }
 

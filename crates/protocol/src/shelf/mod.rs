@@ -18,7 +18,7 @@ use stratus_kernel::{Failure, Totals};
 use catalog::Catalog;
 pub(crate) use catalog::{flushed, release_unwanted, restock, rotted, store};
 pub(crate) use halos::{Direction, Halos, Stream};
-pub(crate) use load::{cells, copy, parcel};
+pub(crate) use load::{cells, copy, parcel, records};
 use memory::Memory;
 pub(crate) use parcel::SortedRows;
 pub use record::MAX_LABEL_BYTES;

@@ -39,7 +39,7 @@ impl Kernels {
         self.slots.borrow().len()
     }
 
-    pub(super) async fn get(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) -> Loaded {
+    pub async fn get(&self, cx: &Cx, sim: SimId, definition: &Arc<Definition>) -> Loaded {
         let ready = || {
             self.prepare(cx, sim, definition);
             self.slots.borrow()[&sim].kernel.clone()

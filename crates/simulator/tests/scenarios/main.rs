@@ -5,6 +5,7 @@
 
 mod age;
 mod archive;
+mod cones;
 mod differences;
 mod faults;
 mod forks;

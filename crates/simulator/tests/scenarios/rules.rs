@@ -189,10 +189,9 @@ fn rule_8_a_replay_that_nobody_waits_for_is_given_up() {
         let sim = scene.sim;
         scene.world.run(sim, 45).unwrap();
         scene.world.set_times(SECOND / 1000, SECOND / 50);
-        scene
-            .world
-            .call(Request::Pin { sim, iteration: Some(44), reader: None, user: None })
-            .unwrap();
+        let (region, reader) = (scene.simulation().definition.grid.whole(), scene.follower());
+        let read = Request::Read { sim, iteration: 44, region, field: None, if_stored: false };
+        assert!(scene.world.call_once(reader, read, SECOND).is_none(), "the reader gives up");
         scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
         scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
         assert!(scene.simulation().pins.is_empty());

@@ -1,0 +1,51 @@
+//! Has one node rebuild the lost blocks of a head's commit, while the head waits.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use super::Coordinator;
+use crate::context::Cx;
+use crate::fetch::call;
+use crate::message::Want;
+use crate::runtime::Task;
+use crate::{Ledger, StateId};
+
+/// One attempt for each commit, for as long as the commit cannot be read.
+#[derive(Default)]
+pub(super) struct Rebuilds(BTreeMap<StateId, Attempt>);
+
+struct Attempt {
+    has_ended: Rc<Cell<bool>>,
+    _task: Task,
+}
+
+impl Rebuilds {
+    pub fn has_ended(&self, state: StateId) -> bool {
+        self.0.get(&state).is_some_and(|attempt| attempt.has_ended.get())
+    }
+
+    pub fn retain(&mut self, is_unreadable: impl Fn(&StateId) -> bool) {
+        self.0.retain(|state, _| is_unreadable(state));
+    }
+
+    pub fn ensure(&mut self, cx: &Cx, leader: &Rc<Coordinator>, ledger: &Ledger, state: StateId) {
+        self.0.entry(state).or_insert_with(|| {
+            let working = ledger.members.iter().filter(|member| member.works());
+            let node = working.max_by_key(|it| it.address != cx.config.address).map(|it| it.id);
+            let has_ended = Rc::new(Cell::new(false));
+            let (task_cx, leader, ended) = (cx.clone(), leader.clone(), has_ended.clone());
+            let task = cx.rt.spawn(async move {
+                if let Some(node) = node {
+                    call(&task_cx, node, Want::Rebuild(state), Bytes::new()).await;
+                }
+                ended.set(true);
+                // Every node waits for the claim, which is otherwise sent on at leisure.
+                leader.press();
+            });
+            Attempt { has_ended, _task: task }
+        });
+    }
+}

@@ -1,0 +1,135 @@
+//! Which boxes to fetch and to compute in each iteration. This is geometry alone.
+
+use std::collections::BTreeMap;
+
+use stratus_grid::{Block, Grid, Margin, Region};
+
+use super::Series;
+use crate::Iteration;
+
+/// Each computed box lies within a block of at most this many cells.
+const TILE_CELLS: usize = 1 << 18;
+
+/// A box to compute, and the block whose observations it triggers.
+pub(super) type Step = (Block, Region);
+
+/// The work that leads to some boxes of one iteration.
+#[derive(Default)]
+pub(super) struct Cone {
+    /// Each iteration's steps. Those of the last iteration make up the targets exactly.
+    pub steps: BTreeMap<Iteration, Vec<Step>>,
+    /// What to fetch, by position in the list of stored series.
+    pub fetches: BTreeMap<usize, Fetch>,
+}
+
+/// The same boxes of one block, in each iteration from `first` to `last`.
+pub(super) struct Fetch {
+    pub first: Iteration,
+    pub last: Iteration,
+    pub boxes: Vec<Region>,
+}
+
+impl Cone {
+    /// `None` if it would compute over `max_cells`, or reach back to `floor` where nothing is stored.
+    pub fn of(
+        grid: &Grid,
+        halo: Margin,
+        (iteration, targets): (Iteration, &[Region]),
+        (floor, stored): (Iteration, &[Series]),
+        max_cells: u64,
+    ) -> Option<Cone> {
+        let (mut cone, mut cells) = (Cone::default(), 0);
+        let mut steps = Vec::new();
+        for &target in targets {
+            cone.cover(grid, iteration, Block::ROOT, (&[target], &[]), &mut steps);
+        }
+        for iteration in (floor + 1..=iteration).rev() {
+            cells += steps.iter().map(|(_, region)| region.volume() as u64).sum::<u64>();
+            (cells <= max_cells).then_some(())?;
+            let reads = steps.iter().flat_map(|(_, region)| grid.surroundings(region, halo));
+            let reads: Vec<Region> = reads.collect();
+            cone.steps.insert(iteration, std::mem::take(&mut steps));
+            let held = stored.iter().enumerate().filter(|(_, it)| it.has(iteration - 1));
+            let held: Vec<_> = held.map(|(position, it)| (it.block, position)).collect();
+            cone.cover(grid, iteration - 1, Block::ROOT, (&reads, &held), &mut steps);
+        }
+        steps.is_empty().then_some(cone)
+    }
+
+    /// The number of cells that it computes in each iteration.
+    pub fn cells(&self) -> impl Iterator<Item = u64> {
+        self.steps.values().map(|steps| steps.iter().map(|(_, it)| it.volume() as u64).sum())
+    }
+
+    /// Provides the parts of `wanted` that lie in `block`, from the `held` blocks or by new `steps`.
+    fn cover(
+        &mut self,
+        grid: &Grid,
+        iteration: Iteration,
+        block: Block,
+        (wanted, held): (&[Region], &[(Block, usize)]),
+        steps: &mut Vec<Step>,
+    ) {
+        let region = grid.region(block);
+        let parts: Vec<Region> = wanted.iter().filter_map(|it| it.intersect(&region)).collect();
+        let Some(hull) = parts.iter().copied().reduce(|a, b| a.hull(&b)) else { return };
+        let held: Vec<_> = held.iter().copied().filter(|&(it, _)| block.encloses(it)).collect();
+        if let Some(&(_, series)) = held.iter().find(|&&(it, _)| it == block) {
+            let new = Fetch { first: iteration, last: iteration, boxes: Vec::new() };
+            let fetch = self.fetches.entry(series).or_insert(new);
+            fetch.first = iteration;
+            return parts.into_iter().for_each(|part| part.join_into(&mut fetch.boxes));
+        }
+        // The hull of parts at opposite ends of a periodic axis is mostly cells that nobody wants.
+        let is_compact = hull.volume() <= 2 * parts.iter().map(Region::volume).sum::<usize>();
+        if held.is_empty() && region.volume() <= TILE_CELLS && is_compact {
+            return steps.push((block, hull));
+        }
+        for half in block.halves() {
+            self.cover(grid, iteration, half, (&parts, &held), steps);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SimId;
+
+    const HALO: Margin = [0, 1, 1];
+    const POINT: Region = Region { low: [0, 100, 100], high: [1, 101, 101] };
+
+    fn grid(periodic: bool) -> Grid {
+        Grid::new([1, 2000, 2000], [false, periodic, periodic]).expect("it is a valid shape")
+    }
+
+    fn series(block: Block, first: Iteration, last: Iteration) -> Series {
+        Series { sim: SimId(1), block, first, last, holders: Default::default() }
+    }
+
+    fn cells(grid: &Grid, target: Region, stored: &[Series]) -> Option<u64> {
+        Some(Cone::of(grid, HALO, (49, &[target]), (0, stored), u64::MAX)?.cells().sum())
+    }
+
+    #[test]
+    fn one_cell_costs_a_pyramid() {
+        let pyramid: u64 = (0..49).map(|back| (2 * back + 1) * (2 * back + 1)).sum();
+        assert_eq!(cells(&grid(false), POINT, &[series(Block::ROOT, 0, 0)]), Some(pyramid));
+    }
+
+    #[test]
+    fn a_cone_that_wraps_round_costs_no_more() {
+        let (anchor, corner) = ([series(Block::ROOT, 0, 0)], Region { low: [0; 3], high: [1; 3] });
+        assert_eq!(cells(&grid(true), corner, &anchor), cells(&grid(true), POINT, &anchor));
+    }
+
+    #[test]
+    fn the_cone_of_a_block_does_not_grow_where_its_neighbours_have_their_chains() {
+        let (grid, lost) = (grid(false), Block::at(6, 15));
+        let others = (0..64).map(|index| Block::at(6, index)).filter(|&block| block != lost);
+        let mut stored: Vec<_> = others.map(|block| series(block, 0, 49)).collect();
+        assert_eq!(cells(&grid, grid.region(lost), &stored), None);
+        stored.push(series(lost, 0, 0));
+        assert_eq!(cells(&grid, grid.region(lost), &stored), Some(49 * 250 * 250));
+    }
+}

@@ -1,0 +1,132 @@
+//! Rebuilds the blocks of a commit that have lost both copies, so that its run need not go back.
+//!
+//! Their neighbours' chains give their halo in every iteration since the last anchor, so little but
+//! the lost blocks themselves is computed. Groups of blocks that do not touch go to different nodes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use stratus_grid::{Block, Digest};
+use stratus_kernel::Outcome;
+
+use super::Series;
+use super::evaluate::{Recomputation, floor};
+use crate::context::Cx;
+use crate::fetch::call;
+use crate::ledger::{Command, Definition, Summary};
+use crate::member::propose;
+use crate::message::{Answer, Want};
+use crate::shelf::{self, History};
+use crate::{Iteration, Name, NodeId, StateId};
+
+/// The chains of a node that has not listed them by then are not used.
+const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A group may cost this many times one node's share of a replay. A replay also codes, copies and
+/// flushes every iteration, so it takes longer than that.
+const MAX_SHARES: u64 = 2;
+
+/// Rebuilds every block of `state` that no node can serve, and claims it.
+pub(crate) async fn rebuild(cx: &Cx, state: StateId) -> Option<()> {
+    let (definition, plan, committed, floor) = {
+        let ledger = cx.ledger();
+        let sim = ledger.simulations.get(&state.sim)?;
+        let plan = ledger.checkpoints.get(&state)?.plan().clone();
+        let committed = sim.history.get(&state.iteration)?.summary.clone();
+        (sim.definition.clone(), plan, committed, floor(&ledger, sim, state.iteration)?)
+    };
+    let (chains, mut summaries) = inventory(cx, state, floor).await;
+    let blocks = || plan.assignments.iter().map(|assignment| assignment.block);
+    let is_listed = |block| !cx.ledger().holders(Name::Block(state.block(block))).is_empty();
+    let lost = blocks().filter(|&block| !summaries.contains_key(&block) || !is_listed(block));
+    let groups = groups(&definition, lost.collect());
+
+    let place = Name::Block(state.block(*groups.first()?.first()?)).scatter();
+    let nodes: Vec<NodeId> =
+        cx.ledger().ring(place).filter(|it| it.works()).map(|it| it.id).collect();
+    let replay_cells = definition.grid.whole().volume() as u64 * (state.iteration - floor);
+    let max_cells = MAX_SHARES * replay_cells.checked_div(nodes.len() as u64)?;
+    let compute = async |(group, &node): (&Vec<Block>, &NodeId)| {
+        let targets = group.iter().map(|&block| definition.grid.region(block)).collect();
+        let (StateId { sim, iteration }, chains) = (state, chains.clone());
+        let outcomes = Recomputation { sim, iteration, targets, chains, max_cells };
+        Some(Vec::from_iter(group.iter().copied().zip(outcomes.ask(cx, node).await?)))
+    };
+    let computed = join_all(groups.iter().zip(nodes.iter().cycle()).map(compute)).await;
+    let computed = computed.into_iter().collect::<Option<Vec<_>>>()?.concat();
+
+    let encode = move || Vec::from_iter(computed.into_iter().map(|it| record(&definition, it)));
+    let records = cx.urgently(encode).await;
+    summaries.extend(records.iter().map(|(block, (label, _))| (*block, label.summary.clone())));
+    let mut total = Summary::default();
+    blocks().for_each(|block| total.add(&summaries[&block]));
+    if total != committed {
+        tracing::error!(?state, "rebuilt blocks do not match the commit's digest; discarding them");
+        return None;
+    }
+    keep(cx, state, records).await
+}
+
+type Record = (Block, (shelf::Label, Bytes));
+
+fn record(definition: &Definition, (block, outcome): (Block, Outcome)) -> Record {
+    let Outcome { cells, statistics } = outcome;
+    let summary = Summary { digest: Digest::of(&definition.grid, &cells), statistics };
+    (block, History::default().encode(&cells, &definition.model.state, summary))
+}
+
+async fn keep(cx: &Cx, state: StateId, records: Vec<Record>) -> Option<()> {
+    let mut names = Vec::new();
+    for (block, (label, payload)) in records {
+        names.push(Name::Block(state.block(block)));
+        shelf::store(cx, Name::Block(state.block(block)), label, payload);
+    }
+    for &name in &names {
+        shelf::flushed(cx, name).await?;
+    }
+    let (me, count) = (cx.me.get()?, names.len());
+    let holdings = cx.shelf.catalog.borrow().holdings(&cx.ledger(), names.into_iter());
+    propose(cx, Command::Claim(me, holdings)).await.ok()?;
+    tracing::info!(?state, blocks = count, "rebuilt blocks that had lost both copies");
+    Some(())
+}
+
+/// The chains that the nodes hold, and the summaries of the blocks of `state` that survive.
+async fn inventory(
+    cx: &Cx,
+    state: StateId,
+    floor: Iteration,
+) -> (Vec<Series>, BTreeMap<Block, Summary>) {
+    let nodes: Vec<NodeId> =
+        cx.ledger().members.iter().filter(|it| it.responds()).map(|it| it.id).collect();
+    let ask = |node| {
+        cx.rt.within(INVENTORY_TIMEOUT, call(cx, node, Want::Inventory(state, floor), Bytes::new()))
+    };
+    let (mut chains, mut summaries) = (BTreeMap::<_, Series>::new(), BTreeMap::new());
+    for answer in join_all(nodes.into_iter().map(ask)).await.into_iter().flatten().flatten() {
+        let (Answer::Inventory(held, summed), _) = answer else { continue };
+        summaries.extend(summed);
+        for series in held {
+            chains
+                .entry((series.block, series.first, series.last))
+                .and_modify(|same| same.holders.extend(series.holders.clone()))
+                .or_insert(series);
+        }
+    }
+    (chains.into_values().collect(), summaries)
+}
+
+/// Divides blocks into groups, such that no block reads a block of another group.
+fn groups(definition: &Definition, blocks: Vec<Block>) -> Vec<Vec<Block>> {
+    let (grid, mut groups) = (&definition.grid, Vec::<Vec<Block>>::new());
+    for block in blocks {
+        let halo = grid.surroundings(&grid.region(block), definition.model.reach.halo());
+        let is_read =
+            |&other: &Block| halo.iter().any(|it| it.intersect(&grid.region(other)).is_some());
+        let touching = groups.extract_if(.., |group| group.iter().any(is_read));
+        let joined = touching.flatten().chain([block]).collect();
+        groups.push(joined);
+    }
+    groups
+}

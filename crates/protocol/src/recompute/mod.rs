@@ -1,0 +1,22 @@
+//! Recomputes a few cells of a commit from their dependency cone, in place of replaying the grid.
+//!
+//! One node works backwards from the cells that are wanted. A cell that some node still has on disk
+//! is fetched, and any other is computed from its surroundings in the iteration before. Nothing is
+//! logged or flushed on the way. Every failure has the same remedy: a replay of the whole grid.
+//!
+//! | for | stored values that it uses | checked against |
+//! |---|---|---|
+//! | a reader (`window.rs`) | the checkpoint before | the same work on a second machine |
+//! | lost blocks (`lost_blocks.rs`) | also the neighbours' chains | the commit's digest and statistics |
+
+mod cone;
+mod evaluate;
+mod lost_blocks;
+mod rows;
+mod stored;
+mod window;
+
+pub(crate) use evaluate::{Recomputation, serve};
+pub(crate) use lost_blocks::rebuild;
+pub(crate) use stored::{Series, serve_boxes, serve_inventory};
+pub(crate) use window::{Allowances, read};

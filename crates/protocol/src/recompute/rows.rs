@@ -1,0 +1,87 @@
+//! Fetches the observations that a cone triggers, unless there are too many.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use stratus_grid::{Block, RowFormat};
+use stratus_kernel::Observations;
+use stratus_planner::NodeId;
+
+use crate::context::Cx;
+use crate::fetch::{Errand, call, fetch_all};
+use crate::ledger::Holders;
+use crate::message::{Answer, Area, Share, Want};
+use crate::{Iteration, Ledger, Name, ParcelId, SimId};
+
+/// The size is checked after each round of parcels. Rounds double, up to this many parcels.
+const MAX_ROUND: usize = 256;
+
+/// The parcels of the batches that begin in one iteration.
+pub(super) type Cohort = (Iteration, Vec<ParcelId>);
+
+struct RowFetch<'a> {
+    cx: &'a Cx,
+    sim: SimId,
+    first: Iteration,
+    blocks: &'a [Block],
+    runs: RefCell<Vec<Vec<Bytes>>>,
+}
+
+/// Each block's rows, by their first iteration; or `None` if they take over `max_bytes`.
+pub(super) async fn fetch(
+    cx: &Cx,
+    (sim, format): (SimId, RowFormat),
+    cohorts: &[Cohort],
+    blocks: &[Block],
+    mut max_bytes: usize,
+) -> Option<BTreeMap<(Block, Iteration), Observations>> {
+    let mut all = BTreeMap::new();
+    for &(first, ref parcels) in cohorts {
+        let runs = vec![Vec::new(); blocks.len()].into();
+        let (fetch, mut left) = (RowFetch { cx, sim, first, blocks, runs }, &parcels[..]);
+        let (mut round, mut bytes) = (4, 0);
+        while !left.is_empty() {
+            let now = left.split_off(..round.min(left.len()))?;
+            fetch_all(cx, &fetch, now.to_vec()).await;
+            bytes = fetch.runs.borrow().iter().flatten().map(Bytes::len).sum();
+            (bytes <= max_bytes).then_some(())?;
+            round = (round * 2).min(MAX_ROUND);
+        }
+        max_bytes -= bytes;
+        for (&block, runs) in blocks.iter().zip(fetch.runs.take()) {
+            all.insert(
+                (block, first),
+                cx.urgently(move || Observations::sort(format, &runs)).await,
+            );
+        }
+    }
+    Some(all)
+}
+
+impl Errand for RowFetch<'_> {
+    type Item = ParcelId;
+
+    fn sources(&self, ledger: &Ledger, &parcel: &ParcelId) -> Holders {
+        ledger.holders(Name::Parcel(parcel))
+    }
+
+    fn bytes(&self, _: &ParcelId) -> usize {
+        0
+    }
+
+    async fn attempt(&self, source: NodeId, parcels: &[ParcelId]) -> Option<()> {
+        let areas = self.blocks.iter().map(|&block| Area { block, share: Share::ALL }).collect();
+        let want = Want::Rows { sim: self.sim, first: self.first, parcels: parcels.into(), areas };
+        let (Answer::Rows(sizes), mut body) = call(self.cx, source, want, Bytes::new()).await?
+        else {
+            return None;
+        };
+        (sizes.len() == self.blocks.len() && sizes.iter().sum::<usize>() == body.len())
+            .then_some(())?;
+        for (runs, size) in self.runs.borrow_mut().iter_mut().zip(sizes) {
+            runs.push(body.split_to(size));
+        }
+        Some(())
+    }
+}

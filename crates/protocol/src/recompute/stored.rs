@@ -1,0 +1,160 @@
+//! Finds and fetches the stored values at the edge of a cone.
+//!
+//! A commit's record keeps its whole chain of differences, so nodes hold many iterations that the
+//! ledger no longer lists. Boxes of them travel as a chain of their own.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratus_codec::HISTORY;
+use stratus_grid::{Block, Cells, Region, Schema};
+
+use super::cone::Fetch;
+use crate::context::Cx;
+use crate::fetch::call;
+use crate::ledger::{Definition, Holders, Run, Summary};
+use crate::message::{Answer, Want};
+use crate::{Account, BlockId, Iteration, Ledger, Name, Priority, SimId, StateId, shelf};
+
+/// Consecutive iterations of one block, and nodes that have them all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Series {
+    pub sim: SimId,
+    pub block: Block,
+    pub first: Iteration,
+    pub last: Iteration,
+    pub holders: Holders,
+}
+
+/// One box in consecutive iterations, which are decoded in turn.
+pub(super) struct BoxChain {
+    region: Region,
+    first: Iteration,
+    /// Those that are still to be decoded, beginning with `first`.
+    payloads: VecDeque<Bytes>,
+    recent: Vec<Cells>,
+}
+
+impl Series {
+    /// The blocks of a checkpoint that have a holder which responds.
+    pub(super) fn of_checkpoint(ledger: &Ledger, state: StateId) -> Vec<Series> {
+        let checkpoint = &ledger.checkpoints[&state];
+        let StateId { sim, iteration } = state;
+        let blocks = checkpoint.plan().assignments.iter().zip(checkpoint.all_holders());
+        let series = blocks.map(|(assignment, mut holders)| {
+            holders.retain(|&mut node| ledger.member(node).responds());
+            Series { sim, block: assignment.block, first: iteration, last: iteration, holders }
+        });
+        series.filter(|series| !series.holders.is_empty()).collect()
+    }
+
+    pub(super) fn has(&self, iteration: Iteration) -> bool {
+        (self.first..=self.last).contains(&iteration)
+    }
+
+    /// Asks each holder once.
+    pub(super) async fn fetch(&self, cx: &Cx, fetch: &Fetch) -> Option<Vec<BoxChain>> {
+        let &Fetch { first, last, ref boxes } = fetch;
+        let newest = BlockId { sim: self.sim, block: self.block, iteration: last };
+        for &holder in &self.holders {
+            let want = Want::Boxes { newest, first, boxes: boxes.clone() };
+            let Some((Answer::Boxes(sizes), mut body)) = call(cx, holder, want, Bytes::new()).await
+            else {
+                continue;
+            };
+            let length = (last - first + 1) as usize;
+            let is_whole = sizes.len() == boxes.len() * length;
+            (is_whole && sizes.iter().sum::<usize>() == body.len()).then_some(())?;
+            let chain = |(&region, sizes): (&Region, &[usize])| {
+                let payloads = sizes.iter().map(|&size| body.split_to(size)).collect();
+                BoxChain { region, first, payloads, recent: Vec::new() }
+            };
+            return Some(boxes.iter().zip(sizes.chunks(length)).map(chain).collect());
+        }
+        None
+    }
+}
+
+impl BoxChain {
+    /// Whether `iteration` is the next that it can decode.
+    pub fn is_at(&self, iteration: Iteration) -> bool {
+        self.first == iteration && !self.payloads.is_empty()
+    }
+
+    pub fn decode_next(&mut self, schema: &Schema) -> Option<Cells> {
+        let payload = self.payloads.pop_front()?;
+        self.first += 1;
+        self.recent =
+            stratus_codec::decode_chain(&[payload], self.region, schema, &self.recent).ok()?;
+        self.recent.first().cloned()
+    }
+}
+
+/// While a head waits for lost blocks, work on cones goes before its steps. Otherwise it ranks with
+/// a replay.
+pub(super) fn priority(ledger: &Ledger, definition: &Definition, sim: SimId) -> Priority {
+    let is_waiting = |run: &Run| !ledger.is_readable(ledger.simulations[&sim].state(run.done));
+    Priority::Step {
+        rank: -i64::from(definition.priority),
+        replay: !ledger.head(sim).is_some_and(|(_, head)| is_waiting(head)),
+        iteration: 0,
+        interior: false,
+        account: Account::of(definition, Some(sim)),
+    }
+}
+
+/// The series on this disk that lie after `floor` and before `state`, and its blocks of `state`.
+pub(crate) fn serve_inventory(cx: &Cx, state: StateId, floor: Iteration) -> Option<Answer> {
+    let (catalog, (me, _)) = (cx.shelf.catalog.borrow(), cx.me.get()?);
+    let (mut all, mut summaries) = (Vec::<Series>::new(), Vec::<(Block, Summary)>::new());
+    for name in catalog.names().filter(|&name| catalog.is_flushed(name)) {
+        let Name::Block(BlockId { sim, block, iteration }) = name else { continue };
+        if sim != state.sim || iteration <= floor || iteration > state.iteration {
+            continue;
+        }
+        if iteration == state.iteration {
+            summaries.push((block, catalog.label(name)?.summary.clone()));
+        } else if let Some(series) =
+            all.last_mut().filter(|it| it.block == block && it.last + 1 == iteration)
+        {
+            series.last = iteration;
+        } else {
+            let holders = Holders::from_iter([me]);
+            all.push(Series { sim, block, first: iteration, last: iteration, holders });
+        }
+    }
+    Some(Answer::Inventory(all, summaries))
+}
+
+/// Each of `boxes` in the iterations from `first` to that of `newest`.
+pub(crate) async fn serve_boxes(
+    cx: &Cx,
+    newest: BlockId,
+    first: Iteration,
+    boxes: Vec<Region>,
+) -> Option<(Answer, Bytes)> {
+    let definition = cx.ledger().definition_of(newest.state())?;
+    let region = definition.grid.region(newest.block);
+    boxes.iter().all(|part| !part.is_empty() && region.encloses(part)).then_some(())?;
+    let records = shelf::records(cx, newest, first).await?;
+    let priority = priority(&cx.ledger(), &definition, newest.sim);
+    let cut = move || {
+        let schema = &definition.model.state;
+        let mut chains = vec![(Vec::<Cells>::new(), Vec::<Bytes>::new()); boxes.len()];
+        let mut recent = Vec::new();
+        for (iteration, payload) in records {
+            recent = stratus_codec::decode_chain(&[payload], region, schema, &recent).ok()?;
+            for (&part, (past, payloads)) in boxes.iter().zip(&mut chains) {
+                if iteration >= first {
+                    past.insert(0, Cells::assemble(part, schema.bytes(), &recent[..1]));
+                    payloads.push(stratus_codec::encode(&past[0], schema, &past[1..]));
+                    past.truncate(HISTORY);
+                }
+            }
+        }
+        let payloads: Vec<Bytes> = chains.into_iter().flat_map(|(_, it)| it).collect();
+        Some((Answer::Boxes(payloads.iter().map(Bytes::len).collect()), payloads.concat().into()))
+    };
+    cx.compute(priority, cut).await
+}

@@ -1,0 +1,70 @@
+//! Serves a small read of a commit that is no longer on disk.
+//!
+//! A digest covers a whole commit, so it cannot check a window. Two machines compute the window
+//! instead, and have to agree.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures_util::future::join;
+use stratus_grid::{Cells, Region};
+
+use super::evaluate::{Recomputation, floor};
+use crate::context::Cx;
+use crate::{Iteration, Ledger, Name, NodeId, SimId, Time};
+
+/// Cones may cost one node its share of a replay, and at most this share of the whole.
+const MIN_SHARES: u64 = 8;
+/// A commit's allowance is renewed after this long.
+const PERIOD: Duration = Duration::from_secs(60);
+/// Observations can make a cone far slower than its size suggests.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How many cells this node has lately had recomputed for each commit, and since when. A reader of
+/// many windows soon uses up the allowance, and gets a replay.
+#[derive(Default)]
+pub(crate) struct Allowances(RefCell<BTreeMap<(SimId, Iteration), (u64, Time)>>);
+
+/// The cells of `region`, or `None` if a replay is the better way to them.
+pub(crate) async fn read(
+    cx: &Cx,
+    sim: SimId,
+    iteration: Iteration,
+    region: Region,
+) -> Option<Cells> {
+    let (request, [first, second]) = admit(cx, &cx.ledger(), sim, iteration, region)?;
+    let both = join(request.ask(cx, first), request.ask(cx, second));
+    let (Some(mut outcomes), Some(check)) = cx.rt.within(TIMEOUT, both).await? else { return None };
+    if outcomes != check {
+        tracing::error!(%first, %second, "two nodes recomputed different cells; test their machines");
+        return None;
+    }
+    outcomes.pop().map(|outcome| outcome.cells)
+}
+
+fn admit(
+    cx: &Cx,
+    ledger: &Ledger,
+    id: SimId,
+    iteration: Iteration,
+    region: Region,
+) -> Option<(Recomputation, [NodeId; 2])> {
+    let (sim, now) = (ledger.simulations.get(&id)?, cx.rt.now());
+    let replay_cells = (sim.definition.grid.whole().volume() as u64)
+        .saturating_mul(iteration - floor(ledger, sim, iteration)?);
+    let allowance = replay_cells / MIN_SHARES.max(ledger.members.alive() as u64);
+    let mut spent = cx.allowances.0.borrow_mut();
+    spent.retain(|_, &mut (_, since)| now < since + PERIOD);
+    let (spent, _) = spent.entry((id, iteration)).or_insert((0, now));
+
+    let (targets, max_cells) = (vec![region], allowance.saturating_sub(*spent));
+    let request = Recomputation { sim: id, iteration, targets, chains: Vec::new(), max_cells };
+    *spent += request.plan(ledger)?.cone.cells().sum::<u64>();
+
+    let block = stratus_grid::Block::around(sim.definition.grid.key(region.low), 63);
+    let place = Name::Block(sim.state(iteration).block(block)).scatter();
+    let mut working = ledger.ring(place).filter(|member| member.works()).map(|member| member.id);
+    let first = working.next()?;
+    Some((request, [first, working.find(|&node| !ledger.shares_machine(node, &[first]))?]))
+}

@@ -1,0 +1,98 @@
+//! Recomputing a few cells from their dependency cone. The checkers compare every value read, and
+//! every record that a node claims, with the reference.
+
+use std::time::Duration;
+
+use stratus_grid::{Grid, Region};
+use stratus_protocol::{Iteration, Request};
+
+use crate::scene::{Scene, each_seed};
+
+/// Its batches begin and end between the anchor and the commits that are recomputed.
+fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
+    let mut scene = Scene::new(seed, machines, |it| {
+        it.grid = Grid::new([1, 64, 64], [false, true, false]).unwrap();
+        (it.retention, it.model.lifetime) = (60, Some(4));
+    });
+    scene.world.set_times(Duration::from_millis(1), Duration::from_micros(500));
+    for (id, until) in [("first", 2), ("second", newest)] {
+        // Rows that are drawn together are crowded, and a crowded block sets a replay's pace too.
+        let rows = Vec::from_iter((0..200).flat_map(|_| scene.rows(1)));
+        scene.world.observe(scene.sim, id, rows).unwrap();
+        scene.world.run(scene.sim, until).unwrap();
+    }
+    scene
+}
+
+fn read(scene: &mut Scene, iteration: Iteration, [y, x]: [u32; 2], side: u32) {
+    let (sim, region) = (scene.sim, Region { low: [0, y, x], high: [1, y + side, x + side] });
+    let request = Request::Read { sim, iteration, region, field: Some(0), if_stored: false };
+    scene.world.call(request).unwrap();
+}
+
+fn is_stored(scene: &Scene, iteration: Iteration) -> bool {
+    scene.world.ledger().checkpoints.contains_key(&scene.simulation().state(iteration))
+}
+
+#[test]
+fn a_small_read_of_an_old_commit_is_served_without_a_replay() {
+    each_seed(|seed| {
+        let mut scene = scene_at(seed, 4, 8);
+        read(&mut scene, 6, [30, 30], 2);
+        read(&mut scene, 5, [0, 0], 3);
+        scene.world.pass(Duration::from_secs(30));
+        assert!(!is_stored(&scene, 5) && !is_stored(&scene, 6));
+    });
+}
+
+#[test]
+fn many_small_reads_or_a_large_one_get_a_replay() {
+    each_seed(|seed| {
+        let mut scene = scene_at(seed, 3, 8);
+        read(&mut scene, 3, [0, 0], 60);
+        assert!(is_stored(&scene, 3));
+        (0..16).for_each(|n| read(&mut scene, 4, [n / 4 * 16, n % 4 * 16], 16));
+        assert!(is_stored(&scene, 4));
+    });
+}
+
+#[test]
+fn a_window_on_which_two_machines_disagree_is_replayed() {
+    each_seed(|seed| {
+        let mut scene = scene_at(seed, 4, 8);
+        scene.world.hosts().into_iter().for_each(|host| scene.world.corrupt_cones(host));
+        read(&mut scene, 6, [30, 30], 2);
+        assert!(is_stored(&scene, 6));
+    });
+}
+
+/// Destroys both holders of a block during a run. Returns whether the run had to go back.
+fn goes_back_after_losing_a_block(mut scene: Scene) -> bool {
+    let (sim, run) = (scene.sim, scene.world.ledger().head(scene.sim).unwrap().0);
+    scene.start_running(40);
+    // By now every chain has reached its greatest length once, and has begun again.
+    scene.world.until("it commits", |it| it.ledger().head(sim).unwrap().1.done >= 20);
+    let state = scene.simulation().state(scene.head().done);
+    let holders = scene.world.ledger().checkpoints[&state].holders(0);
+    holders.into_iter().for_each(|node| scene.world.destroy(scene.host_of(node)));
+    scene.world.run(sim, 40).unwrap();
+    scene.world.read(sim, 40).unwrap();
+    let went_back = scene.world.ledger().head(sim).unwrap().0 != run;
+    scene.world.set_times(Duration::from_millis(1), Duration::from_micros(1));
+    scene.world.recover();
+    went_back
+}
+
+#[test]
+fn blocks_that_lose_both_copies_are_rebuilt_and_the_run_does_not_go_back() {
+    each_seed(|seed| assert!(!goes_back_after_losing_a_block(scene_at(seed, 8, 3))));
+}
+
+#[test]
+fn rebuilt_blocks_that_do_not_match_the_digest_are_discarded() {
+    each_seed(|seed| {
+        let mut scene = scene_at(seed, 8, 3);
+        scene.world.hosts().into_iter().for_each(|host| scene.world.corrupt_cones(host));
+        assert!(goes_back_after_losing_a_block(scene));
+    });
+}
