@@ -2,9 +2,15 @@
 
 use std::io;
 
+use memmap2::MmapMut;
+
 /// The unit of all reads and writes. No two records share a page, so a torn write harms only its
 /// own.
 pub const PAGE_BYTES: usize = 4096;
+
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A buffer of this size is worth a huge page.
+const MIN_LARGE_BYTES: usize = 256 << 10;
 
 /// An array of pages that grows when it is written past its end.
 ///
@@ -17,14 +23,25 @@ pub trait Disk: Send + Sync + 'static {
     /// How many pages it could grow by.
     fn spare_pages(&self) -> io::Result<u64>;
 
-    /// Fills `buffer`, starting at `page`.
+    /// Fills `buffer`, starting at `page`, through a cache. That cache may keep the old contents of
+    /// a page that was being written meanwhile.
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// The same, from the device itself. A cache would hide rot from the scrubber.
+    /// The same, from the device itself.
     fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes `buffer`, starting at `page`. Until the next flush, any part of it may be lost.
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()>;
+
+    /// How many threads should write at once to keep it busy.
+    fn max_writers(&self) -> usize {
+        1
+    }
+
+    /// Gets ready for writes up to `pages`, so that those past its end need not take turns.
+    fn reserve(&self, _pages: u64) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Makes the writes since the last flush durable. After an error they never will be.
     fn flush(&self) -> io::Result<()>;
@@ -42,19 +59,46 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 /// Memory that is aligned as direct I/O demands.
+///
+/// A large buffer that is reused is in huge pages. A device pays for each separate range of
+/// memory in a request, and direct writes from small pages are slower than buffered ones.
 #[derive(Default)]
-pub(crate) struct Buffer(Vec<u8>);
+pub(crate) struct Buffer {
+    small: Vec<u8>,
+    large: Option<MmapMut>,
+    is_reused: bool,
+}
 
 impl Buffer {
-    /// Room for `count` pages, which hold whatever they did before.
+    /// One that is used often enough to repay the clearing of a huge page.
+    pub fn reused() -> Buffer {
+        Buffer { is_reused: true, ..Buffer::default() }
+    }
+
+    /// Room for `count` pages, which hold anything.
     pub fn pages(&mut self, count: u64) -> &mut [u8] {
         let bytes = count as usize * PAGE_BYTES;
-        if self.0.len() < bytes + PAGE_BYTES {
-            self.0 = vec![0; bytes + PAGE_BYTES];
+        let fits = |memory: &MmapMut| memory.len() >= bytes + HUGE_PAGE_BYTES;
+        if self.is_reused && bytes >= MIN_LARGE_BYTES && !self.large.as_ref().is_some_and(fits) {
+            self.large = huge_pages(bytes.next_multiple_of(HUGE_PAGE_BYTES) + HUGE_PAGE_BYTES);
         }
-        let skip = self.0.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
-        &mut self.0[skip..][..bytes]
+        let (memory, alignment) = match self.large.as_mut().filter(|memory| fits(memory)) {
+            Some(memory) => (&mut memory[..], HUGE_PAGE_BYTES),
+            None => {
+                self.small.resize(self.small.len().max(bytes + PAGE_BYTES), 0);
+                (&mut self.small[..], PAGE_BYTES)
+            }
+        };
+        let skip = memory.as_ptr().addr().wrapping_neg() % alignment;
+        &mut memory[skip..][..bytes]
     }
+}
+
+fn huge_pages(bytes: usize) -> Option<MmapMut> {
+    let memory = MmapMut::map_anon(bytes).ok()?;
+    #[cfg(target_os = "linux")]
+    memory.advise(memmap2::Advice::HugePage).ok();
+    Some(memory)
 }
 
 /// The pages that `bytes` take up.

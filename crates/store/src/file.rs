@@ -1,6 +1,7 @@
 //! A real file as a disk.
 //!
-//! Writes go through the page cache, because a flush then hands the device a whole group at once.
+//! Records bypass the page cache where the file system allows that. Few are ever read again, and
+//! filling the cache costs more processor time than all the rest of a write.
 
 use std::fs::{self, File, TryLockError};
 use std::io;
@@ -13,12 +14,15 @@ use crate::{Disk, Error, GuardedFile, PAGE_BYTES};
 /// for the cluster to agree to free anything.
 const RESERVE_BYTES: u64 = 64 << 20;
 
+/// A direct write blocks until the device has it, so one thread would leave the device idle.
+const MAX_WRITERS: usize = 4;
+
 /// One file, locked against other processes for as long as this value lives.
 #[derive(Debug)]
 pub struct FileDisk {
     guarded: GuardedFile,
-    /// The same file, read past the page cache, where the file system allows that.
-    direct: Option<File>,
+    /// The same file, through the page cache.
+    cached: File,
 }
 
 impl FileDisk {
@@ -33,7 +37,21 @@ impl FileDisk {
         // leaves pages in the cache that the disk never got. Neither may pass for a record.
         file.sync_all()?;
         cache::evict(&file)?;
-        Ok(FileDisk { guarded: GuardedFile::new(file, path)?, direct: cache::open_direct(path) })
+        // Some file systems refuse.
+        cache::set_bypassed(&file, true).ok();
+        Ok(FileDisk { guarded: GuardedFile::new(file, path)?, cached: File::open(path)? })
+    }
+
+    /// Some file systems accept the flag for direct I/O, and then refuse the calls.
+    fn with_fallback(&self, mut call: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        match call() {
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
+                cache::set_bypassed(self.guarded.file(), false)?;
+                cache::evict(self.guarded.file())?;
+                call()
+            }
+            outcome => outcome,
+        }
     }
 }
 
@@ -71,16 +89,23 @@ impl Disk for FileDisk {
     }
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.guarded.file().read_exact_at(buffer, page * PAGE_BYTES as u64)
+        self.cached.read_exact_at(buffer, page * PAGE_BYTES as u64)
     }
 
     fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let file = self.direct.as_ref().unwrap_or(self.guarded.file());
-        file.read_exact_at(buffer, page * PAGE_BYTES as u64)
+        self.with_fallback(|| self.guarded.file().read_exact_at(buffer, page * PAGE_BYTES as u64))
     }
 
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
-        self.guarded.write_at(buffer, page * PAGE_BYTES as u64)
+        self.with_fallback(|| self.guarded.write_at(buffer, page * PAGE_BYTES as u64))
+    }
+
+    fn max_writers(&self) -> usize {
+        MAX_WRITERS
+    }
+
+    fn reserve(&self, pages: u64) -> io::Result<()> {
+        self.guarded.reserve(pages * PAGE_BYTES as u64)
     }
 
     fn flush(&self) -> io::Result<()> {
@@ -104,22 +129,16 @@ impl Disk for FileDisk {
 mod cache {
     use std::fs::File;
     use std::io;
-    use std::os::unix::fs::FileExt;
-    use std::path::Path;
 
-    use rustix::fs::{Advice, Mode, OFlags};
-
-    use crate::disk::Buffer;
+    use rustix::fs::{Advice, OFlags};
 
     pub fn evict(file: &File) -> io::Result<()> {
         Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
     }
 
-    /// Some file systems refuse the flag, and some take it and then refuse the reads.
-    pub fn open_direct(path: &Path) -> Option<File> {
-        let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(path, flags, Mode::empty()).ok()?);
-        file.read_at(Buffer::default().pages(1), 0).is_ok().then_some(file)
+    pub fn set_bypassed(file: &File, is_bypassed: bool) -> io::Result<()> {
+        let flags = if is_bypassed { OFlags::DIRECT } else { OFlags::empty() };
+        Ok(rustix::fs::fcntl_setfl(file, flags)?)
     }
 }
 
@@ -127,13 +146,12 @@ mod cache {
 mod cache {
     use std::fs::File;
     use std::io;
-    use std::path::Path;
 
     pub fn evict(_: &File) -> io::Result<()> {
         Ok(())
     }
 
-    pub fn open_direct(_: &Path) -> Option<File> {
-        None
+    pub fn set_bypassed(_: &File, _: bool) -> io::Result<()> {
+        Ok(())
     }
 }

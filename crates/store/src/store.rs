@@ -31,7 +31,8 @@ pub struct Store {
 
 struct Writer {
     next: Stamp,
-    buffer: Buffer,
+    /// One for each thread that has written at once.
+    buffers: Vec<Buffer>,
 }
 
 struct Index {
@@ -88,7 +89,7 @@ impl Store {
             disk: Box::new(disk),
             superblock,
             budget_pages: budget_bytes / PAGE_BYTES as u64,
-            writer: Mutex::new(Writer { next, buffer: Buffer::default() }),
+            writer: Mutex::new(Writer { next, buffers: Vec::new() }),
             index: Mutex::new(Index { places, space, scrubbed: None, peak_pages: end }),
         };
         Ok((store, entries))
@@ -123,7 +124,7 @@ impl Store {
         let layout = layout.inspect_err(|_| lock(&self.index).space.shrink_towards(end))?;
 
         let written = layout
-            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
+            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffers)
             .and_then(|()| self.superblock.check(&*self.disk));
         if written.is_err() {
             layout.abandon(&mut lock(&self.index).space);
@@ -152,7 +153,7 @@ impl Store {
         loop {
             let place = lock(&self.index).places.get(name).cloned().ok_or(Error::Missing)?;
             let mut payload = Vec::new();
-            let outcome = self.each_piece(name, &place, <dyn Disk>::read, |piece| {
+            let outcome = self.each_piece(name, &place, |piece| {
                 payload.reserve_exact(piece.total_bytes as usize - payload.len());
                 payload.extend_from_slice(piece.part);
             });
@@ -198,7 +199,7 @@ impl Store {
                 break;
             };
             step.bytes += place.extents.iter().map(|at| at.pages * PAGE_BYTES as u64).sum::<u64>();
-            if self.each_piece(&name, &place, <dyn Disk>::read_uncached, |_| {}).is_err() {
+            if self.each_piece(&name, &place, |_| {}).is_err() {
                 let mut index = lock(&self.index);
                 if index.is_current(&name, &place) {
                     index.remove(&name);
@@ -213,7 +214,7 @@ impl Store {
         // A repair would disguise a file that has been overwritten.
         let is_damaged = Superblock::is_damaged(&*self.disk) && self.check().is_ok();
         let mut writer = lock(&self.writer);
-        writer.buffer = Buffer::default();
+        writer.buffers.clear();
         if is_damaged {
             self.superblock.repair(&*self.disk);
         }
@@ -244,13 +245,12 @@ impl Store {
         &self,
         name: &[u8],
         place: &Place,
-        read: fn(&(dyn Disk + 'static), u64, &mut [u8]) -> io::Result<()>,
         mut found: impl FnMut(Piece),
     ) -> Result<(), Error> {
         let mut buffer = Buffer::default();
         for extent in &place.extents {
             let bytes = buffer.pages(extent.pages);
-            read(&*self.disk, extent.first, bytes).map_err(|error| match error.kind() {
+            self.disk.read_uncached(extent.first, bytes).map_err(|error| match error.kind() {
                 io::ErrorKind::UnexpectedEof => Error::Corrupt,
                 _ => Error::Failed(error),
             })?;
