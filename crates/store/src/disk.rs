@@ -33,16 +33,6 @@ pub trait Disk: Send + Sync + 'static {
     /// Writes `buffer`, starting at `page`. Until the next flush, any part of it may be lost.
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()>;
 
-    /// How many threads should write at once to keep it busy.
-    fn max_writers(&self) -> usize {
-        1
-    }
-
-    /// Gets ready for writes up to `pages`, so that those past its end need not take turns.
-    fn reserve(&self, _pages: u64) -> io::Result<()> {
-        Ok(())
-    }
-
     /// Makes the writes since the last flush durable. After an error they never will be.
     fn flush(&self) -> io::Result<()>;
 

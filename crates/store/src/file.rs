@@ -14,9 +14,6 @@ use crate::{Disk, Error, GuardedFile, PAGE_BYTES};
 /// for the cluster to agree to free anything.
 const RESERVE_BYTES: u64 = 64 << 20;
 
-/// A direct write blocks until the device has it, so one thread would leave the device idle.
-const MAX_WRITERS: usize = 4;
-
 /// One file, locked against other processes for as long as this value lives.
 #[derive(Debug)]
 pub struct FileDisk {
@@ -98,14 +95,6 @@ impl Disk for FileDisk {
 
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
         self.with_fallback(|| self.guarded.write_at(buffer, page * PAGE_BYTES as u64))
-    }
-
-    fn max_writers(&self) -> usize {
-        MAX_WRITERS
-    }
-
-    fn reserve(&self, pages: u64) -> io::Result<()> {
-        self.guarded.reserve(pages * PAGE_BYTES as u64)
     }
 
     fn flush(&self) -> io::Result<()> {

@@ -47,23 +47,11 @@ impl GuardedFile {
         self.checked().map(drop)
     }
 
-    /// Checks first, because a write past the end would hide a truncation. Threads may write at
-    /// once, but not while one of them changes the length.
+    /// Checks first, because a write past the end would hide a truncation.
     pub fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.check()?;
-        self.file.write_all_at(bytes, offset)?;
-        let mut expected = self.expected();
-        expected.min_bytes = expected.min_bytes.max(offset + bytes.len() as u64);
-        Ok(())
-    }
-
-    /// Extends the file to `bytes` with space that is allocated, if the file system can.
-    pub fn reserve(&self, bytes: u64) -> io::Result<()> {
         let mut expected = self.checked()?;
-        let (start, flags) = (expected.min_bytes, rustix::fs::FallocateFlags::empty());
-        if bytes > start && rustix::fs::fallocate(&self.file, flags, start, bytes - start).is_ok() {
-            expected.min_bytes = bytes;
-        }
+        self.file.write_all_at(bytes, offset)?;
+        expected.min_bytes = expected.min_bytes.max(offset + bytes.len() as u64);
         Ok(())
     }
 
@@ -90,12 +78,8 @@ impl GuardedFile {
         Ok(())
     }
 
-    fn expected(&self) -> MutexGuard<'_, Expected> {
-        self.expected.lock().expect("a broken invariant stops the node")
-    }
-
     fn checked(&self) -> io::Result<MutexGuard<'_, Expected>> {
-        let mut expected = self.expected();
+        let mut expected = self.expected.lock().expect("a broken invariant stops the node");
         expected.is_lost |= match fs::metadata(&expected.path) {
             Ok(it) => (it.dev(), it.ino()) != self.identity || it.len() < expected.min_bytes,
             Err(error) if error.kind() == io::ErrorKind::NotFound => true,

@@ -31,8 +31,7 @@ pub struct Store {
 
 struct Writer {
     next: Stamp,
-    /// One for each thread that has written at once.
-    buffers: Vec<Buffer>,
+    buffer: Buffer,
 }
 
 struct Index {
@@ -89,7 +88,7 @@ impl Store {
             disk: Box::new(disk),
             superblock,
             budget_pages: budget_bytes / PAGE_BYTES as u64,
-            writer: Mutex::new(Writer { next, buffers: Vec::new() }),
+            writer: Mutex::new(Writer { next, buffer: Buffer::reused() }),
             index: Mutex::new(Index { places, space, scrubbed: None, peak_pages: end }),
         };
         Ok((store, entries))
@@ -124,7 +123,7 @@ impl Store {
         let layout = layout.inspect_err(|_| lock(&self.index).space.shrink_towards(end))?;
 
         let written = layout
-            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffers)
+            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
             .and_then(|()| self.superblock.check(&*self.disk));
         if written.is_err() {
             layout.abandon(&mut lock(&self.index).space);
@@ -214,7 +213,7 @@ impl Store {
         // A repair would disguise a file that has been overwritten.
         let is_damaged = Superblock::is_damaged(&*self.disk) && self.check().is_ok();
         let mut writer = lock(&self.writer);
-        writer.buffers.clear();
+        writer.buffer = Buffer::reused();
         if is_damaged {
             self.superblock.repair(&*self.disk);
         }

@@ -3,16 +3,10 @@
 //! Small records share a write, and a large one is cut wherever an extent ends. Records that are
 //! written together lie together and tend to be released together, which keeps holes large.
 
-use std::io;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-
 use crate::disk::{Buffer, pages_for};
 use crate::piece::{self, Piece, Place, Stamp};
 use crate::space::{Extent, Space};
 use crate::{Disk, Error, PAGE_BYTES, Record};
-
-/// Less than this is not worth starting a thread for.
-const MIN_PAGES_PER_WRITER: u64 = 256;
 
 /// Where each byte of a group is to go.
 pub struct Layout {
@@ -94,60 +88,27 @@ impl Layout {
         records: &[Record],
         disk: &dyn Disk,
         secret: u128,
-        buffers: &mut Vec<Buffer>,
+        buffer: &mut Buffer,
     ) -> Result<(), Error> {
-        let extents = || self.writes.iter().map(|(extent, _)| extent);
-        let worthwhile = extents().map(|extent| extent.pages).sum::<u64>() / MIN_PAGES_PER_WRITER;
-        let writers = disk.max_writers().min(self.writes.len()).min(worthwhile as usize).max(1);
-        buffers.resize_with(writers.max(buffers.len()), Buffer::reused);
-        if writers > 1 {
-            disk.reserve(extents().map(Extent::end).max().unwrap_or(0))?;
-        }
-        let next = AtomicUsize::new(0);
-        let work = |buffer: &mut Buffer| -> io::Result<()> {
-            while let Some((extent, cuts)) = self.writes.get(next.fetch_add(1, Relaxed)) {
-                let bytes = buffer.pages(extent.pages);
-                self.seal(records, *extent, cuts, secret, bytes);
-                disk.write(extent.first, bytes)?;
+        for (extent, cuts) in &self.writes {
+            let bytes = buffer.pages(extent.pages);
+            let mut page = extent.first;
+            for cut in cuts {
+                let Record { name, label, payload } = &records[cut.record];
+                let piece = Piece {
+                    stamp: self.places[cut.record].stamp,
+                    name,
+                    label,
+                    total_bytes: payload.len() as u64,
+                    offset: cut.bytes.start as u64,
+                    part: &payload[cut.bytes.clone()],
+                };
+                piece.seal(secret, page, &mut bytes[(page - extent.first) as usize * PAGE_BYTES..]);
+                page += piece.pages();
             }
-            Ok(())
-        };
-        let (own, others) = buffers[..writers].split_at_mut(1);
-        std::thread::scope(|scope| {
-            // If a thread cannot be started, the others do its part.
-            let start = |buffer| std::thread::Builder::new().spawn_scoped(scope, || work(buffer));
-            let helpers: Vec<_> = others.iter_mut().flat_map(start).collect();
-            work(&mut own[0])?;
-            helpers
-                .into_iter()
-                .try_for_each(|helper| helper.join().expect("a panic stops the node"))
-        })?;
-        Ok(disk.flush()?)
-    }
-
-    /// Fills `bytes` with the pieces of one write.
-    fn seal(
-        &self,
-        records: &[Record],
-        extent: Extent,
-        cuts: &[Cut],
-        secret: u128,
-        bytes: &mut [u8],
-    ) {
-        let mut page = extent.first;
-        for cut in cuts {
-            let Record { name, label, payload } = &records[cut.record];
-            let piece = Piece {
-                stamp: self.places[cut.record].stamp,
-                name,
-                label,
-                total_bytes: payload.len() as u64,
-                offset: cut.bytes.start as u64,
-                part: &payload[cut.bytes.clone()],
-            };
-            piece.seal(secret, page, &mut bytes[(page - extent.first) as usize * PAGE_BYTES..]);
-            page += piece.pages();
+            assert_eq!(page, extent.end(), "the pieces do not fill their extent");
+            disk.write(extent.first, bytes)?;
         }
-        assert_eq!(page, extent.end(), "the pieces do not fill their extent");
+        Ok(disk.flush()?)
     }
 }
