@@ -45,6 +45,11 @@ impl Cost {
     pub fn shard_ns(&self, shards: usize) -> f64 {
         self.observations_ns / shards as f64 + self.cells_ns + self.overhead_ns
     }
+
+    /// How many shards there can be before their cells add a quarter to the observations' cost.
+    pub fn affordable_shards(&self) -> f64 {
+        self.observations_ns / (4.0 * (self.cells_ns + self.overhead_ns))
+    }
 }
 
 /// Gives the cost of any block.

@@ -14,6 +14,9 @@ const MOST_UNSHARDED_WORK: f64 = 0.42;
 const MOST_MIXED_STATE: f64 = 0.06;
 /// Shards cannot be split to fit, so they start smaller than blocks.
 const SHARD_WORK: f64 = 0.1;
+/// A cut that multiplies the cost of a block's observations by more than this runs through a crowd
+/// of them. A cut through evenly spread observations never does.
+const MAX_REPEATED_WORK: f64 = 1.5;
 /// A block is hot if its cells cost this many times the mean.
 const HOT: f64 = 1.25;
 
@@ -165,7 +168,18 @@ impl<'a> Tiler<'a> {
             block = all;
         }
         let halves = block.halves().map(|half| self.piece(half, piece.seat));
-        (!narrow || halves.iter().all(|half| half.ns() < 0.9 * piece.ns())).then_some(halves)
+        let is_useful = !narrow || halves.iter().all(|half| half.ns() < 0.9 * piece.ns());
+        (is_useful && !self.is_better_sharded(piece, &halves)).then_some(halves)
+    }
+
+    /// Whether both halves would trigger the same observations, which shards can divide instead.
+    fn is_better_sharded(&self, whole: &Piece, halves: &[Piece; 2]) -> bool {
+        let halves_ns: f64 = halves.iter().map(|half| half.cost.observations_ns).sum();
+        self.problem.divisible
+            && halves_ns > MAX_REPEATED_WORK * whole.cost.observations_ns
+            && whole.region.volume() * self.problem.cell_bytes <= MOST_BLOCK_BYTES
+            && self.state(whole) <= self.most_block_state()
+            && whole.cost.affordable_shards() > (self.work(whole) / SHARD_WORK).max(1.0)
     }
 
     /// Joins neighbours in key order that have the same seat, or none, and make a block.
@@ -201,17 +215,16 @@ impl<'a> Tiler<'a> {
         let mut sharded = Vec::with_capacity(pieces.len());
         for piece in pieces {
             let work = piece.cost.observations_ns / self.share_ns;
-            let worthwhile = piece.cost.observations_ns > 4.0 * piece.cost.shard_ns(usize::MAX);
+            let affordable = piece.cost.affordable_shards();
             if !self.problem.divisible
                 || work <= MOST_UNSHARDED_WORK.max(self.grain.most_block)
-                || !worthwhile
+                || affordable <= 1.0
             {
                 sharded.push(piece);
                 continue;
             }
             let before = self.previous(piece.block).filter(|a| a.block == piece.block);
             let before = before.map_or(&[][..], |assignment| &assignment.shards);
-            let affordable = piece.cost.observations_ns / (4.0 * piece.cost.shard_ns(usize::MAX));
             let wanted = (work / SHARD_WORK).min(affordable).ceil() as usize;
             // A new number of shards gives every one of them different observations.
             let steady = (wanted * 3 / 4..=wanted * 3 / 2).contains(&before.len());

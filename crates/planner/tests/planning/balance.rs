@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use stratus_grid::Region;
 use stratus_planner::{MachineId, Plan, Problem, plan};
 
 use crate::figures::Figures;
@@ -77,6 +78,21 @@ fn observations_are_divided_only_where_space_cannot_be_and_the_model_allows_it()
     assert!(has_shards(Shape::Point, true));
     assert!(!has_shards(Shape::Point, false));
     assert!(!has_shards(Shape::Storm(0), true));
+}
+
+#[test]
+fn a_crowded_cell_is_sharded_before_its_reach_is_cut_into_many_blocks() {
+    let repeats = (0..12).map(|seed| {
+        let (weather, nodes) =
+            (Weather::new([100, 180, 280], 750e3, Shape::Point, seed), nodes(16));
+        let (grid, plan) = (weather.grid, first(&weather.problem(&nodes)));
+        let crowded = weather.cells.windows(2).find(|pair| pair[0] == pair[1]).expect("a crowd")[0];
+        let cell = Region { low: crowded, high: crowded.map(|at| at + 1) };
+        grid.overlaps(&plan.assignments, |a| a.block, &grid.surroundings(&cell, [2; 3])[0]).len()
+    });
+    let repeats = Vec::from_iter(repeats);
+    // A cut near the root of the tree cannot be avoided, wherever the crowd is.
+    assert!(repeats.iter().sum::<usize>() <= 2 * repeats.len(), "{repeats:?}");
 }
 
 #[test]
