@@ -8,6 +8,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import Case, assert_same_bits, nudging
+from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
 SMALL = Case()
@@ -28,6 +29,36 @@ def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
     simulation.wait(0)
     assert_same_bits(simulation.read(0), CASE.initial)
     assert sum(size for size in boxes if size > 1) == whole.size
+
+
+class Levels:
+    """A lazy array with one chunk for each level, which counts how often each is read."""
+
+    def __init__(self, values):
+        self._values, self.shape, self.dtype = values, values.shape, values.dtype
+        self.chunks, self.ndim = (1, *values.shape[1:]), values.ndim
+        self.reads = np.zeros(len(values), int)
+
+    def __getitem__(self, box):
+        self.reads[box[0]] += 1
+        return self._values[box]
+
+
+def test_a_chunk_that_many_blocks_share_is_read_once(cluster, name):
+    levels = Levels(CASE.initial["t"])
+    assert_same_bits(cluster.simulation(name, nudging(), {"t": levels}).read(0), CASE.initial)
+    assert set(levels.reads) == {1}
+
+
+def test_a_netcdf_file_that_is_compressed_by_level_is_unpacked_in_advance(tmp_path):
+    encoding = {"t": {"zlib": True, "chunksizes": (1, *CASE.shape[1:])}}
+    dataset = xr.Dataset({"t": (("z", "y", "x"), CASE.initial["t"])})
+    dataset.to_netcdf(tmp_path / "levels.nc", encoding=encoding)
+    with xr.open_dataset(tmp_path / "levels.nc", cache=False) as opened:
+        stored = opened["t"]
+        copy = unchunked(stored)
+    assert copy is not stored
+    assert copy.identical(dataset["t"])
 
 
 def test_a_load_that_was_cut_short_is_finished_by_the_same_call(cluster, name):

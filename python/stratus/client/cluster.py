@@ -161,7 +161,7 @@ class Cluster:
             )
         source, shape = None, stated_shape(grid, shape)
         if initial is not None:
-            source = Initial(initial, checked(model), grid, shape, existing)
+            source = Initial(initial, checked(model), grid, shape, existing, part is not None)
         shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {"priority": priority, "readers": readers}

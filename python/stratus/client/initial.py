@@ -12,6 +12,7 @@ import numpy as np
 
 from stratus.client import coordinates
 from stratus.client.overlap import overlapped
+from stratus.client.rechunk import unchunked
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, split_units
@@ -36,6 +37,7 @@ class Initial:
     Args:
         grid, shape: What the caller says. Without either, the source must show the shape.
         resumed: The description of the simulation that is being resumed.
+        is_shared: Whether other processes load most of the cells, so that this one reads few.
     """
 
     def __init__(
@@ -45,6 +47,7 @@ class Initial:
         grid: Grid | None,
         shape: Sequence[int] | None,
         resumed: dict[str, Any] | None = None,
+        is_shared: bool = False,
     ) -> None:
         opened = _open(source) if isinstance(source, str | os.PathLike) else source
         if not isinstance(opened, Mapping) and not callable(opened):
@@ -55,7 +58,10 @@ class Initial:
         self._model = model
         self._dtype = np.dtype([(name, "<" + kind) for name, kind in model.state.items()])
         self._function = None if isinstance(opened, Mapping) else opened
-        self._fields = {} if self._function else self._prepared(opened)
+        given = opened
+        if isinstance(opened, Mapping) and not is_shared:
+            given = {name: unchunked(opened[name]) for name in _names(self._dtype, opened)}
+        self._fields = {} if self._function else self._prepared(given)
         shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
         if shape is None:
             raise InvalidError(

@@ -1,0 +1,74 @@
+"""Makes a chunked array cheap to read in boxes that cut across its chunks.
+
+A chunk is decompressed whole for every box that touches it. A file with one chunk for each level
+would be decompressed again for each column of blocks, so it is first copied to a temporary file.
+"""
+
+import contextlib
+import itertools
+import math
+import os
+import shutil
+import tempfile
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+#: About as many as one piece of an initial state has.
+PIECE_CELLS = 1 << 18
+#: A copy pays if the pieces would read each chunk more often than this.
+MAX_READS_PER_CHUNK = 4
+
+
+def unchunked(field: Any) -> Any:
+    """The field, or an uncompressed copy if that pays and takes under half of the free disk."""
+    chunk = _chunk_shape(field)
+    if not chunk or _reads_per_chunk(chunk, field.shape) <= MAX_READS_PER_CHUNK:
+        return field
+    size_bytes = math.prod(field.shape) * field.dtype.itemsize
+    if field.dtype.kind not in "biuf" or (copy := _mapped(size_bytes)) is None:
+        return field
+    copy = copy.view(field.dtype).reshape(field.shape)
+    source = getattr(field, "variable", field)
+    sides = [
+        [slice(low, low + step) for low in range(0, length, step)]
+        for length, step in zip(field.shape, _grouped(chunk, field.shape), strict=True)
+    ]
+    for box in itertools.product(*sides):
+        copy[box] = np.asarray(source[box])
+    return field.copy(data=copy) if hasattr(field, "dims") else copy
+
+
+def _chunk_shape(field: Any) -> Sequence[int] | None:
+    """Of a DataArray that has not been read yet, or of a Zarr, HDF5 or Dask array."""
+    if hasattr(field, "dims") and getattr(field, "variable", field)._in_memory:
+        return None
+    chunks = getattr(field, "chunks", None)
+    if not chunks and (stored := getattr(field, "encoding", {}).get("preferred_chunks")):
+        chunks = [stored.get(dim, 1) for dim in field.dims]
+    if not isinstance(chunks, Sequence):
+        return None
+    return [min(int(np.max(c)), length) for c, length in zip(chunks, field.shape, strict=True)]
+
+
+def _reads_per_chunk(chunk: Sequence[int], shape: Sequence[int]) -> float:
+    side = PIECE_CELLS ** (1 / max(sum(length > 1 for length in shape), 1))
+    return math.prod(max(length / side, 1) for length in chunk)
+
+
+def _grouped(chunk: Sequence[int], shape: Sequence[int]) -> list[int]:
+    """A box of whole chunks, large enough that reading it costs more than asking for it."""
+    box = list(chunk)
+    for axis in reversed(range(len(box))):
+        box[axis] = min(box[axis] * max(PIECE_CELLS // math.prod(box), 1), shape[axis])
+    return box
+
+
+def _mapped(size_bytes: int) -> np.ndarray | None:
+    """The space is reserved, because a full disk would kill a process that writes to a mapping."""
+    with contextlib.suppress(OSError), tempfile.TemporaryFile() as file:
+        if 2 * size_bytes <= shutil.disk_usage(tempfile.gettempdir()).free:
+            os.posix_fallocate(file.fileno(), 0, size_bytes)
+            return np.asarray(np.memmap(file, "u1", "r+"))
+    return None
