@@ -22,6 +22,7 @@ from stratus.errors import (
     ModelError,
     NotFoundError,
     RoundingWarning,
+    SpeedWarning,
     UnavailableError,
 )
 
@@ -57,6 +58,7 @@ __all__ = [
     "Ordered",
     "RoundingWarning",
     "Simulation",
+    "SpeedWarning",
     "Sum",
     "UnavailableError",
     "connect",

@@ -16,6 +16,10 @@ class RoundingWarning(UserWarning):
     """A `Sum` rounds away all that some cell receives, and that changes the cell."""
 
 
+class SpeedWarning(UserWarning):
+    """A line of a model makes it several times slower than it need be."""
+
+
 class InvalidError(Error, ValueError):
     """An argument or a batch was refused whole. Nothing changed."""
 

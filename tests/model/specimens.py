@@ -26,6 +26,42 @@ def _(obs, state, emit):
     emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
 
 
+storm_in_ranges = copy.copy(storm)
+
+
+@storm_in_ranges.trigger
+def _(obs, state, emit):
+    here = state.interpolate(obs)
+    miss = obs.vr - ((obs.ex * here.u + obs.ey * here.v) + obs.ez * here.w)
+    u, v, w, dbz = miss * obs.ex, miss * obs.ey, miss * obs.ez, obs.dbz - here.dbz
+    z, y, x = int(obs.z + 0.5), int(obs.y + 0.5), int(obs.x + 0.5)
+    for k in range(z - 2, z + 3):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 2, x + 3):
+                wt = (window(abs(k - obs.z)) * window(abs(j - obs.y))) * window(abs(i - obs.x))
+                emit(k, j, i, u=wt * u, v=wt * v, w=wt * w, dbz=wt * dbz, weight=wt)
+    emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
+
+
+def nudge(emit, obs, cell, miss, dbz):
+    k, j, i = cell
+    wt = (window(abs(k - obs.z)) * window(abs(j - obs.y))) * window(abs(i - obs.x))
+    u, v, w = miss * obs.ex, miss * obs.ey, miss * obs.ez
+    emit(k, j, i, u=wt * u, v=wt * v, w=wt * w, dbz=wt * dbz, weight=wt)
+
+
+storm_in_a_helper = copy.copy(storm)
+
+
+@storm_in_a_helper.trigger
+def _(obs, state, emit):
+    here = state.interpolate(obs)
+    miss = obs.vr - ((obs.ex * here.u + obs.ey * here.v) + obs.ez * here.w)
+    for cell in nearby(obs):
+        nudge(emit, obs, cell, miss, obs.dbz - here.dbz)
+    emit.statistics(count=1, miss=miss, miss_squared=miss * miss)
+
+
 #: Its weight is no product of one window for each axis, so it cannot be a spread.
 bell = Model({"t": "f4"}, {"t": "f4"}, {"pull": Sum(), "weight": Sum()}, reach=2, lifetime=50)
 
@@ -219,6 +255,8 @@ def _(cell, total):
 SPECIMENS = {
     "storm": storm,
     "storm_in_a_loop": storm_in_a_loop,
+    "storm_in_ranges": storm_in_ranges,
+    "storm_in_a_helper": storm_in_a_helper,
     "bell": bell,
     "barnes": barnes(radius=2.4),
     "mixed": mixed,

@@ -12,7 +12,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import stratus
-from model.specimens import storm_in_a_loop
+from model.specimens import storm_in_a_helper, storm_in_a_loop, storm_in_ranges
 from stratus import Model, Ordered
 from stratus.models import storm
 
@@ -53,7 +53,11 @@ def iterate_in_numpy(state, batch):
     return {name: values.astype("f4") for name, values in new.items()}, miss
 
 
-@pytest.mark.parametrize("model", [storm, storm_in_a_loop], ids=["spread", "loop"])
+@pytest.mark.parametrize(
+    "model",
+    [storm, storm_in_a_loop, storm_in_ranges, storm_in_a_helper],
+    ids=["spread", "loop", "ranges", "helper"],
+)
 @pytest.mark.parametrize("iteration", EXPECTED["sha256"])
 def test_the_reference_gives_every_digest_of_the_vectors(model, iteration):
     state = stratus.reference(model, INITIAL, BATCHES, until=int(iteration))

@@ -8,6 +8,8 @@ A template is Python with holes:
   `$x` is the present index along x, `$cell` the targets of a `nearby` loop, `$field` a float field.
 - `$block`, alone on a line: more statements, which are mixed into `out_`. `$turn`: more statements,
   and an emit to `$cell`. `$values`: the keywords of an emit.
+- `$factors`: assigns a value for each field. `$weighted`: emits them to `$cell`, times a weight for
+  each axis. `$ranges`: the headers of nested loops over `$cell`.
 
 A name that ends in `_` gets a number. Every statement's `out_` reaches the state, so an error
 anywhere shows.
@@ -322,6 +324,29 @@ class Writer:
                 others = [name for name in list(self.transition)[1:] if draw.random() < 0.8]
                 first = f"a=soft({_mixed([*scope.results, '$F'])})"
                 return self.fill(", ".join([first, *(f"{name}=$F" for name in others)]), scope)
+        return self.separable(name, scope)
+
+    def separable(self, name: str, scope: Scope) -> str:
+        """The holes of a loop whose weight is a product of one factor for each axis."""
+        draw, axes = self.random, list(zip(self.indices, "zyx"[-len(self.indices) :], strict=True))
+        match name:
+            case "factors":
+                return self.fill("\n".join(f"factor_{it} = $F" for it in self.transition), scope)
+            case "ranges":
+                loops = [
+                    f"for {n} in range({at} - {draw.randint(0, most)}, {at} + {most + 1}):"
+                    for n, at, most in zip(self.indices, scope.centre, self.reach, strict=True)
+                ]
+                draw.shuffle(loops)
+                return "\n".join(" " * depth + loop for depth, loop in enumerate(loops))
+            case "weighted":
+                weights = [f"(w{n} := soft({n} - obs.{axis}))" for n, axis in axes]
+                again = [f"w{n}" for n, _ in axes]
+                values = [
+                    f"{field}={' * '.join(again if number else weights)} * factor_{field}"
+                    for number, field in enumerate(self.transition)
+                ]
+                return f"emit({', '.join([*self.indices, *values])})"
         raise KeyError(f"${name} is no hole")
 
 

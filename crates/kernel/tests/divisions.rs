@@ -168,11 +168,13 @@ fn boxes_do_not_depend_on_the_division() {
 }
 
 #[test]
-fn a_clipped_loop_gives_the_bits_of_a_spread() {
-    let (spread, looped) = (Specimen::named("storm"), Specimen::named("storm_in_a_loop"));
-    proptest!(|(case in cases(60))| {
-        prop_assert_eq!(looped.divided(&case)?, spread.whole(&case)?);
-    });
+fn every_form_of_loop_gives_the_bits_of_a_spread() {
+    let spread = Specimen::named("storm");
+    for form in ["storm_in_a_loop", "storm_in_ranges", "storm_in_a_helper"].map(Specimen::named) {
+        proptest!(|(case in cases(60))| {
+            prop_assert_eq!(form.divided(&case)?, spread.whole(&case)?);
+        });
+    }
 }
 
 #[test]

@@ -14,15 +14,19 @@ import os
 import subprocess
 import sys
 import tempfile
+import warnings
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from stratus.errors import ModelError
+from stratus.errors import ModelError, SpeedWarning
 from stratus.model.capture import capture
 from stratus.model.folds import Fold, Sum
 from stratus.model.layout import Layout, Margin
 from stratus.model.site import Site
+
+#: For each file, the warnings that Python has already shown.
+_WARNED: dict[str, dict[Any, Any]] = {}
 
 
 @dataclass(frozen=True)
@@ -74,6 +78,10 @@ def compile_model(layout: Layout, lifetime: int | None, **code: Any) -> Compiled
     if "error" in answer:
         place = f"\n{Site(*answer['site'])}" if answer["site"] else ""
         raise ModelError(f"The model does not compile: {answer['error']}{place}")
+    for file, line, advice in answer["advice"]:
+        warnings.warn_explicit(
+            advice, SpeedWarning, file, line, registry=_WARNED.setdefault(file, {})
+        )
     source = {
         "sites": [str(Site(*site)) for site in answer["sites"]],
         "assignments": [

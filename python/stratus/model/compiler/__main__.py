@@ -55,6 +55,7 @@ def compile_captured(layout: Layout, thawer: harness.Thawer, roots: dict[str, An
         "module": base64.b64encode(backend.to_webassembly(parts)).decode(),
         "read": unit.read,
         "sites": unit.sites,
+        "advice": [[*place, advice] for place, advice in unit.advice.items()],
         "assignments": [unit.assignments.get(name, []) for name in layout.state],
     }
 

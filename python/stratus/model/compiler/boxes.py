@@ -43,18 +43,21 @@ def plan_boxes(
 ) -> list[Box]:
     """A box for each of a loop's own emits, or for none. `cite` numbers a line's site."""
     size = _record_bytes(layout)
-    # The host has no quick way to fold anything else, and so would pay for every empty cell.
-    quick = all(
-        isinstance(fold, Sum) and math.frexp(fold.quantum)[0] == 0.5
-        for fold in layout.transition.values()
-    )
     once = not any(turns.may_repeat(label) for label, _ in emits)
-    if not (quick and once and size * len(emits) <= MOST_BOXES_BYTES):
+    if not (folds_quickly(layout) and once and size * len(emits) <= MOST_BOXES_BYTES):
         return []
     return [
         Box(call, number * size, turns.may_skip(label), cite(call.loc))
         for number, (label, call) in enumerate(emits)
     ]
+
+
+def folds_quickly(layout: Layout) -> bool:
+    """Whether the host adds a box a row at a time. If not, it would pay for every empty cell."""
+    return all(
+        isinstance(fold, Sum) and math.frexp(fold.quantum)[0] == 0.5
+        for fold in layout.transition.values()
+    )
 
 
 def close_boxes(scope: Scope, boxes: list[Box]) -> None:

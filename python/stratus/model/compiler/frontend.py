@@ -23,10 +23,11 @@ from numba.core.utils import INPLACE_BINOPS_TO_OPERATORS
 from numba.extending import lower_cast, overload
 
 from stratus.model.compiler import allowed
+from stratus.model.compiler.helpers import inline_emitting_helpers
 from stratus.model.compiler.subset import check_array_update, check_subset
 from stratus.model.compiler.unbound import guard_unbound_reads, refuse_never_assigned
 from stratus.model.compiler.unit import is_users
-from stratus.model.compiler.views import Mistake
+from stratus.model.compiler.views import Method, Mistake
 
 DTYPES = {bool: types.boolean, int: types.int64, float: types.float64}
 
@@ -37,6 +38,7 @@ def install() -> None:
     _replace(interpreter, "peep_hole_call_function_ex_to_call_function_kw", _keep_starred, _first)
     # This forgets that a value can be used twice, as it is in `if (d := f(x)) < 4`.
     _replace(interpreter.Interpreter, "_remove_unused_temporaries", _skip, _first)
+    _replace(untyped_passes.InlineClosureLikes, "run_pass", _inline_helpers, _of_state)
     _replace(inline_closurecall.InlineClosureCallPass, "run", _inline_closures, _own)
     _replace(inline_closurecall.InlineClosureCallPass, "_inline_closure", _bind_keywords, _own)
     _replace(inline_closurecall, "_inline_arraycall", _skip, _first)
@@ -121,6 +123,14 @@ def _name_keywords(func_ir: Any) -> None:
                 name, *others = constants(key, frozenset()) or [None]
                 if isinstance(name, str) and not others:
                     inst.value.value_indexes[name] = index
+
+
+def _inline_helpers(original: Any, inliner: Any, state: Any) -> Any:
+    kinds = enumerate(state.args or ())
+    emits = {number for number, kind in kinds if isinstance(kind, Method) and kind.label == "emit"}
+    if emits:
+        inline_emitting_helpers(state.func_ir, emits)
+    return original(inliner, state)
 
 
 def _inline_closures(original: Any, inliner: Any) -> None:

@@ -12,8 +12,11 @@ from llvmlite import ir as llvm
 from numba.core import analysis, cgutils, ir
 
 from stratus.model.compiler.abi import Slot
+from stratus.model.compiler.advice import REGROUP, slow_emits
 from stratus.model.compiler.boxes import Box, close_boxes, plan_boxes
 from stratus.model.compiler.scope import Scope
+from stratus.model.compiler.separable import NotSeparableError, separate
+from stratus.model.compiler.spreads import NearbySpread, RangeSpread, Spread
 from stratus.model.compiler.turns import Turns
 from stratus.model.compiler.values import I64, Value
 from stratus.model.compiler.views import Mistake, Views
@@ -98,20 +101,87 @@ def _may_clip(scope: Scope) -> Value:
     return scope.value(scope.builder.load(flag)) > 0
 
 
-def find_loops(
-    blocks: dict[int, ir.Block], typemap: Any, views: Views, cite: Callable[[ir.Loc], int]
-) -> dict[int, NearbyLoop]:
-    """A function's loops over `nearby`, by the label of the block that asks for the next cell."""
-    graph, found = analysis.compute_cfg_from_blocks(blocks), {}
-    for header, block in blocks.items():
-        for step in block.find_exprs("iternext"):
-            if typemap[step.value.name] == views.cells:
-                if header not in graph.loops():
-                    raise Mistake("this loop always ends in its first turn.", step.loc)
-                turns = Turns(blocks, graph, header, step)
-                emits = turns.own_emits(typemap, views)
-                # A turn that raises still does so in the block that holds its cell.
-                clipped = bool(emits) and turns.leave_nothing(typemap)
-                boxes = plan_boxes(views.layout, turns, emits, cite)
-                found[header] = NearbyLoop(step.value, turns.body, clipped, boxes)
-    return found
+class Loops:
+    """How each of a function's loops that emit is to be lowered. `cite` numbers a line's site."""
+
+    def __init__(
+        self, blocks: dict[int, ir.Block], typemap: Any, views: Views, cite: Callable[[ir.Loc], int]
+    ) -> None:
+        self.blocks, self.typemap, self.views, self.cite = blocks, typemap, views, cite
+        self.graph = analysis.compute_cfg_from_blocks(blocks)
+        #: These two are by the label of the block that asks for the next turn.
+        self.nearby: dict[int, NearbyLoop | NearbySpread] = {}
+        self.ranges: dict[int, RangeSpread] = {}
+        self.spreads: list[Spread] = []
+        #: The lines that are slower than they need be, each with advice.
+        self.advice: list[tuple[ir.Loc, str]] = []
+        for label, block in blocks.items():
+            for call in block.find_exprs("call"):
+                if typemap[call.func.name] == views.emit:
+                    self._find_spread(label, call)
+        fast = [spread.found.call for spread in self.spreads]
+        for header in blocks:
+            if self._is_nearby(header) and header not in self.nearby:
+                loop = self.nearby[header] = self._plan_nearby(header)
+                fast += [box.call for box in loop.boxes]
+        self.advice += slow_emits(blocks, typemap, views, fast)
+
+    def _step(self, header: int) -> Any:
+        return next(self.blocks[header].find_exprs("iternext"), None)
+
+    def _is_nearby(self, header: int) -> bool:
+        step = self._step(header)
+        return step is not None and self.typemap[step.value.name] == self.views.cells
+
+    def _find_spread(self, label: int, call: ir.Expr) -> None:
+        around = [loop.header for loop in self.graph.in_loops(label)]
+        depth = 1 if around and self._is_nearby(around[0]) else self.views.layout.ndim
+        if len(around) < depth or not (step := self._step(header := around[depth - 1])):
+            return
+        turns = Turns(self.blocks, self.graph, header, step)
+        try:
+            found = separate(turns, label, call, self.typemap, self.views)
+        except NotSeparableError as reason:
+            self.advice += [(call.loc, REGROUP)] * reason.regroupable
+            return
+        self.spreads.append(spread := Spread(found, self.cite(call.loc)))
+        if self._is_nearby(header):
+            self.nearby[header] = NearbySpread(step.value, turns.body, spread)
+        else:
+            self.ranges |= dict.fromkeys(found.headers, RangeSpread(spread))
+
+    def _plan_nearby(self, header: int) -> NearbyLoop:
+        step = self._step(header)
+        if header not in self.graph.loops():
+            raise Mistake("this loop always ends in its first turn.", step.loc)
+        turns = Turns(self.blocks, self.graph, header, step)
+        emits = turns.own_emits(self.typemap, self.views)
+        # A turn that raises still does so in the block that holds its cell.
+        clipped = bool(emits) and turns.leave_nothing(self.typemap)
+        boxes = plan_boxes(self.views.layout, turns, emits, self.cite)
+        return NearbyLoop(step.value, turns.body, clipped, boxes)
+
+    def prepare(self, builder: llvm.IRBuilder, headers: dict[int, llvm.Block]) -> None:
+        """Adds the loops' variables and blocks, at the start of the function."""
+        layout = self.views.layout
+        for spread in self.spreads:
+            spread.allocate(builder, {axis: layout.emit[axis] for axis in layout.axes})
+        for label, loop in self.nearby.items():
+            loop.prepare(builder, layout.axes, headers[label])
+        for nest in dict.fromkeys(self.ranges.values()):
+            nest.prepare(builder)
+
+    def emit(
+        self, scope: Scope, call: ir.Expr, index: list[Value], values: dict[str, Value]
+    ) -> bool:
+        """Lowers an emit, if it is one that a loop logs. Returns whether it was."""
+        for nest in self.ranges.values():
+            if nest.spread.found.call is call:
+                nest.emit(scope, index)
+                return True
+        for loop in (it for it in self.nearby.values() if isinstance(it, NearbyLoop)):
+            for box in loop.boxes:
+                if box.call is call:
+                    box.fill(scope, loop.offsets(scope), values)
+                    return True
+        return any(spread.found.call is call for spread in self.spreads)

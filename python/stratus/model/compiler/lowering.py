@@ -10,7 +10,8 @@ from numba.core import cgutils, ir, lowering
 from stratus.grid import AXES
 from stratus.model.compiler.abi import Fault, Slot
 from stratus.model.compiler.guards import Guards
-from stratus.model.compiler.loops import find_loops
+from stratus.model.compiler.helpers import INLINED_LINES
+from stratus.model.compiler.loops import Loops
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.turns import RAISES
 from stratus.model.compiler.unit import Unit, is_users
@@ -30,20 +31,21 @@ class ModelLower(lowering.Lower):
         super().pre_lower()
         self.is_users = is_users(self.func_ir)
         self.guards = Guards(self, lambda note: self._fail(self._site(note)))
-        self.loops = {}
+        self.loops = Loops(
+            self.blocks, self.fndesc.typemap, self.views, lambda at: self._site(at=at)
+        )
+        for at, advice in self.loops.advice:
+            self.unit.advice.setdefault((at.filename, at.line), advice)
         if self.is_users:
-            typemap = self.fndesc.typemap
-            self.loops = find_loops(self.blocks, typemap, self.views, lambda at: self._site(at=at))
             self.function.attributes.add("alwaysinline")
 
     def lower_block(self, block: ir.Block) -> None:
         self.label = next(label for label, other in self.blocks.items() if other is block)
-        for label, loop in self.loops.items():
-            if self.label == self.firstblk:
-                loop.prepare(self.builder, self.unit.layout.axes, self.blkmap[label])
-            self.blkmap[label] = loop.latch
+        if self.label == self.firstblk:
+            self.loops.prepare(self.builder, self.blkmap)
+        self.blkmap.update({label: loop.latch for label, loop in self.loops.nearby.items()})
         super().lower_block(block)
-        self.blkmap.update({label: loop.header for label, loop in self.loops.items()})
+        self.blkmap.update({label: loop.header for label, loop in self.loops.nearby.items()})
 
     def lower_inst(self, inst: ir.Inst) -> None:
         if not self.is_users or isinstance(inst, ir.Return):
@@ -54,7 +56,7 @@ class ModelLower(lowering.Lower):
         target = self.typeof(inst.target.name) if isinstance(inst, ir.SetAttr) else None
         if isinstance(target, View | types.BaseTuple):
             return self._assign(inst)
-        loop = self.loops.get(inst.target) if isinstance(inst, ir.Jump) else None
+        loop = self.loops.nearby.get(inst.target) if isinstance(inst, ir.Jump) else None
         if loop and self.label not in loop.body:
             return loop.enter(self._scope(loop.iterator))
         started, count = self.builder.block, len(self.function.blocks)
@@ -77,6 +79,9 @@ class ModelLower(lowering.Lower):
         as_numba = functools.partial(super().lower_expr, resty, expr)
         if not self.is_users:
             return as_numba()
+        self._keep_factors(expr)
+        if expr.op == "iternext" and self.label in self.loops.ranges:
+            return self._next_in_range(as_numba(), resty)
         subject = {"call": "func", "getattr": "value", "iternext": "value", "getiter": "value"}
         subject |= {"getitem": "value", "static_getitem": "value"}
         var: Any = getattr(expr, subject[expr.op]) if expr.op in subject else None
@@ -113,7 +118,8 @@ class ModelLower(lowering.Lower):
 
     def _here(self, note: str = "", at: ir.Loc | None = None) -> Site:
         at = at or self.loc
-        return Site(at.filename, at.line, self.func_ir.func_id.func_name, note)
+        function = INLINED_LINES.get((at.filename, at.line), self.func_ir.func_id.func_name)
+        return Site(at.filename, at.line, function, note)
 
     def _site(self, note: str = "", at: ir.Loc | None = None) -> int:
         return self.unit.add_site(self._here(note, at))
@@ -172,13 +178,28 @@ class ModelLower(lowering.Lower):
         self._scope(inst.target)[f"cell.{inst.attr}"] = self._numbers([inst.value], kind)[0]
 
     def _next_cell(self, scope: Scope, pair_type: Any) -> Any:
-        if self.label not in self.loops:
+        if self.label not in self.loops.nearby:
             raise Mistake(ONLY_FOR)
-        cell, more = self.loops[self.label].advance(scope)
+        cell, more = self.loops.nearby[self.label].advance(scope)
         pair = self.context.make_helper(self.builder, pair_type)
         pair.first = cell[0].raw if len(cell) == 1 else self._tuple(pair_type.first_type, cell)
         pair.second = more.raw
         return pair._getvalue()
+
+    def _next_in_range(self, step: Any, pair_type: Any) -> Any:
+        nest, pair = (
+            self.loops.ranges[self.label],
+            self.context.make_helper(self.builder, pair_type, step),
+        )
+        scope = self._scope(nest.spread.found.emit)
+        pair.second = nest.advance(scope, self.label, scope.value(pair.second)).raw
+        return pair._getvalue()
+
+    def _keep_factors(self, reader: ir.Expr) -> None:
+        for spread in self.loops.spreads:
+            for factor in spread.factors:
+                if factor.reader is reader:
+                    spread.latest[factor.name].set(self._numbers([factor.var], types.float64)[0])
 
     def _call(self, method: Method, expr: ir.Expr) -> Any:
         if method == self.views.nearby:
@@ -189,21 +210,14 @@ class ModelLower(lowering.Lower):
         if method.label == "interpolate":
             return self._tuple(self.views.interpolated, self._interpolate(scope, method, args))
         if method.label == "emit":
-            self._emit(scope, expr, args, values)
+            index = self._numbers(args, types.int64)
+            if not self.loops.emit(scope, expr, index, values):
+                scope.emit(index, values, self._site())
         elif method.label == "emit.spread":
             scope.spread(self._weights(scope, args[1:]), values, self._site())
         else:
             scope.count(values, self._site())
         return self.context.get_dummy_value()
-
-    def _emit(
-        self, scope: Scope, call: ir.Expr, args: list[ir.Var], values: dict[str, Value]
-    ) -> None:
-        for loop in self.loops.values():
-            for box in loop.boxes:
-                if box.call is call:
-                    return box.fill(scope, loop.offsets(scope), values)
-        return scope.emit(self._numbers(args, types.int64), values, self._site())
 
     def _interpolate(self, scope: Scope, method: Method, args: list[ir.Var]) -> list[Value]:
         if self.typeof(args[0].name) == self.views.obs:

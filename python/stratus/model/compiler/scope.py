@@ -166,10 +166,14 @@ class Scope:
                 results += values[0].lanes()
         return results
 
-    def emit(self, index: list[Value], values: dict[str, Value], site: int) -> None:
+    def emit_offsets(self, index: list[Value], site: int) -> list[Value]:
+        """Where a cell lies from the centre. Fails if that is too far to emit to."""
         offsets = self._offsets(index)
         self._require_within(offsets, self.layout.emit, Fault.EMITTED_TOO_FAR, site)
-        packed = self.value(0)
+        return offsets
+
+    def emit(self, index: list[Value], values: dict[str, Value], site: int) -> None:
+        offsets, packed = self.emit_offsets(index, site), self.value(0)
         for axis, offset in zip(self.layout.axes, offsets, strict=True):
             packed |= (offset & 0xFFFF) << (16 * axis)
         self._append(Record.POINT, site, [packed, *self.transition(values)])

@@ -15,9 +15,9 @@ IMMUTABLE = (
 )
 
 
-def _is_immutable(kind: types.Type) -> bool:
+def is_immutable(kind: types.Type) -> bool:
     if isinstance(kind, types.BaseTuple):
-        return all(map(_is_immutable, kind))
+        return all(map(is_immutable, kind))
     return isinstance(kind, IMMUTABLE) or (isinstance(kind, types.Array) and not kind.mutable)
 
 
@@ -55,7 +55,7 @@ class Turns:
         older = live[self.header]
         touched = {name for label in self.body for name in uses.usemap[label] & older}
         sets_older = any(uses.defmap[label] & older for label in self.body)
-        return not sets_older and all(_is_immutable(typemap[name]) for name in touched)
+        return not sets_older and all(is_immutable(typemap[name]) for name in touched)
 
     def may_repeat(self, label: int) -> bool:
         """Whether one turn can run a block twice."""
@@ -81,7 +81,9 @@ class Turns:
             return is_cell(unpacked) and self._definition(var).index == axis
 
         given = [*call.args, call.vararg] if call.vararg else call.args
-        if len(given) == 1:
+        if len(given) == 1 and getattr(self._definition(given[0]), "op", None) == "build_tuple":
+            given = self._definition(given[0]).items
+        elif len(given) == 1:
             return is_cell(given[0])
         return all(is_index(var, axis) for axis, var in enumerate(given))
 

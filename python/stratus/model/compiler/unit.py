@@ -26,6 +26,8 @@ class Unit:
     assignments: dict[str, list[Site]] = field(default_factory=dict)
     #: How far the trigger's code can read, which decides the width of every halo.
     read: list[int] = field(default_factory=lambda: [0, 0, 0])
+    #: How to make a file's line faster.
+    advice: dict[tuple[str, int], str] = field(default_factory=dict)
 
     def add_site(self, site: Site) -> int:
         self.sites.append(site)

@@ -1,0 +1,218 @@
+"""However a loop is compiled, it gives Python's bits. A slow one is pointed out."""
+
+import inspect
+import math
+import warnings
+
+import numpy as np
+import pytest
+
+import stratus
+from model.specimens import slope, window
+from model.test_language import assert_same_as_python
+from stratus import Max, Model, ModelError, SpeedWarning, Sum, nearby
+
+
+def model_of(trigger, b=None):
+    model = Model({"t": "f8"}, {"t": "f4"}, {"a": Sum(2**-50), "b": b or Sum(2**-50)}, (1, 2, 1))
+    model.trigger(trigger)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t += (total.a + max(total.b, -9.0)) / 64
+
+    return model
+
+
+def centre(obs):
+    return int(obs.z + 0.5), int(obs.y + 0.5), int(obs.x + 0.5)
+
+
+def commuted(obs, state, emit):
+    for k, j, i in nearby(obs):
+        w = window(abs(i - obs.x)) * (slope(j - obs.y) * (k + 2))
+        emit(k, j, i, a=(obs.t * 3) * w, b=w)
+
+
+def without_one_axis(obs, state, emit):
+    for cell in nearby(obs):
+        w = slope(cell[0] - obs.z)
+        w *= math.sqrt(cell[2] + 1)
+        emit(cell, a=w * obs.t)
+
+
+def clipped_ranges(obs, state, emit):
+    (z, y, x), (_, ny, nx) = centre(obs), state.shape
+    for k in range(z, z + 2):
+        gz = slope(k - obs.z)
+        for j in range(max(y - 2, 0), min(y + 3, ny), 2):
+            gzy = gz * slope(j - obs.y)
+            for i in range(min(x + 1, nx - 1), x - 1, -1):
+                gx = slope(i - obs.x)
+                emit(k, j, i, a=gzy * gx * obs.t, b=gzy * gx)
+
+
+def filtered_ranges(obs, state, emit):
+    z, y, x = centre(obs)
+    for repeat in range(2):
+        for di in range(-1, 2):
+            for dk in range(-1, 2):
+                if dk + z < obs.z - repeat or dk == 1 - repeat:
+                    continue
+                for dj in range(-2, 3):
+                    k, j, i = z + dk, y - dj, di + x
+                    if 0 < j < 4 and (i + repeat) % 3:
+                        emit(k, j, i, a=slope(k) * slope(j) * slope(i) * (obs.t + repeat))
+
+
+def push(cell, to, w, value):
+    to(cell, a=w * value, b=w)
+
+
+def pass_on(emit, obs, k, j, i):
+    push((k, j, i), emit, value=obs.t, w=slope(k) * slope(j) * slope(i))
+
+
+def in_helpers(obs, state, emit):
+    for k, j, i in nearby(obs):
+        pass_on(emit, obs, k, j, i)
+
+
+def push_if_near(emit, k, j, i, w):
+    if w < 0:
+        return
+    emit(k, j, i, a=w)
+
+
+def in_a_helper_with_a_branch(obs, state, emit):
+    for k, j, i in nearby(obs):
+        push_if_near(emit, k, j, i, slope(k - obs.z + j - obs.y))
+
+
+def grouped_otherwise(obs, state, emit):
+    for k, j, i in nearby(obs):
+        w = slope(k - obs.z) * (slope(j - obs.y) * slope(i - obs.x))
+        emit(k, j, i, a=w * obs.t)  # ! brackets
+
+
+def scaled_twice(obs, state, emit):
+    for k, j, i in nearby(obs):
+        w = slope(k - obs.z) * slope(j - obs.y) * slope(i - obs.x)
+        emit(k, j, i, a=w * obs.t * obs.x, b=w)  # ! brackets
+
+
+def either_of_two_filters(obs, state, emit):
+    z, y, x = centre(obs)
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 1, x + 2):
+                if j > y or i > x:
+                    emit(k, j, i, a=slope(k) * slope(j) * slope(i))  # ! nearby
+
+
+def triangle(obs, state, emit):
+    z, y, x = centre(obs)
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 1 + k - z):
+            for i in range(x - 1, x + 2):
+                emit(k, j, i, a=slope(k) * slope(j) * slope(i))  # ! nearby
+
+
+def twice_to_a_cell(obs, state, emit):
+    z, y, x = centre(obs)
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 1, x + 2):
+                emit(k, j, max(i, x), a=slope(k) * slope(j) * slope(i))  # ! nearby
+
+
+def counting(obs, state, emit):
+    (z, y, x), count = centre(obs), 0
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 1, x + 2):
+                count += 1
+                emit(k, j, i, a=slope(k) * slope(j) * slope(i))  # ! nearby
+    emit(z, y, x, b=count)
+
+
+def leaving_early(obs, state, emit):
+    for k, j, i in nearby(obs):
+        emit(k, j, i, a=slope(k) * slope(j) * slope(i))  # ! break
+        if j > obs.y:
+            break
+
+
+def push_unless(emit, cell, skip=None):
+    if skip is None:
+        emit(cell, a=1)
+
+
+def in_a_helper_that_stays(obs, state, emit):
+    for cell in nearby(obs):
+        push_unless(emit, cell)  # ! itself
+
+
+FAST = [commuted, without_one_axis, clipped_ranges, filtered_ranges, in_helpers]
+FAST += [in_a_helper_with_a_branch]
+SLOW = [grouped_otherwise, scaled_twice, either_of_two_filters, triangle, twice_to_a_cell]
+SLOW += [counting, leaving_early, in_a_helper_that_stays]
+
+
+@pytest.mark.parametrize("trigger", FAST + SLOW)
+def test_a_loop_gives_the_bits_of_python_and_a_warning_if_it_is_slow(trigger):
+    model = model_of(trigger)
+    with warnings.catch_warnings(record=True, action="always") as caught:
+        model.compile()
+    lines = enumerate(*inspect.getsourcelines(trigger))
+    expected = {number: line.split("# !")[1].strip() for number, line in lines if "# !" in line}
+    found = {it.lineno: str(it.message) for it in caught if it.category is SpeedWarning}
+    assert found.keys() == expected.keys()
+    assert all(word in found[number] for number, word in expected.items())
+    with warnings.catch_warnings(action="ignore", category=SpeedWarning):
+        assert_same_as_python(model, (3, 6, 4), [False] * 3, rows=12)
+
+
+@pytest.mark.filterwarnings("error::stratus.SpeedWarning")
+@pytest.mark.parametrize("trigger", [without_one_axis, commuted])
+def test_a_separable_loop_may_have_a_maximum(trigger):
+    assert_same_as_python(model_of(trigger, b=Max()), (3, 6, 4), [True, True, False], rows=12)
+
+
+def run_at_origin(trigger):
+    batch = {"z": [0.0], "y": [0.0], "x": [0.0], "t": [1.0]}
+    return stratus.reference(model_of(trigger), {"t": np.zeros((3, 3, 3))}, [(1, batch)], until=1)
+
+
+def test_a_value_that_only_leaves_the_grid_is_not_judged():
+    def trigger(obs, state, emit):
+        for k in range(2):
+            for j in range(2):
+                for i in range(-1, 0):
+                    emit(k, j, i, a=slope(k) * slope(j) * slope(i) * (obs.t * math.inf))
+
+    assert not run_at_origin(trigger)["t"].values.any()
+
+
+def test_a_turn_that_a_spread_would_not_take_still_raises():
+    def divide(emit, k, j, i):
+        _ = 1 / (k + j + i - 4)
+        emit(k, j, i, a=slope(k) * slope(j) * slope(i))
+
+    def trigger(obs, state, emit):
+        for k, j, i in nearby(obs):
+            divide(emit, k, j, i)
+
+    with pytest.raises(ModelError, match=r"(?s)in divide.*ZeroDivisionError"):
+        run_at_origin(trigger)
+
+
+def test_ranges_beyond_the_reach_fail():
+    def trigger(obs, state, emit):
+        for k in range(2):
+            for j in range(4):
+                for i in range(2):
+                    emit(k, j, i, a=slope(k) * slope(j) * slope(i))
+
+    with pytest.raises(ModelError, match=r"\(z=0, y=3, x=0\) away"):
+        run_at_origin(trigger)
