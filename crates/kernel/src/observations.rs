@@ -1,5 +1,6 @@
 //! Observations in the order in which a step meets them.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -44,13 +45,17 @@ impl Observations {
         self.rows.chunks_exact(self.row_bytes.max(1))
     }
 
-    /// The cells of plane `z` that have any rows, each with its rows.
-    pub fn in_plane(&self, z: u32) -> impl Iterator<Item = (Cell, &[u8])> {
+    /// The rows with these numbers.
+    pub fn bytes_of(&self, rows: Range<usize>) -> &[u8] {
+        &self.rows[rows.start * self.row_bytes..rows.end * self.row_bytes]
+    }
+
+    /// The cells of plane `z` that have any rows, each with the numbers of its rows.
+    pub fn in_plane(&self, z: u32) -> impl Iterator<Item = (Cell, Range<usize>)> {
         let (before, cells) = self.cells.split_at(self.cells.partition_point(|it| it.0[0] < z));
-        let mut start = before.last().map_or(0, |&(_, count)| count as usize * self.row_bytes);
-        cells.iter().take_while(move |(cell, _)| cell[0] == z).map(move |&(cell, count)| {
-            let end = count as usize * self.row_bytes;
-            (cell, &self.rows[std::mem::replace(&mut start, end)..end])
+        let mut start = before.last().map_or(0, |&(_, end)| end as usize);
+        cells.iter().take_while(move |(cell, _)| cell[0] == z).map(move |&(cell, end)| {
+            (cell, std::mem::replace(&mut start, end as usize)..end as usize)
         })
     }
 }

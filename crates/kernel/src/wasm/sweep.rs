@@ -12,9 +12,11 @@ use stratus_grid::{Cells, Dtype, Origin, Region};
 use super::abi::{MAX_ITEMS, slot};
 use super::engine::Program;
 use super::fold::{MOST_PATCH_CELLS, Shard, ShardWriter, name_observation};
+use super::items::Items;
+use super::prefetch::prefetch;
 use super::sandbox::{Sandbox, Stop};
 use super::window::{Window, around, check_laps};
-use crate::{Failure, Input, Made, Model, Outcome, Spent, Totals};
+use crate::{Failure, Input, Made, Model, Observations, Outcome, Spent, Totals};
 
 /// All that a thread needs for a step. Keeping it spares the next step its page faults.
 pub(super) struct Workspace {
@@ -102,9 +104,7 @@ struct Sweep<'a> {
     /// The addresses of a call's items, and of the cells that it makes.
     items: usize,
     output: usize,
-    row_bytes: usize,
-    /// The size of the items that wait for the next call.
-    staged: usize,
+    staged: Items<'a>,
 }
 
 impl<'a> Sweep<'a> {
@@ -131,7 +131,16 @@ impl<'a> Sweep<'a> {
         sandbox.set(slot::REGION_HIGH, input.region.high.map(i64::from));
         sandbox.set(slot::ITEMS, [items as i64]);
         sandbox.set(slot::WINDOW_ROW_BYTES, [window.row_bytes() as i64]);
-        Ok(Sweep { model, sandbox, exponents, input, window, items, output, row_bytes, staged: 0 })
+        Ok(Sweep {
+            model,
+            sandbox,
+            exponents,
+            input,
+            window,
+            items,
+            output,
+            staged: Items::new(row_bytes),
+        })
     }
 
     fn show_planes(&mut self, z: i64, reach: u32) {
@@ -151,10 +160,9 @@ impl<'a> Sweep<'a> {
         self.sandbox.set(slot::FIRST, [z]);
         for run in observations {
             for (cell, rows) in run.in_plane(z.rem_euclid(shape[0].into()) as u32) {
-                prefetch_after(rows);
                 for y in images(cell[1], &span[1], shape[1]) {
                     for x in images(cell[2], &span[2], shape[2]) {
-                        self.stage([z, y, x], rows)?;
+                        self.stage([z, y, x], run, rows.clone())?;
                     }
                 }
             }
@@ -163,36 +171,30 @@ impl<'a> Sweep<'a> {
     }
 
     /// Makes items of rows that share a nearest cell, and triggers them whenever there are enough.
-    #[inline]
-    fn stage(&mut self, cell @ [_, y, x]: [i64; 3], mut rows: &[u8]) -> Result<(), Failure> {
-        let row_bytes = self.row_bytes;
-        let header = (x << 32 | y & 0xffff_ffff).to_le_bytes();
+    #[inline(always)]
+    fn stage(
+        &mut self,
+        cell: [i64; 3],
+        source: &'a Observations,
+        mut rows: Range<usize>,
+    ) -> Result<(), Failure> {
         while !rows.is_empty() {
-            let (memory, collector) = self.sandbox.parts();
-            let space = &mut memory[self.items..][self.staged..MAX_ITEMS * row_bytes];
-            let taken;
-            (taken, rows) = rows.split_at(rows.len().min(space.len()));
-            let items = &mut space[..taken.len()];
-            items.copy_from_slice(taken);
-            let origins =
-                items.chunks_mut(row_bytes).zip(taken.chunks(row_bytes)).map(|(item, row)| {
-                    item[..Origin::BYTES].copy_from_slice(&header);
-                    Origin::of(row)
-                });
-            collector.expect(cell, origins);
-            self.staged += taken.len();
-            if self.staged == MAX_ITEMS * row_bytes {
+            self.staged.take(cell, source, &mut rows);
+            if self.staged.count() == MAX_ITEMS {
                 self.trigger_staged()?;
             }
         }
         Ok(())
     }
 
+    #[inline(never)]
     fn trigger_staged(&mut self) -> Result<(), Failure> {
-        if self.staged == 0 {
+        if self.staged.count() == 0 {
             return Ok(());
         }
-        self.sandbox.set(slot::COUNT, [(std::mem::take(&mut self.staged) / self.row_bytes) as i64]);
+        self.sandbox.set(slot::COUNT, [self.staged.count() as i64]);
+        let (memory, collector) = self.sandbox.parts();
+        self.staged.write(&mut memory[self.items..], collector);
         let triggered = self.sandbox.trigger();
         let collector = self.sandbox.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
@@ -232,10 +234,13 @@ impl<'a> Sweep<'a> {
                 self.model.source.place([z, y + index / width, x + index % width])
             )
         };
+        // The new cells' memory is cold, and arrives while the module works.
+        let patch_bytes = patch.volume() * self.model.state.bytes();
+        prefetch(cells.as_ptr_range().end, patch_bytes);
         self.sandbox.aggregate().map_err(|stop| blame(stop, name))?;
 
         let made = &self.sandbox.parts().0[self.output..];
-        let made = &made[..patch.volume() * self.model.state.bytes()];
+        let made = &made[..patch_bytes];
         if !all_finite(made, self.exponents) {
             let (index, what) = first_not_finite(self.model, made);
             return Err(Failure::certain(format!("{} {what}", name(index))));
@@ -257,19 +262,6 @@ fn images(index: u32, span: &Range<i64>, length: u32) -> impl Iterator<Item = i6
         next += length;
         Some(next - length).filter(|&image| image < end)
     })
-}
-
-/// Asks for as much again as `rows`, from a call further on, so that it comes during this call.
-#[inline(always)]
-fn prefetch_after(rows: &[u8]) {
-    #[cfg(target_arch = "x86_64")]
-    for offset in (0..rows.len()).step_by(64) {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        // SAFETY: every x86-64 processor has the instruction, and no address can make it fail.
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(rows.as_ptr().wrapping_add(4096 + offset).cast()) };
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = rows;
 }
 
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {

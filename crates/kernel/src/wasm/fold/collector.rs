@@ -82,12 +82,15 @@ impl Collector {
 
     /// Adds to the observations that the next call triggers. The region sees their nearest cell
     /// at `cell`, which is within its reach.
-    #[inline]
+    #[inline(always)]
     pub fn expect(&mut self, cell: [i64; 3], origins: impl Iterator<Item = Origin>) {
         let footprint = self.footprints.len();
         let centre = from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
         self.footprints.push(Footprint::new(centre, self.model.reach.emit, self.region.extent()));
-        self.items.extend(origins.map(|origin| Item { origin, footprint, emitted: 0 }));
+        // `extend` would be a call for each cell.
+        for origin in origins {
+            self.items.push(Item { origin, footprint, emitted: 0 });
+        }
     }
 
     /// The origin of one of the observations that are expected, or of the last.
