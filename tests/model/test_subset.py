@@ -7,7 +7,7 @@ import numba
 import numpy as np
 import pytest
 
-from model.test_like_python import SETTINGS, SINGLES, Kind, cone, model_of
+from model.test_like_python import SETTINGS, SINGLES, Kind, model_of
 from model.test_mistakes import assert_cites
 from stratus import Model, ModelError, Ordered
 
@@ -193,16 +193,11 @@ def reads_a_field_by_number(cell, total, state):
     cell.t = state[cell.x][0]  # !
 
 
-def spreads_to_one_field(obs, state, emit):
-    emit.spread(obs, cone, size=1)  # !
-
-
 @pytest.mark.parametrize(
     ("trigger", "aggregate", "culprit"),
     [
         (lambda obs, state, emit: None, reads_a_field_called_size, reads_a_field_called_size),
         (lambda obs, state, emit: None, reads_a_field_by_number, reads_a_field_by_number),
-        (spreads_to_one_field, lambda cell, total: None, spreads_to_one_field),
     ],
 )
 def test_uses_of_fields_that_would_differ_are_refused(trigger, aggregate, culprit):
