@@ -78,6 +78,18 @@ def in_helpers(obs, state, emit):
         pass_on(emit, obs, k, j, i)
 
 
+def weigh(obs, k, j, i):
+    return slope(k - obs.z) * slope(j - obs.y) * slope(i - obs.x)
+
+
+def weighed_in_a_helper(obs, state, emit):
+    z, y, x = centre(obs)
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 1, x + 2):
+                emit(k, j, i, a=weigh(obs, k, j, i) * obs.t)
+
+
 def push_if_near(emit, k, j, i, w):
     if w < 0:
         return
@@ -154,7 +166,7 @@ def in_a_helper_that_stays(obs, state, emit):
 
 
 FAST = [commuted, without_one_axis, clipped_ranges, filtered_ranges, in_helpers]
-FAST += [in_a_helper_with_a_branch]
+FAST += [weighed_in_a_helper, in_a_helper_with_a_branch]
 SLOW = [grouped_otherwise, scaled_twice, either_of_two_filters, triangle, twice_to_a_cell]
 SLOW += [counting, leaving_early, in_a_helper_that_stays]
 

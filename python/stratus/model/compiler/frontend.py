@@ -23,7 +23,7 @@ from numba.core.utils import INPLACE_BINOPS_TO_OPERATORS
 from numba.extending import lower_cast, overload
 
 from stratus.model.compiler import allowed
-from stratus.model.compiler.helpers import inline_emitting_helpers
+from stratus.model.compiler.helpers import inline_helpers
 from stratus.model.compiler.subset import check_array_update, check_subset
 from stratus.model.compiler.unbound import guard_unbound_reads, refuse_never_assigned
 from stratus.model.compiler.unit import is_users
@@ -129,7 +129,7 @@ def _inline_helpers(original: Any, inliner: Any, state: Any) -> Any:
     kinds = enumerate(state.args or ())
     emits = {number for number, kind in kinds if isinstance(kind, Method) and kind.label == "emit"}
     if emits:
-        inline_emitting_helpers(state.func_ir, emits)
+        inline_helpers(state.func_ir, emits)
     return original(inliner, state)
 
 

@@ -1,7 +1,9 @@
-"""Inlines the helpers that a loop passes `emit` to, so that its analysis sees their emits."""
+"""Inlines the helpers that the analysis of a loop must see into: those that it passes `emit` to,
+and formulas of several arguments, which may be products of a weight for each axis."""
 
 import dis
 import inspect
+from collections.abc import Iterator
 from types import CodeType
 from typing import Any
 
@@ -10,19 +12,19 @@ from numba.core import analysis, compiler, inline_closurecall, ir, ir_utils
 from stratus.model.compiler.unit import USERS_MARK
 
 #: Ends the inlining of a recursive helper.
-MAX_INLINED_CALLS = 8
+MAX_INLINED_CALLS = 16
 #: The name of the helper that each inlined file and line came from.
 INLINED_LINES: dict[tuple[str, int], str] = {}
 
 
-def inline_emitting_helpers(func_ir: Any, emits: set[int]) -> None:
+def inline_helpers(func_ir: Any, emits: set[int]) -> None:
     """Changes untyped IR. `emits` has the numbers of the function's arguments that are `emit`."""
     for _ in range(MAX_INLINED_CALLS):
         func_ir._definitions = ir_utils.build_definitions(func_ir.blocks)
-        found = _find_call(func_ir, emits)
-        if found is None:
+        calls = list(_find_calls(func_ir, emits))
+        if not calls:
             return
-        block, index, helper = found
+        _, block, index, helper = max(calls, key=lambda call: call[0])
         body = compiler.run_frontend(helper, inline_closures=True)
         lines = {inst.loc.line for part in body.blocks.values() for inst in part.body}
         INLINED_LINES.update({(body.loc.filename, line): helper.__name__ for line in lines})
@@ -30,7 +32,9 @@ def inline_emitting_helpers(func_ir: Any, emits: set[int]) -> None:
         worker.inline_ir(func_ir, block, index, body, callee_freevars=())
 
 
-def _find_call(func_ir: Any, emits: set[int]) -> tuple[ir.Block, int, Any] | None:
+def _find_calls(func_ir: Any, emits: set[int]) -> Iterator[tuple[bool, ir.Block, int, Any]]:
+    """Whether each passes `emit`, where it is, and its helper."""
+
     def definition(var: ir.Var) -> Any:
         return ir_utils.guard(ir_utils.get_definition, func_ir, var)
 
@@ -46,9 +50,13 @@ def _find_call(func_ir: Any, emits: set[int]) -> tuple[ir.Block, int, Any] | Non
                 continue
             helper = getattr(callee.value, "py_func", None)
             passes_emit = any(isinstance(it, ir.Arg) and it.index in emits for it in given)
-            if passes_emit and helper and _can_inline(helper, call):
-                return func_ir.blocks[label], index, helper
-    return None
+            if helper and (passes_emit or _is_formula(helper)) and _can_inline(helper, call):
+                yield passes_emit, func_ir.blocks[label], index, helper
+
+
+def _is_formula(helper: Any) -> bool:
+    """With a branch, it would hide more from the analysis inlined than as a call."""
+    return helper.__code__.co_argcount > 1 and not dis.findlabels(helper.__code__.co_code)
 
 
 def _can_inline(helper: Any, call: ir.Expr) -> bool:
