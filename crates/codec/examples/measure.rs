@@ -1,6 +1,6 @@
 //! Measures the codec on saved iterations of one block of four float32 fields.
 //!
-//!     cargo run --release -p stratus-codec --example measure -- COPIES FILE...
+//!     cargo run --release -p stratus-codec --example measure -- PLANES COPIES FILE...
 //!
 //! Each file is one iteration's cells, oldest first, and together they make one chain. COPIES of
 //! the block are coded in turn, as a node's blocks are, so with enough of them no past is cached.
@@ -20,13 +20,15 @@ fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
-    let copies: usize = arguments.next().ok_or("usage: measure COPIES FILE...")?.parse()?;
+    let mut number = || arguments.next().and_then(|it| it.parse::<usize>().ok());
+    let (planes, copies) = number().zip(number()).ok_or("usage: measure PLANES COPIES FILE...")?;
     let schema = Schema(vec![Field { name: String::new(), dtype: Dtype::F4 }; 4]);
     let mut pasts = [vec![Vec::<Cells>::new(); copies], vec![Vec::new(); copies]];
     let (mut chain, mut times) = (Vec::new(), [Duration::ZERO; 3]);
     for path in arguments {
         let bytes = std::fs::read(path)?;
-        let region = Region { low: [0; 3], high: [1, 1, (bytes.len() / schema.bytes()) as u32] };
+        let high = [planes, 1, bytes.len() / schema.bytes() / planes].map(|length| length as u32);
+        let region = Region { low: [0; 3], high };
         let mut coded = Default::default();
         let [runner, holder] = &mut pasts;
         for (sent, received) in runner.iter_mut().zip(holder) {

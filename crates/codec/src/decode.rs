@@ -6,6 +6,7 @@ use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema, Work};
 
 use crate::pack::Unpacker;
+use crate::planes::{self, PLANES};
 use crate::predict::{HISTORY, ORDER};
 use crate::tile::Tiles;
 
@@ -32,8 +33,8 @@ pub fn decode(
 
 /// Decodes consecutive iterations, oldest first, which follow those in `previous`. Returns what
 /// `previous` would be for the iteration after them.
-pub fn decode_chain<'a>(
-    mut chain: &'a [Bytes],
+pub fn decode_chain(
+    chain: &[Bytes],
     region: Region,
     schema: &Schema,
     previous: &[Cells],
@@ -45,43 +46,45 @@ pub fn decode_chain<'a>(
     Work::DecodedCell.add(region.volume() * chain.len());
     let fits = |past: &&Cells| past.region() == region && past.bytes().len() == raw_bytes;
     let mut known = Vec::from_iter(previous.iter().take_while(fits).cloned());
-    while let [raw, rest @ ..] = chain
-        && raw.len() == raw_bytes
-    {
-        known.insert(0, Cells::new(region, raw.clone()));
-        chain = rest;
+    let link = |(depth, bytes)| Link::new(bytes, region, schema, depth);
+    let mut links = (known.len()..).zip(chain).map(link).collect::<Result<VecDeque<_>, _>>()?;
+    while let Some(Link::Whole(bytes)) = links.front() {
+        known.insert(0, Cells::new(region, bytes.clone()));
+        links.pop_front();
     }
-    known.truncate(HISTORY);
-    if chain.is_empty() {
-        return Ok(known);
-    }
-    if known.is_empty() {
-        return Err(DecodeError::MissingHistory);
-    }
-    let link = |(depth, bytes): (_, &'a Bytes)| Link::new(bytes, raw_bytes, depth);
-    let links = (known.len()..).zip(chain).map(link).collect::<Result<Vec<_>, _>>()?;
-    let made = follow(links, schema, &known).ok_or(DecodeError::Malformed)?;
+    let made = follow(links.into(), schema, &known).ok_or(DecodeError::Malformed)?;
     let made = made.into_iter().map(|bytes| Cells::new(region, bytes));
     Ok(made.chain(known).take(HISTORY).collect())
 }
 
 /// One iteration of a chain.
 enum Link<'a> {
-    Raw(&'a [u8]),
+    /// The cells of one that needs no past.
+    Whole(Bytes),
     /// The tiles that have not been decoded, and the order of their predictors.
     Coded(Unpacker<'a>, usize),
 }
 
 impl<'a> Link<'a> {
     /// For an iteration that has `depth` known ones before it.
-    fn new(bytes: &'a [u8], raw_bytes: usize, depth: usize) -> Result<Link<'a>, DecodeError> {
-        if bytes.len() == raw_bytes {
-            return Ok(Link::Raw(bytes));
+    fn new(
+        bytes: &'a Bytes,
+        region: Region,
+        schema: &Schema,
+        depth: usize,
+    ) -> Result<Link<'a>, DecodeError> {
+        if bytes.len() == region.volume() * schema.bytes() {
+            return Ok(Link::Whole(bytes.clone()));
         }
         let mut unpacker = Unpacker::new(bytes).ok_or(DecodeError::Malformed)?;
-        match unpacker.pop_bytes(1).map(|order| usize::from(order[0])) {
-            Some(order @ ..=ORDER) if order < depth => Ok(Link::Coded(unpacker, order)),
-            Some(..=ORDER) => Err(DecodeError::MissingHistory),
+        let mark = unpacker.pop_bytes(1).ok_or(DecodeError::Malformed)?[0];
+        match usize::from(mark) {
+            _ if mark == PLANES => {
+                let cells = planes::decode(unpacker, region, schema);
+                Ok(Link::Whole(cells.ok_or(DecodeError::Malformed)?.into()))
+            }
+            order @ ..=ORDER if order < depth => Ok(Link::Coded(unpacker, order)),
+            ..=ORDER => Err(DecodeError::MissingHistory),
             _ => Err(DecodeError::Malformed),
         }
     }
@@ -89,6 +92,9 @@ impl<'a> Link<'a> {
 
 /// The last few iterations of `links`, newest first.
 fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<Vec<u8>>> {
+    if links.is_empty() {
+        return Some(Vec::new());
+    }
     let (mut tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
     let kept = links.len().min(HISTORY);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
@@ -105,7 +111,7 @@ fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<
                 false => spare.next().or_else(|| recent.pop_back()),
             }?;
             match link {
-                Link::Raw(bytes) => next.copy_from_slice(&bytes[tile.clone()]),
+                Link::Whole(bytes) => next.copy_from_slice(&bytes[tile.clone()]),
                 Link::Coded(unpacker, order) => {
                     let past = |age: usize| match recent.get(age) {
                         Some(values) => &**values,

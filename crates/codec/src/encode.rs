@@ -4,6 +4,7 @@ use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
 
 use crate::pack::Packer;
+use crate::planes;
 use crate::predict::HISTORY;
 use crate::tile::Tiles;
 
@@ -14,6 +15,7 @@ pub fn encode(cells: &Cells, schema: &Schema, previous: &[Cells]) -> Bytes {
 
 /// Gives the same bytes as [`encode`], but can work on cells while they are still in the cache.
 pub struct Encoder<'a> {
+    schema: &'a Schema,
     previous: &'a [Cells],
     raw_bytes: usize,
     /// How many of the cells' bytes have been coded.
@@ -32,7 +34,7 @@ impl<'a> Encoder<'a> {
         // Room for the usual size, so that it seldom has to move.
         let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];
         let (tiles, packer) = (Tiles::new(schema), Packer::with_capacity(room_bytes));
-        Encoder { previous, raw_bytes, done_bytes: 0, tiles, packer }
+        Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, packer }
     }
 
     /// Codes what it can of `so_far`: all the cells that have been made, from the first on.
@@ -56,6 +58,10 @@ impl<'a> Encoder<'a> {
     /// Codes the rest of `cells`.
     pub fn finish(mut self, cells: &Cells) -> Bytes {
         assert_eq!(cells.bytes().len(), self.raw_bytes, "these are other cells");
+        if self.previous.is_empty() {
+            let coded = planes::encode(cells.bytes(), cells.region(), self.schema);
+            return coded.map_or_else(|| cells.bytes().clone(), Bytes::from);
+        }
         self.advance(cells.bytes());
         if !self.may_pay() {
             return cells.bytes().clone();

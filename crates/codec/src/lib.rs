@@ -1,12 +1,12 @@
 //! Lossless coding of a block against its previous iterations.
 //!
 //! An iterative method moves most cells a little, and by a little less each time. So each value is
-//! predicted from its own past (`predict.rs`, `fit.rs`), and only the difference between the bit patterns of
-//! the value and of the prediction is kept, in as few bits as it needs (`pack/`). Any bits come
-//! back exactly, NaN payloads and signed zeros included, and on any machine.
+//! predicted from its own past (`predict.rs`, `fit.rs`), and only the difference between the bit
+//! patterns of the value and of the prediction is kept, in as few bits as it needs (`pack/`). Any
+//! bits come back exactly, NaN payloads and signed zeros included, and on any machine.
 //!
-//! Coded bytes are always shorter than the cells. If they would not be, or there is no past, the
-//! cells' own bytes stand for themselves, with no copy.
+//! A block with no past is predicted from its own planes (`planes.rs`). Coded bytes are always
+//! shorter than the cells. If they would not be, the cells' own bytes stand for themselves.
 //!
 //! There is no checksum here: a wrong past gives wrong cells, which their digest shows.
 //!
@@ -29,6 +29,7 @@ mod encode;
 mod fit;
 mod number;
 mod pack;
+mod planes;
 mod predict;
 mod tile;
 

@@ -113,7 +113,22 @@ proptest! {
 }
 
 #[test]
-fn with_no_past_the_cells_are_not_even_copied() {
+fn with_no_past_a_block_is_predicted_from_its_planes_or_rows() {
+    let schema = schema_of(&[Dtype::F4, Dtype::F8, Dtype::F4]);
+    for high @ [z, y, x] in [[9, 20, 30], [8, 70, 61], [1, 12, 300]] {
+        let (count, region) = (z * y * x, Region { low: [0; 3], high });
+        let smooth = cells_of(&schema, count, |cell| (f64::from(cell) / f64::from(count)).exp());
+        let cells = Cells::new(region, smooth.bytes().clone());
+        let coded = encode(&cells, &schema, &[]);
+        assert!(coded.len() < cells.bytes().len() * 2 / 3);
+        assert_eq!(decode(&coded, region, &schema, &[]).as_ref(), Ok(&cells));
+        let chain = [coded.clone(), encode(&cells, &schema, std::slice::from_ref(&cells)), coded];
+        assert_eq!(decode_chain(&chain, region, &schema, &[]), Ok(vec![cells; 3]));
+    }
+}
+
+#[test]
+fn cells_that_do_not_shrink_are_not_even_copied() {
     let schema = schema_of(&[Dtype::F4]);
     let cells = cells_of(&schema, 100, f64::from);
     assert_eq!(encode(&cells, &schema, &[]).as_ptr(), cells.bytes().as_ptr());

@@ -43,7 +43,7 @@ pub(crate) fn block(input: &[u8]) {
     let field = |n: u8| Field { name: n.to_string(), dtype: dtype(types >> (2 * n + 2)) };
     let schema = Schema((0..=types % 3).map(field).collect());
     let region =
-        Region { low: [0; 3], high: [1, u32::from(rows % 32) + 1, u32::from(columns) + 1] };
+        Region { low: [0; 3], high: [1, u32::from(rows % 32) + 1, u32::from(columns) * 2 + 1] };
     let size = region.volume() * schema.bytes();
     let plain = |age| Cells::new(region, vec![age; size]);
     let previous: Vec<_> = (0..history % (stratus_codec::HISTORY as u8 + 1)).map(plain).collect();
