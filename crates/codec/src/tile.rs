@@ -17,11 +17,10 @@ const TILE_CELLS: usize = 4096;
 
 /// The cells that are predicted and then packed while they are in the first-level cache. With a
 /// multiple of 32, only the last strip of a block can end in a part of a row.
-const STRIP_CELLS: usize = 64;
+const STRIP_CELLS: usize = 32;
 
-/// How far ahead the past is prefetched. The encoder samples a whole tile before it codes any of it.
-const ENCODER_LEAD_BYTES: usize = 64 << 10;
-const DECODER_LEAD_BYTES: usize = 4 << 10;
+/// How far ahead the past is prefetched.
+const LEAD_BYTES: usize = 1 << 10;
 
 const UNCHANGED: u8 = 0;
 const CHANGED: u8 = 1;
@@ -73,12 +72,12 @@ impl Tiles {
         Tiles { cell_bytes, groups: groups.collect(), scratch: Scratch::default() }
     }
 
-    /// The bytes of each tile of a block, from the one that starts at `from`.
+    /// The bytes of each tile of `all`, which starts where a tile does.
     pub fn within(
         &self,
-        Range { start: from, end }: Range<usize>,
+        all: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = Range<usize>> + use<> {
-        pieces(from..end, TILE_CELLS * self.cell_bytes)
+        pieces(all, TILE_CELLS * self.cell_bytes)
     }
 
     /// Pushes a tile's `values`.
@@ -193,7 +192,7 @@ fn encode_array<T: Number<N>, const N: usize>(
         let values = &values[strip];
         let residual = |at: usize, guess| T::residual(values.as_chunks().0[at], guess);
         pattern.apply::<T, N>(past, &mut residuals[..values.len()], widths, residual);
-        packer.push(residuals, widths, past.map(|it| it.as_ptr().wrapping_add(ENCODER_LEAD_BYTES)));
+        packer.push(residuals, widths, past.map(|it| it.as_ptr().wrapping_add(LEAD_BYTES)));
     }
     let mut header = Vec::with_capacity(fields * Predictor::<N>::bytes(order));
     predictors.iter().for_each(|predictor| predictor.write(order, &mut header));
@@ -216,7 +215,7 @@ fn decode_array<T: Number<N>, const N: usize>(
         let Scratch { pattern, residuals, widths } = scratch;
         let (past, values) = (past.map(|bytes| &bytes[strip.start..]), &mut values[strip]);
         pattern.apply::<T, N>(past, values, widths, |_, guess| guess);
-        let upcoming = past.map(|it| it.as_ptr().wrapping_sub(DECODER_LEAD_BYTES));
+        let upcoming = past.map(|it| it.as_ptr().wrapping_sub(LEAD_BYTES));
         unpacker.pop(residuals, widths, upcoming)?;
         for (guess, &residual) in values.as_chunks_mut().0.iter_mut().zip(residuals.as_chunks().0) {
             *guess = T::corrected(*guess, residual);

@@ -199,7 +199,7 @@ fn pop_vector(
 fn prefetch(upcoming: &Upcoming, row: usize) {
     for array in upcoming {
         for line in [0, 64] {
-            _mm_prefetch::<_MM_HINT_T1>(array.wrapping_add(row * ROW_BYTES + line).cast());
+            _mm_prefetch::<_MM_HINT_T0>(array.wrapping_add(row * ROW_BYTES + line).cast());
         }
     }
 }
