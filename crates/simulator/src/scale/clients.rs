@@ -24,13 +24,17 @@ type Backlog = Rc<RefCell<Vec<(String, Bytes)>>>;
 pub(super) type Latencies = Rc<RefCell<Vec<Duration>>>;
 
 impl Cluster {
-    /// Sends a request to one node after another, until it succeeds.
+    /// Sends a request to one node after another, until it succeeds. Like the real client, it renews
+    /// a read's lease only if the first try fails.
     pub fn persist(
         &mut self,
         request: Request,
         then: impl FnOnce(&mut Cluster, Response) + 'static,
     ) {
-        let (machine, retry) = (self.any_node(), request.clone());
+        let (machine, mut retry) = (self.any_node(), request.clone());
+        if let Request::Read { if_stored, .. } = &mut retry {
+            *if_stored = false;
+        }
         let reply = move |cluster: &mut Cluster, result| match result {
             Ok(response) => then(cluster, response),
             Err(Error::Invalid(why)) => panic!("a request was refused: {why}"),
@@ -76,7 +80,7 @@ impl Cluster {
         let pin = Request::Pin { sim, iteration: None, reader: Some(reader), user: None };
         self.persist(pin, move |cluster, response| {
             let Response::Iteration(iteration) = response else { panic!("{response:?}") };
-            let read = Request::Read { sim, iteration, region, field: None, if_stored: false };
+            let read = Request::Read { sim, iteration, region, field: None, if_stored: true };
             cluster.persist(read, move |cluster, _| {
                 let (from, bytes) = (cluster.any_node(), (region.volume() * CELL_BYTES) as f64);
                 let body = Transfer { from, to: home, lane: Lane::Halo, flow: Flow::Read, bytes };
