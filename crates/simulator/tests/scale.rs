@@ -43,7 +43,7 @@ fn each_fault_on_16_machines_costs_no_more_than_its_bound() {
         (Scenario::RotatingPause, 60.0),
         (Scenario::LostBlock, 110.0),
     ] {
-        let cost = simulate(16, scenario).cost_iterations;
+        let cost = simulate(16, scenario).cost_in_iterations;
         assert!(cost.is_some_and(|cost| cost <= max_iterations), "{scenario:?}: {cost:?}");
     }
 }

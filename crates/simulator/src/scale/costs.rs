@@ -31,6 +31,8 @@ pub struct Costs {
     pub record_bytes: [f64; 5],
     /// A cell in a halo.
     pub halo_bytes: f64,
+    /// Processor time at each end, to code or decode it.
+    pub halo_ns: f64,
 
     /// Processor time at each end, for one message.
     pub message_ns: f64,
@@ -42,7 +44,7 @@ pub struct Costs {
     pub disk_ns: f64,
     /// Processor time for a client to prepare a byte of a batch.
     pub client_ns: f64,
-    /// The share of those five that follows the speed of the machine's memory.
+    /// The share of the time for traffic and disks that follows the speed of the machine's memory.
     pub traffic_memory_share: f64,
 
     /// A link's bandwidth, in each direction.
@@ -70,6 +72,7 @@ impl Costs {
         job_memory_share: 0.5,
         record_bytes: [16.0, 6.0, 3.0, 2.0, 2.0],
         halo_bytes: 16.0,
+        halo_ns: 0.0,
         message_ns: 100e3,
         traffic_ns: 6.5,
         control_ns: 12.0,
@@ -98,6 +101,16 @@ impl Costs {
             (Work::PlannedNode, self.plan_ns),
         ];
         prices_ns.into_iter().map(|(work, ns)| work.take() as f64 * ns).sum::<f64>() / 1e9
+    }
+
+    /// The processor time at each end of a message.
+    pub(super) fn transfer_ns(&self, flow: Flow, bytes: f64) -> f64 {
+        let byte_ns = match flow {
+            Flow::Control => self.control_ns,
+            Flow::Halo => self.traffic_ns + self.halo_ns / self.halo_bytes,
+            _ => self.traffic_ns,
+        };
+        self.message_ns + bytes * byte_ns
     }
 
     /// The size that the cells of a message or a record would have, and what they are for.

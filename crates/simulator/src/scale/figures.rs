@@ -36,7 +36,7 @@ pub struct Figures {
     /// The cycle without faults that came first, if the scenario has one.
     pub calm_cycle_s: Option<f64>,
     /// What the fault added to that, in its median iterations.
-    pub cost_iterations: Option<f64>,
+    pub cost_in_iterations: Option<f64>,
     /// The time of each cycle under the scenario.
     pub each_cycle_s: Vec<f64>,
     pub reads: Option<Reads>,
@@ -181,7 +181,7 @@ impl Figures {
         Figures {
             options: options.clone(),
             calm_cycle_s: calm.as_ref().map(|calm| calm.cycle_s),
-            cost_iterations: calm.as_ref().map(cost),
+            cost_in_iterations: calm.as_ref().map(cost),
             each_cycle_s: cycles.iter().map(|cycle| cycle.cycle_s).collect(),
             reads: (!reads.is_empty()).then(|| Reads {
                 count: reads.len(),

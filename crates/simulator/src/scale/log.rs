@@ -9,6 +9,7 @@ use stratus_protocol::ledger::{Decision, Entry};
 use stratus_protocol::{Event, Lane, Ledger, Log, Term, inspect};
 
 use super::cluster::Cluster;
+use super::costs::Flow;
 use crate::HostId;
 
 /// The machine that leads.
@@ -39,7 +40,7 @@ impl Cluster {
 
     pub fn propose(&mut self, entry: Bytes) {
         let (costs, followers) = (&self.costs, self.voters.wanted.len() - 1);
-        let each_ns = 2.0 * costs.message_ns + entry.len() as f64 * costs.traffic_ns;
+        let each_ns = costs.transfer_ns(Flow::Control, entry.len() as f64) + costs.message_ns;
         let leader = &mut self.machines[LEADER];
         let sent_at = leader.serve(self.now, Lane::Control, followers as f64 * each_ns, costs);
         let commit_at = sent_at + Duration::from_secs_f64(2.0 * costs.latency_s + costs.flush_s);

@@ -5,7 +5,7 @@
 //! data. [`Costs`] gives each job, message and record the time that it would take at full size.
 //!
 //! ```console
-//! cargo run --release --bin stratus-scale -- --nodes 400 --scenario forecast-day
+//! make scale ARGS="--nodes 400 --scenario forecast-day"
 //! ```
 //!
 //! It does not model elections, a shortage of memory, or lost packets. A rule

@@ -56,8 +56,7 @@ impl Cluster {
         let Transfer { from, to, lane, flow, bytes } = transfer;
         let (now, costs, sender) = (self.now, &self.costs, &mut self.machines[from]);
         *self.flows.entry(flow).or_default() += bytes;
-        let byte_ns = if flow == Flow::Control { costs.control_ns } else { costs.traffic_ns };
-        let work_ns = costs.message_ns + bytes * byte_ns;
+        let work_ns = costs.transfer_ns(flow, bytes);
         let time = sender.link_time(bytes);
         let sent_at = sender.outgoing.reserve(now, lane, time);
         let sent_at = sent_at.max(sender.serve(now, lane, work_ns, costs));
