@@ -222,7 +222,6 @@ impl<'a> Sweep<'a> {
         let lists = self.window.end().next_multiple_of(8);
         let list_bytes = self.sandbox.parts().1.list_bytes(&patch);
         self.sandbox.reserve(lists + list_bytes)?;
-        self.window.prefetch(patch.volume(), self.input.region.plane(patch.low[0]).volume());
         let (memory, collector) = self.sandbox.parts();
         collector.deliver(&patch, memory, self.items, lists);
         self.sandbox.set(slot::FIRST, patch.low.map(i64::from));

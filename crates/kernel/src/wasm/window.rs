@@ -6,7 +6,6 @@ use std::ops::Range;
 
 use stratus_grid::{Cells, Grid, Margin, Region};
 
-use super::prefetch::prefetch;
 use crate::{Failure, Input, Model};
 
 /// Each image of a cell is copied, and each image of an observation is triggered.
@@ -54,11 +53,6 @@ pub(super) struct Window<'a> {
     /// How far beyond the plane whose observations are being triggered anything is read.
     ahead: i64,
     next_plane: i64,
-    /// The rows of that plane, each with its address in the ring.
-    next_rows: Vec<(&'a [u8], usize)>,
-    /// How many of them have been prefetched, and how many more bytes may be.
-    prefetched: usize,
-    allowance: isize,
 }
 
 impl<'a> Window<'a> {
@@ -78,20 +72,7 @@ impl<'a> Window<'a> {
             (read.max(emit + neighbours), read.max(neighbours.saturating_sub(emit)));
         let depth = length(&span[0]).min((behind + 1 + ahead) as usize);
         let (cell_bytes, next_plane) = (model.state.bytes(), span[0].start);
-        let mut window = Window {
-            pieces,
-            span,
-            address,
-            cell_bytes,
-            depth,
-            ahead: ahead.into(),
-            next_plane,
-            next_rows: Vec::new(),
-            prefetched: 0,
-            allowance: 0,
-        };
-        window.find_next_rows();
-        window
+        Window { pieces, span, address, cell_bytes, depth, ahead: ahead.into(), next_plane }
     }
 
     pub fn row_bytes(&self) -> usize {
@@ -118,30 +99,12 @@ impl<'a> Window<'a> {
     /// Copies in what is needed once the sweep has come to plane `z`.
     pub fn advance(&mut self, z: i64, memory: &mut [u8]) {
         while self.next_plane <= z + self.ahead && self.next_plane < self.span[0].end {
-            for &(row, address) in &self.next_rows {
-                memory[address..][..row.len()].copy_from_slice(row);
-            }
+            self.copy_plane(self.next_plane, memory);
             self.next_plane += 1;
-            self.find_next_rows();
         }
     }
 
-    /// Asks for a further `part / whole` of the next plane.
-    pub fn prefetch(&mut self, part: usize, whole: usize) {
-        self.allowance += (self.plane_bytes() * part / whole) as isize;
-        while self.allowance > 0
-            && let Some((row, _)) = self.next_rows.get(self.prefetched)
-        {
-            prefetch(row.as_ptr(), row.len() + row.as_ptr().addr() % 64);
-            self.allowance -= row.len() as isize;
-            self.prefetched += 1;
-        }
-    }
-
-    fn find_next_rows(&mut self) {
-        self.next_rows.clear();
-        (self.prefetched, self.allowance) = (0, 0);
-        let z = self.next_plane;
+    fn copy_plane(&self, z: i64, memory: &mut [u8]) {
         let (origin, row_bytes) = (self.origin_of(z), self.row_bytes());
         for &Piece { cells, mut region, offset } in &self.pieces {
             let source = z - offset[0];
@@ -151,8 +114,9 @@ impl<'a> Window<'a> {
             (region.low[0], region.high[0]) = (source as u32, source as u32 + 1);
             let [y, x] = [1, 2].map(|axis| i64::from(region.low[axis]) + offset[axis]);
             let first = (origin + y * row_bytes as i64 + x * self.cell_bytes as i64) as usize;
-            let rows = cells.runs(region).enumerate();
-            self.next_rows.extend(rows.map(|(row, (_, run))| (run, first + row * row_bytes)));
+            for (row, (_, run)) in cells.runs(region).enumerate() {
+                memory[first + row * row_bytes..][..run.len()].copy_from_slice(run);
+            }
         }
     }
 }
