@@ -65,6 +65,15 @@ def filtered_ranges(obs, state, emit):
                         emit(k, j, i, a=slope(k) * slope(j) * slope(i) * (obs.t + repeat))
 
 
+def from_tables(obs, state, emit):
+    z, y, x = centre(obs)
+    gz, gy = [slope(k - obs.z) for k in range(z - 1, z + 2)], np.arange(5.0) * obs.t
+    for a in range(3):
+        for b in range(5):
+            for c in range(3):
+                emit(z + a - 1, y + b - 2, x + c - 1, a=gz[a] * gy[b] * gz[c] * gy[1])
+
+
 def push(cell, to, w, value):
     to(cell, a=w * value, b=w)
 
@@ -166,7 +175,7 @@ def in_a_helper_that_stays(obs, state, emit):
 
 
 FAST = [commuted, without_one_axis, clipped_ranges, filtered_ranges, in_helpers]
-FAST += [weighed_in_a_helper, in_a_helper_with_a_branch]
+FAST += [from_tables, weighed_in_a_helper, in_a_helper_with_a_branch]
 SLOW = [grouped_otherwise, scaled_twice, either_of_two_filters, triangle, twice_to_a_cell]
 SLOW += [counting, leaving_early, in_a_helper_that_stays]
 

@@ -156,7 +156,11 @@ class _Nest:
                 _require(self.homes[self.source(value.value).name] not in self._body(label))
         elif value.op not in ("pair_first", "pair_second"):
             kinds = [self.typemap[var.name] for var in value.list_vars()]
-            _require(all(is_immutable(it) and views.emit.name not in str(it) for it in kinds))
+            # Nothing else in the nest may touch a list or an array, so nothing can change it.
+            is_number = isinstance(self.typemap[target.name], types.Number)
+            looks_up = is_number and value.op in ("getitem", "static_getitem")
+            _require(looks_up or all(map(is_immutable, kinds)))
+            _require(not any(views.emit.name in str(kind) for kind in kinds))
             cannot_raise = value.op in ("exhaust_iter", "build_tuple") or self._product(target)
             _require(cannot_raise or len(self.indices(target)) <= 1)
 
