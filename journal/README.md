@@ -60,6 +60,10 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba
 - [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change
 - [80](80-where-a-step-goes.md) Where a step's time goes
+- [147](147-interpolating-in-the-host.md) The host interpolates the state at each observation
+- [148](148-copies-and-prefetching.md) Copies, prefetching and page faults in a step
+- [149](149-native-kernels.md) Native kernels would save 7% of a step, so models stay in WebAssembly
+- [150](150-separable-loops.md) Compile separable loops to spreads, and warn about slow lines
 - [129](129-compiling-in-a-child-process.md) Compile models in a child process, with limits
 - [130](130-preempting-steps.md) Pause, share and cancel running steps
 - [131](131-simulations-that-crash-nodes.md) Mark a simulation failed when its work keeps crashing nodes

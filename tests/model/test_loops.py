@@ -13,8 +13,8 @@ from model.test_language import assert_same_as_python
 from stratus import Max, Model, ModelError, SpeedWarning, Sum, nearby
 
 
-def model_of(trigger, b=None):
-    model = Model({"t": "f8"}, {"t": "f4"}, {"a": Sum(2**-50), "b": b or Sum(2**-50)}, (1, 2, 1))
+def model_of(trigger, b=None, reach=(1, 2, 1)):
+    model = Model({"t": "f8"}, {"t": "f4"}, {"a": Sum(2**-50), "b": b or Sum(2**-50)}, reach)
     model.trigger(trigger)
 
     @model.aggregate
@@ -198,6 +198,12 @@ def test_a_loop_gives_the_bits_of_python_and_a_warning_if_it_is_slow(trigger):
 @pytest.mark.parametrize("trigger", [without_one_axis, commuted])
 def test_a_separable_loop_may_have_a_maximum(trigger):
     assert_same_as_python(model_of(trigger, b=Max()), (3, 6, 4), [True, True, False], rows=12)
+
+
+@pytest.mark.filterwarnings("error::stratus.SpeedWarning")
+@pytest.mark.parametrize("trigger", [without_one_axis, in_helpers])
+def test_a_separable_loop_is_fast_even_if_its_reach_is_too_long_for_a_box(trigger):
+    assert_same_as_python(model_of(trigger, reach=20), (3, 4, 5), [False] * 3)
 
 
 def run_at_origin(trigger):
