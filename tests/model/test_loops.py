@@ -30,8 +30,9 @@ def centre(obs):
 
 def commuted(obs, state, emit):
     for k, j, i in nearby(obs):
-        w = window(abs(i - obs.x)) * (slope(j - obs.y) * (k + 2))
-        emit(k, j, i, a=(obs.t * 3) * w, b=w)
+        gz, gy, gx, value = k + 2, slope(j - obs.y), window(abs(i - obs.x)), obs.t * 3
+        w = gx * (gy * gz)
+        emit(k, j, i, a=value * w, b=w)
 
 
 def without_one_axis(obs, state, emit):
@@ -201,7 +202,7 @@ def test_a_separable_loop_may_have_a_maximum(trigger):
 
 
 @pytest.mark.filterwarnings("error::stratus.SpeedWarning")
-@pytest.mark.parametrize("trigger", [without_one_axis, in_helpers])
+@pytest.mark.parametrize("trigger", [commuted, in_helpers])
 def test_a_separable_loop_is_fast_even_if_its_reach_is_too_long_for_a_box(trigger):
     assert_same_as_python(model_of(trigger, reach=20), (3, 4, 5), [False] * 3)
 

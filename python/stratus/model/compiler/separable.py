@@ -92,10 +92,22 @@ class _Nest:
         self.found: dict[str, frozenset[Index]] = {}
 
     def source(self, var: ir.Var) -> ir.Var:
-        """The variable that this one is a copy of."""
-        while isinstance(self.assigned.get(var.name), ir.Var):
-            var = self.assigned[var.name]
+        """The variable that this one is a copy of, perhaps by way of a tuple."""
+        value: Any = self.assigned.get(var.name)
+        if isinstance(value, ir.Var):
+            return self.source(value)
+        if packed := self._picked_from(value, "build_tuple"):
+            item = packed.items[value.index]
+            if self.typemap[item.name] == self.typemap[var.name]:
+                return self.source(item)
         return var
+
+    def _picked_from(self, value: Any, operation: str) -> Any:
+        """The expression that made a tuple, if `value` picks a fixed item of it."""
+        if getattr(value, "op", None) != "static_getitem" or not isinstance(value.index, int):
+            return None
+        unpacked = self.expression(value.value, "exhaust_iter")
+        return self.expression(unpacked.value if unpacked else value.value, operation)
 
     def expression(self, var: ir.Var, *operations: str) -> Any:
         value = self.assigned.get(self.source(var).name)
@@ -115,10 +127,8 @@ class _Nest:
         if value.op == "iternext":
             places = range(getattr(self.typemap[name].first_type, "count", 1))
             return frozenset((self.homes[name], place) for place in places)
-        if value.op == "static_getitem" and isinstance(value.index, int):
-            unpacked = self.expression(value.value, "exhaust_iter")
-            if self.expression(unpacked.value if unpacked else value.value, "pair_first"):
-                return frozenset([sorted(self.indices(value.value))[value.index]])
+        if self._picked_from(value, "pair_first"):
+            return frozenset([sorted(self.indices(value.value))[value.index]])
         return frozenset().union(*map(self.indices, value.list_vars()))
 
     def counted_by(self, var: ir.Var) -> Index:
