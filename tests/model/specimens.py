@@ -101,6 +101,10 @@ def _(obs, state, emit):
     emit.statistics(count=1, value=obs.value)
     for k, j, i in nearby(obs):
         emit(k, j, i, count=1, low=obs.value - state[k + 1, j, i].mean)
+    for k, j, i in nearby(obs):
+        emit(k, j, i, high=obs.value / 2, pull=0.0015)
+        if i > obs.x:
+            break
     if obs.kind % 2:
         emit.spread(obs, slope, window, slope, high=obs.value, pull=state.interpolate(obs).high)
 
@@ -213,6 +217,9 @@ def _(obs, state, emit):
     for k, j, i in nearby(obs):
         emit(k, j, i, value=obs.value + (i - obs.x), gain=0.3)
     emit.spread(obs, slope, value=obs.value, gain=0.1)
+    for k, j, i in nearby(obs):
+        if (j + i) % 3:
+            emit(k, j, i, value=j - obs.y, gain=0.2)
 
 
 @ordered.aggregate

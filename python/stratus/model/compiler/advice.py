@@ -7,7 +7,6 @@ from typing import Any
 from numba import types
 from numba.core import analysis, ir
 
-from stratus.model.compiler.boxes import folds_quickly
 from stratus.model.compiler.views import Views
 
 #: With fewer cells within reach, the form of a loop makes little difference.
@@ -23,7 +22,6 @@ NOT_PLAIN = _SINGLY + (
 )
 NOT_NEARBY = _SINGLY + "Loop over `nearby(obs)`, or use `emit.spread`."
 IN_HELPER = _SINGLY + "Call `emit` in the loop itself, or use `emit.spread`."
-SLOW_FIELD = _SINGLY + "Make every field a `Sum` whose quantum is a power of two."
 
 
 def slow_emits(
@@ -49,4 +47,4 @@ def slow_emits(
             elif not in_nearby:
                 yield call.loc, NOT_NEARBY
             else:
-                yield call.loc, NOT_PLAIN if folds_quickly(layout) else SLOW_FIELD
+                yield call.loc, NOT_PLAIN

@@ -14,7 +14,6 @@ from stratus.model.compiler.abi import BOX_PADDING_WORDS, MOST_BOXES_BYTES, Reco
 from stratus.model.compiler.scope import Scope
 from stratus.model.compiler.turns import Turns
 from stratus.model.compiler.values import Value
-from stratus.model.folds import Sum
 from stratus.model.layout import Layout
 
 
@@ -44,20 +43,15 @@ def plan_boxes(
     """A box for each of a loop's own emits, or for none. `cite` numbers a line's site."""
     size = _record_bytes(layout)
     once = not any(turns.may_repeat(label) for label, _ in emits)
-    if not (folds_quickly(layout) and once and size * len(emits) <= MOST_BOXES_BYTES):
+    if layout.ordered and (len(emits) != 1 or turns.may_skip(emits[0][0])):
+        # An empty cell would be taken for a transition, and several boxes would lose their order.
+        return []
+    if not once or size * len(emits) > MOST_BOXES_BYTES:
         return []
     return [
         Box(call, number * size, turns.may_skip(label), cite(call.loc))
         for number, (label, call) in enumerate(emits)
     ]
-
-
-def folds_quickly(layout: Layout) -> bool:
-    """Whether the host adds a box a row at a time. If not, it would pay for every empty cell."""
-    return all(
-        isinstance(fold, Sum) and math.frexp(fold.quantum)[0] == 0.5
-        for fold in layout.transition.values()
-    )
 
 
 def close_boxes(scope: Scope, boxes: list[Box]) -> None:

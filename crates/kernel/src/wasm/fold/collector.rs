@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use stratus_grid::{Cell, Origin, Region};
 
-use super::lanes::Lanes;
+use super::lanes::{Lanes, Quick};
 use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
 use super::refusal::{Refusal, malformed};
@@ -163,6 +163,7 @@ impl Collector {
             }
             let folded = match kind {
                 record::POINT => self.point(item, words),
+                record::BOX if self.add_mixed_box(item, words) => Ok(()),
                 record::BOX => self.cells(item, words),
                 record::STATISTICS if self.inside(item, [0; 3]).is_some() => {
                     self.statistics.add(v, words)
@@ -183,7 +184,7 @@ impl Collector {
         sizes: &[usize; 4],
     ) -> &'a [Word] {
         let Keep::Combined(lanes) = &mut self.keep else { return log };
-        let (Some(sums), run, mut target) = lanes.quick() else { return log };
+        let (Quick { sums: Some(sums), run, .. }, mut target) = lanes.quick() else { return log };
         while let Some(Record { kind, item, words, rest, .. }) = Record::first(log, sizes)
             && let Some([item, later @ ..]) = self.items.get(item..)
         {
@@ -209,6 +210,15 @@ impl Collector {
             }
         }
         log
+    }
+
+    #[inline(always)]
+    fn add_mixed_box(&mut self, item: usize, words: &[Word]) -> bool {
+        let Keep::Combined(lanes) = &mut self.keep else { return false };
+        let (Quick { mixed_boxes: Some(boxes), .. }, mut target) = lanes.quick() else {
+            return false;
+        };
+        boxes.add(&mut target, &self.footprints[self.items[item].footprint], words)
     }
 
     #[inline(never)]
@@ -247,6 +257,22 @@ impl Collector {
 
     #[inline(never)]
     fn cells(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+        if let Keep::Ordered(lists) = &mut self.keep {
+            let Item { origin, footprint, emitted } = &mut self.items[item];
+            let first = (*origin, *emitted + 1);
+            *emitted += self
+                .model
+                .reach
+                .emit
+                .iter()
+                .map(|&cells| 2 * u64::from(cells) + 1)
+                .product::<u64>();
+            return lists.add_box(
+                &self.footprints[*footprint],
+                first,
+                &words[record::BOX_PADDING_WORDS..],
+            );
+        }
         let along = self.model.reach.emit.map(|cells| -i64::from(cells)..=i64::from(cells));
         let (fields, mut words) =
             (self.model.transition.len(), &words[record::BOX_PADDING_WORDS..]);

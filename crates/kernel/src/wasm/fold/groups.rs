@@ -186,7 +186,7 @@ impl Group {
     }
 
     /// Folds each field's values, by `weights`, into a vector of totals. Zero means that nothing
-    /// has arrived: see [`extreme`].
+    /// has arrived: see [`merge`](super::vectors::merge).
     ///
     /// # Safety
     ///
@@ -239,12 +239,6 @@ impl Group {
         }
         weights
     }
-}
-
-/// The greatest value that a lane has received, if any. It is kept less the bits of minus infinity.
-#[inline(always)]
-pub(super) fn extreme(lane: i64) -> Option<f64> {
-    (lane != 0).then(|| f64::from_bits((lane as u64).wrapping_add(f64::NEG_INFINITY.to_bits())))
 }
 
 /// Adding [`ROUNDER`] leaves the nearest integer in the bits of a float, on top of the rounder's

@@ -9,11 +9,12 @@ use std::collections::BTreeMap;
 
 use stratus_grid::{Cell, Region};
 
+use super::mixed_boxes::MixedBoxes;
 use super::refusal::{MOST_TOTALS_BYTES, Refusal, too_many_totals};
 use super::runs::Run;
 use super::shard::{Shard, ShardWriter};
 use super::sums::{Sums, Target};
-use super::vectors::{LINE_LANES, SMALL, round_small};
+use super::vectors::{LINE_LANES, SMALL, rank, round_small};
 use crate::wasm::abi::Word;
 use crate::wasm::abi::record::ABSENT;
 use crate::{Failure, Fold, Model};
@@ -32,9 +33,12 @@ pub(super) fn quanta(scaled: f64) -> Option<i64> {
 
 pub(super) struct Lanes {
     folds: Vec<Fold>,
-    /// The quantum of each lane of a patch, if every field is a sum.
-    patch_quanta: Option<Vec<f64>>,
+    /// For each lane of a patch, its quantum, or the sign of its extreme.
+    patch_factors: Vec<f64>,
+    /// Which of those lanes are extremes. Empty if none is.
+    patch_extremes: Vec<bool>,
     sums: Option<Sums>,
+    mixed_boxes: Option<MixedBoxes>,
     /// Holds spreads that are counted in `headroom`, but are not in the ring yet.
     run: Option<Run>,
     region: Region,
@@ -50,17 +54,28 @@ pub(super) struct Lanes {
     carries: BTreeMap<(Cell, usize), i64>,
 }
 
+pub(super) struct Quick<'a> {
+    pub sums: Option<&'a Sums>,
+    pub mixed_boxes: Option<&'a MixedBoxes>,
+    pub run: Option<&'a mut Run>,
+}
+
 impl Lanes {
     pub fn new(model: &Model) -> Lanes {
         let folds: Vec<Fold> = model.transition.iter().map(|field| field.fold).collect();
         let quantum =
             |fold: &Fold| if let Fold::Sum(quantum) = *fold { Some(quantum) } else { None };
         let quanta: Option<Vec<f64>> = folds.iter().map(quantum).collect();
+        let sign = |fold: &Fold| if *fold == Fold::Min { -1.0 } else { 1.0 };
+        let factors = Vec::from_iter(folds.iter().map(|fold| quantum(fold).unwrap_or(sign(fold))));
+        let extremes = Vec::from_iter(folds.iter().map(|fold| quantum(fold).is_none()));
         Lanes {
+            mixed_boxes: MixedBoxes::new(&folds, model.reach.emit),
             run: Run::new(&folds, model.reach.emit),
             folds,
             sums: quanta.as_ref().and_then(|quanta| Sums::new(quanta, model.reach.emit)),
-            patch_quanta: quanta.map(|quanta| quanta.repeat(MOST_PATCH_CELLS)),
+            patch_factors: factors.repeat(MOST_PATCH_CELLS),
+            patch_extremes: extremes.repeat(if quanta.is_some() { 0 } else { MOST_PATCH_CELLS }),
             region: Region { low: [0; 3], high: [0; 3] },
             ring: Vec::new(),
             depth: 2 * model.reach.emit[0] as usize + 1,
@@ -80,7 +95,8 @@ impl Lanes {
         // An odd number of lines in a row, and in a plane, spreads them over the cache's sets.
         let row_lines = (nx * self.folds.len()).div_ceil(LINE_LANES) | 1;
         let (plane_lanes, depth) = (((ny * row_lines) | 1) * LINE_LANES, self.depth.min(nz));
-        let lanes = depth * plane_lanes + LINE_LANES;
+        // One line more aligns it, and one is for a vector that sticks out of the last row.
+        let lanes = depth * plane_lanes + 2 * LINE_LANES;
         if lanes > MOST_TOTALS_BYTES / 8 {
             return Err(too_many_totals());
         }
@@ -128,7 +144,7 @@ impl Lanes {
 
     /// The quick ways to fold transitions that the model has.
     #[inline(always)]
-    pub fn quick(&mut self) -> (Option<&Sums>, Option<&mut Run>, Target<'_>) {
+    pub fn quick(&mut self) -> (Quick<'_>, Target<'_>) {
         let target = Target {
             ring: &mut self.ring,
             planes: &self.planes,
@@ -136,7 +152,8 @@ impl Lanes {
             extent: self.region.extent().map(i64::from),
             headroom: &mut self.headroom,
         };
-        (self.sums.as_ref(), self.run.as_mut(), target)
+        let (sums, mixed_boxes) = (self.sums.as_ref(), self.mixed_boxes.as_ref());
+        (Quick { sums, mixed_boxes, run: self.run.as_mut() }, target)
     }
 
     /// Brings the ring up to date. It must be, before a plane is closed.
@@ -189,13 +206,11 @@ impl Lanes {
         let used = patch.extent()[2] as usize * self.folds.len();
         let (first, rows) = (self.first_lane(patch.low), patch.extent()[1] as usize);
         let (ring, out) = (&mut self.ring[first..], &mut out[..rows * used]);
-        match &self.patch_quanta {
+        let factors = &self.patch_factors[..used];
+        match &*self.patch_extremes {
             _ if used == 0 => {}
-            Some(quanta) => deliver_sums(ring, self.row_lanes, &quanta[..used], out),
-            None => {
-                let rows = ring.chunks_mut(self.row_lanes).zip(out.chunks_mut(used));
-                rows.for_each(|(lanes, out)| deliver_any(lanes, &self.folds, out));
-            }
+            [] => deliver_sums(ring, self.row_lanes, factors, out),
+            extremes => deliver_any(ring, self.row_lanes, (factors, extremes), out),
         }
     }
 }
@@ -211,13 +226,7 @@ fn combine(fold: Fold, lane: &mut i64, addend: i64) -> bool {
     wrapped
 }
 
-/// Read as unsigned, rises with `value`, from above zero. It puts -0.0 below 0.0, so that the
-/// order of arrival cannot choose between them.
-pub(super) fn rank(value: f64) -> i64 {
-    let bits = value.to_bits() as i64;
-    if bits < 0 { !bits } else { bits | i64::MIN }
-}
-
+#[inline(always)]
 fn unrank(rank: i64) -> f64 {
     match rank {
         0 => f64::NEG_INFINITY,
@@ -248,14 +257,16 @@ fn to_float(lane: i64) -> f64 {
     (f64::from_bits(HIGH | unsigned >> 32) - BIASES) + f64::from_bits(LOW | unsigned & 0xffff_ffff)
 }
 
-fn deliver_any(lanes: &mut [i64], folds: &[Fold], out: &mut [Word]) {
-    for ((word, fold), lane) in out.iter_mut().zip(folds.iter().cycle()).zip(lanes) {
-        let total = match (fold, std::mem::take(lane)) {
-            (Fold::Sum(quantum), lane) => lane as f64 * quantum,
-            (Fold::Min, lane) => -unrank(lane),
-            (_, lane) => unrank(lane),
-        };
-        *word = total.to_le_bytes();
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn deliver_any(ring: &mut [i64], row_lanes: usize, meanings: (&[f64], &[bool]), out: &mut [Word]) {
+    let (factors, extremes) = meanings;
+    for (lanes, out) in ring.chunks_mut(row_lanes).zip(out.chunks_mut(factors.len())) {
+        for (((word, factor), &is_extreme), lane) in
+            out.iter_mut().zip(factors).zip(extremes).zip(lanes)
+        {
+            let lane = std::mem::take(lane);
+            *word = (if is_extreme { unrank(lane) } else { to_float(lane) } * factor).to_le_bytes();
+        }
     }
 }
 

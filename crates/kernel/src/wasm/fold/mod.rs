@@ -2,7 +2,8 @@
 //!
 //! `collector` reads the log. Totals are kept in `lanes`, or for an ordered model in `lists`.
 //! Where every field is a sum, `spreads`, `boxes` and `points` add whole records at a time.
-//! `groups` and `runs` add the spreads of crowded cells, and all spreads of any other model.
+//! `groups` and `runs` add the spreads of crowded cells, and all spreads of any other model,
+//! whose boxes go to `mixed_boxes`.
 
 mod boxes;
 mod collector;
@@ -10,6 +11,7 @@ mod groups;
 mod lanes;
 mod lists;
 mod log;
+mod mixed_boxes;
 mod points;
 mod refusal;
 mod runs;

@@ -9,10 +9,9 @@
 
 use stratus_grid::Margin;
 
-use super::groups::{Group, MOST_FACE, MOST_FIELDS, MOST_SPREADS, extreme, vector_at};
-use super::lanes::rank;
+use super::groups::{Group, MOST_FACE, MOST_FIELDS, MOST_SPREADS, vector_at};
 use super::sums::{Footprint, Target};
-use super::vectors::{LINE_LANES, SMALL, Vectors};
+use super::vectors::{LINE_LANES, SMALL, Vectors, merge};
 use crate::Fold;
 use crate::wasm::abi::Word;
 
@@ -166,7 +165,7 @@ impl Run {
         }
     }
 
-    /// Moves the sums that lie across faces. It adds to whole aligned vectors of the ring, each of
+    /// Moves the totals that lie across faces. It adds to whole aligned vectors of the ring, each of
     /// which takes one lane from `N` of the run's.
     #[inline(always)]
     fn move_whole_vectors<const N: usize>(
@@ -182,8 +181,10 @@ impl Run {
         let (mut x, mut field) = (first_lane / fields, first_lane % fields);
         for lane in (first_lane..self.end * fields).step_by(N) {
             let mut sources = [(self.columns - 1) * face_vectors; N];
-            for source in &mut sources {
-                if (first_x..self.end).contains(&x) && self.sums[field] {
+            let mut extremes = [0; N];
+            for (source, extreme) in sources.iter_mut().zip(&mut extremes) {
+                *extreme = if self.sums[field] { 0 } else { -1 };
+                if (first_x..self.end).contains(&x) {
                     *source = (x - first_x) * face_vectors + field;
                 }
                 (x, field) = if field + 1 == fields { (x + 1, 0) } else { (x, field + 1) };
@@ -195,20 +196,25 @@ impl Run {
                     *vector = v.load_words(totals);
                     v.store(totals, v.splat(0.0));
                 }
-                for (&sums, row) in v.transpose(block).iter().zip(rows) {
-                    v.accumulate_bits(vector_at(ring, row + lane), sums);
+                for (&totals, row) in v.transpose(block).iter().zip(rows) {
+                    let lanes = vector_at(ring, row + lane);
+                    if self.group.extremes.is_empty() {
+                        v.accumulate_bits(lanes, totals);
+                    } else {
+                        v.merge(lanes, totals, &extremes);
+                    }
                 }
             }
         }
     }
 
-    /// Moves the extremes, and the sums from row `first_row` of each face on.
+    /// Moves the totals from row `first_row` of each face on.
     #[inline(never)]
     fn move_lanes(&mut self, ring: &mut [i64], first_x: usize, first_row: usize) {
         let (fields, n) = (self.sums.len(), self.vector_lanes);
         let across = self.rows.len() / n * n;
         for (field, &is_sum) in self.sums.iter().enumerate() {
-            for row in if is_sum { first_row } else { 0 }..self.rows.len() {
+            for row in first_row..self.rows.len() {
                 let (mut source, stride) = match row.checked_sub(across) {
                     Some(row) => (self.remainder + (row * fields + field) * self.columns, 1),
                     None => {
@@ -222,10 +228,7 @@ impl Run {
                 for x in first_x..self.end {
                     let lane = &mut ring[self.rows[row] + x * fields + field];
                     let total = i64::from_le_bytes(std::mem::take(&mut self.lanes[source]));
-                    *lane = match is_sum {
-                        true => lane.wrapping_add(total),
-                        false => (*lane as u64).max(extreme(total).map_or(0, rank) as u64) as i64,
-                    };
+                    *lane = merge(*lane, total, !is_sum);
                     source += stride;
                 }
             }

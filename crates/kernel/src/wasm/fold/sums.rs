@@ -17,7 +17,7 @@ use super::vectors::{Index, LINE_LANES, is_power_of_two};
 /// What a strip of this many vectors needs fits in registers.
 pub(super) const MOST_VECTORS: usize = 4;
 /// Bounds the table of meanings.
-const MOST_ROW_LANES: usize = 4096;
+pub(super) const MOST_ROW_LANES: usize = 4096;
 
 /// The open totals of a region.
 pub(super) struct Target<'a> {

@@ -2,7 +2,7 @@
 
 use super::super::groups::MOST_SPREADS;
 use super::super::log::unpack_header;
-use super::{Collector, Keep, Vectors, Word, record};
+use super::{Collector, Keep, Quick, Vectors, Word, record};
 use crate::Failure;
 
 impl Collector {
@@ -65,7 +65,8 @@ impl Collector {
         spreads: &[&[Word]],
     ) -> bool {
         let Keep::Combined(lanes) = &mut self.keep else { return false };
-        let ((sums, run, mut target), footprint) = (lanes.quick(), &self.footprints[footprint]);
+        let ((Quick { sums, run, .. }, mut target), footprint) =
+            (lanes.quick(), &self.footprints[footprint]);
         if let (Some(sums), [alone]) = (sums, spreads)
             && sums.add_spread(v, &mut target, footprint, alone)
         {

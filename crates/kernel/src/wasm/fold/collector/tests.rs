@@ -1,4 +1,4 @@
-//! Every quick way to fold spreads is held to the careful way, one transition at a time.
+//! Every quick way to fold spreads and boxes is held to the careful way, one transition at a time.
 
 use std::sync::Arc;
 
@@ -12,6 +12,8 @@ use crate::{Failure, Fold, Model, Statistic, Totals, TransitionField};
 
 #[derive(Clone, Debug)]
 struct Case {
+    /// The kind of record that each observation emits.
+    kind: u8,
     folds: Vec<Fold>,
     statistics: Vec<f64>,
     reach: [u32; 3],
@@ -36,10 +38,12 @@ fn cases() -> impl Strategy<Value = Case> {
     let number = prop_oneof![-2.0..2.0, (-5..6).prop_map(|halves| f64::from(halves) / 2.0)];
     let spoilers = vec![f64::NAN, f64::from_bits(record::ABSENT), f64::INFINITY, 1e9, -3e15, 4e18];
     let spoiler = prop::option::weighted(0.4, (0..3000_usize, prop::sample::select(spoilers)));
-    let shape = ([0..3_u32, 0..3, 0..5], [1..5_u32, 1..6, 1..34]);
+    let kind = prop_oneof![3 => Just(record::SPREAD), 1 => Just(record::BOX)];
+    let shape = (kind, [0..3_u32, 0..3, 0..5], [1..5_u32, 1..6, 1..34]);
     let crowds = prop::collection::vec(0..11_usize, 1..8);
     (folds, statistics, shape, crowds, prop::collection::vec(number, 53), spoiler).prop_map(
-        |(folds, statistics, (reach, extent), crowds, numbers, spoiler)| Case {
+        |(folds, statistics, (kind, reach, extent), crowds, numbers, spoiler)| Case {
+            kind,
             folds,
             statistics,
             reach,
@@ -104,13 +108,14 @@ impl Case {
     ) -> Vec<Word> {
         let mut log = Vec::new();
         for item in 0..items {
-            for kind in [record::SPREAD, record::STATISTICS] {
+            for kind in [self.kind, record::STATISTICS] {
                 log.push((u64::from(kind) | (item as u64) << 32).to_le_bytes());
                 let (first, words) = (log.len(), record_words(model)[usize::from(kind)]);
                 log.extend(numbers.take(words).map(f64::to_le_bytes));
                 let field = item / 3 % self.folds.len();
-                if kind == record::SPREAD && !matches!(self.folds[field], Fold::Sum(_)) {
-                    log[first + field] = record::ABSENT.to_le_bytes();
+                if kind == self.kind && !matches!(self.folds[field], Fold::Sum(_)) {
+                    let padding = if kind == record::BOX { record::BOX_PADDING_WORDS } else { 0 };
+                    log[first + padding + field] = record::ABSENT.to_le_bytes();
                 }
             }
         }
@@ -123,6 +128,7 @@ fn read_carefully(collector: &mut Collector, mut log: &[Word]) -> Result<(), Fai
     while let Some(Record { kind, site, item, words, rest }) = Record::first(log, &sizes) {
         let folded = match kind {
             record::SPREAD => collector.spread(item, words),
+            record::BOX => collector.cells(item, words),
             _ if collector.inside(item, [0; 3]).is_some() => {
                 collector.statistics.add_from(0, words)
             }
@@ -137,7 +143,7 @@ fn read_carefully(collector: &mut Collector, mut log: &[Word]) -> Result<(), Fai
 
 proptest! {
     #[test]
-    fn quick_spreads_give_the_same_totals_and_failures_as_careful_ones(case in cases()) {
+    fn quick_ways_give_the_same_totals_and_failures_as_careful_ones(case in cases()) {
         let expected = case.totals(read_carefully);
         prop_assert_eq!(&case.totals(|it, log| it.read_with(Portable, log)), &expected);
         #[cfg(target_arch = "x86_64")]

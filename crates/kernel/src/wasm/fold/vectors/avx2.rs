@@ -247,4 +247,25 @@ impl Vectors<N> for Avx2 {
             _mm256_storeu_pd(lanes.as_mut_ptr().cast(), sums);
         }
     }
+
+    /// It can compare only signed integers, so it does that with the top bits flipped.
+    #[inline(always)]
+    fn merge(self, lanes: &mut [i64; N], totals: __m256d, extremes: &[i64; N]) {
+        // SAFETY: `self` proves the instructions, and both arrays are whole vectors.
+        unsafe {
+            let (zero, top) = (_mm256_setzero_si256(), _mm256_set1_epi64x(i64::MIN));
+            let bits = _mm256_castpd_si256(self.add_bits(totals, self.splat(f64::NEG_INFINITY)));
+            let rival =
+                _mm256_xor_si256(bits, _mm256_srli_epi64::<1>(_mm256_cmpgt_epi64(zero, bits)));
+            let (before, totals) =
+                (_mm256_loadu_si256(lanes.as_ptr().cast()), _mm256_castpd_si256(totals));
+            let extremes = _mm256_loadu_si256(extremes.as_ptr().cast());
+            let given = _mm256_andnot_si256(_mm256_cmpeq_epi64(totals, zero), extremes);
+            let wins =
+                _mm256_and_si256(given, _mm256_cmpgt_epi64(rival, _mm256_xor_si256(before, top)));
+            let sums = _mm256_add_epi64(before, _mm256_andnot_si256(extremes, totals));
+            let after = _mm256_blendv_epi8(sums, _mm256_xor_si256(rival, top), wins);
+            _mm256_storeu_si256(lanes.as_mut_ptr().cast(), after);
+        }
+    }
 }

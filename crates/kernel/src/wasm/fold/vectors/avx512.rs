@@ -228,4 +228,21 @@ impl Vectors<N> for Avx512 {
             _mm512_storeu_pd(lanes.as_mut_ptr().cast(), sums);
         }
     }
+
+    #[inline(always)]
+    fn merge(self, lanes: &mut [i64; N], totals: __m512d, extremes: &[i64; N]) {
+        // SAFETY: `self` proves the instructions, and both arrays are whole vectors.
+        unsafe {
+            let bits = _mm512_castpd_si512(self.add_bits(totals, self.splat(f64::NEG_INFINITY)));
+            let flips = _mm512_or_si512(_mm512_srai_epi64::<63>(bits), _mm512_set1_epi64(i64::MIN));
+            let (before, totals) =
+                (_mm512_loadu_epi64(lanes.as_ptr()), _mm512_castpd_si512(totals));
+            let chosen = _mm512_test_epi64_mask(totals, _mm512_loadu_epi64(extremes.as_ptr()));
+            let (sums, ranks) = (_mm512_add_epi64(before, totals), _mm512_xor_si512(bits, flips));
+            _mm512_storeu_epi64(
+                lanes.as_mut_ptr(),
+                _mm512_mask_max_epu64(sums, chosen, before, ranks),
+            );
+        }
+    }
 }

@@ -15,6 +15,6 @@ mod tests;
 pub(super) use {avx2::Avx2, avx512::Avx512};
 
 pub(super) use operations::{
-    Divisor, Index, LINE_LANES, ROUNDER, SMALL, Vectors, is_power_of_two, round_small,
+    Divisor, Index, LINE_LANES, ROUNDER, SMALL, Vectors, is_power_of_two, merge, rank, round_small,
 };
 pub(super) use portable::Portable;

@@ -23,6 +23,25 @@ pub fn is_power_of_two(quantum: f64) -> bool {
     quantum.to_bits() << 12 == 0
 }
 
+/// Read as unsigned, rises with `value`, from above zero. It puts -0.0 below 0.0, so that the
+/// order of arrival cannot choose between them.
+#[inline(always)]
+pub fn rank(value: f64) -> i64 {
+    let bits = value.to_bits() as i64;
+    if bits < 0 { !bits } else { bits | i64::MIN }
+}
+
+/// A lane of the ring, with a run's total folded in. A run keeps an extreme as its bits less those
+/// of minus infinity, so that there too zero means that nothing has arrived.
+#[inline(always)]
+pub fn merge(lane: i64, total: i64, is_extreme: bool) -> i64 {
+    let extreme = f64::from_bits((total as u64).wrapping_add(f64::NEG_INFINITY.to_bits()));
+    match is_extreme && total != 0 {
+        true => (lane as u64).max(rank(extreme) as u64) as i64,
+        false => lane.wrapping_add(total),
+    }
+}
+
 /// A word's place in a table, as the places of its two halves, which is what AVX2 can permute by.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 #[repr(transparent)]
@@ -140,4 +159,8 @@ pub trait Vectors<const N: usize>: Copy {
 
     /// Adds the bits of `values` as integers.
     fn accumulate_bits(self, lanes: &mut [i64; N], values: Self::Floats);
+
+    /// Like [`accumulate_bits`](Self::accumulate_bits), except where `extremes` is all ones. There
+    /// it [merges](merge) an extreme.
+    fn merge(self, lanes: &mut [i64; N], totals: Self::Floats, extremes: &[i64; N]);
 }

@@ -3,7 +3,7 @@
 use std::array::from_fn;
 use std::ops::Range;
 
-use super::operations::{Divisor, Index, SMALL, Vectors, round_small};
+use super::operations::{Divisor, Index, SMALL, Vectors, merge, round_small};
 use crate::wasm::abi::Word;
 
 const N: usize = 4;
@@ -148,5 +148,10 @@ impl Vectors<N> for Portable {
     #[inline(always)]
     fn accumulate_bits(self, lanes: &mut [i64; N], values: [f64; N]) {
         *lanes = from_fn(|n| lanes[n].wrapping_add(values[n].to_bits() as i64));
+    }
+
+    #[inline(always)]
+    fn merge(self, lanes: &mut [i64; N], totals: [f64; N], extremes: &[i64; N]) {
+        *lanes = from_fn(|n| merge(lanes[n], totals[n].to_bits() as i64, extremes[n] != 0));
     }
 }
