@@ -20,6 +20,8 @@ pub enum Decision {
     /// A run's oldest open iteration cannot be computed.
     Halt(RunId, String),
     Presence(NodeId, Presence),
+    /// Sets a member's [speed](crate::Member::speed_percent).
+    Speed(NodeId, u8),
     /// A plan for the iterations that a run opens next.
     Plan(RunId, Arc<Plan>),
     /// Starts or stops prefetching for a run that has nothing open. Opening also stops it.
@@ -60,6 +62,11 @@ impl Ledger {
             Decision::Commit(run, commit) => self.commit(run, commit),
             Decision::Halt(run, message) => self.halt(run, message),
             Decision::Presence(node, presence) => self.set_presence(node, presence),
+            Decision::Speed(node, percent) => {
+                if let Some(member) = self.members.remembered_mut(node) {
+                    member.speed_percent = percent;
+                }
+            }
             Decision::Plan(run, plan) => self.run_mut(run).plan = Some(plan),
             Decision::Prefetch(run, is_on) => self.run_mut(run).is_prefetching = is_on,
             Decision::Replace(run) => {

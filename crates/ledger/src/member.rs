@@ -37,6 +37,8 @@ pub struct Member {
     pub draining: bool,
     /// Whether it is gone because it had handed everything over, and not by another's word.
     pub has_left: bool,
+    /// Its measured speed, where a typical node has 100. A node that replaces it inherits this.
+    pub speed_percent: u8,
     /// How often it has been found late.
     pub times_late: u32,
     /// How often it has been given up for dead.
@@ -111,6 +113,11 @@ pub struct Join {
 }
 
 impl Member {
+    /// Its share of the work, where a typical node has 1.
+    pub fn speed(&self) -> f64 {
+        f64::from(self.speed_percent.max(1)) / 100.0
+    }
+
     /// Whether its promises stand.
     pub fn is_alive(&self) -> bool {
         self.presence < Presence::Down
@@ -249,6 +256,8 @@ impl Ledger {
         let ousted = |m: &&Member| {
             m.id != id && (m.address == join.address || m.disk == join.disk || is_replaced(m))
         };
+        let earlier = self.members.iter().filter(ousted).find(|m| m.machine == join.machine);
+        let speed_percent = same.as_ref().or(earlier).map_or(100, |m| m.speed_percent);
         for other in self.members.iter().filter(ousted).map(|m| m.id).collect::<Vec<_>>() {
             self.set_presence(other, Presence::Gone);
         }
@@ -266,6 +275,7 @@ impl Ledger {
             incarnation: self.last_incarnation,
             presence: Presence::Up,
             draining: same.as_ref().is_some_and(|m| m.draining && m.attempt.0 == join.attempt.0),
+            speed_percent,
             times_late: same.as_ref().map_or(0, |member| member.times_late),
             times_down: same.as_ref().map_or(0, |member| member.times_down),
             full_at: same.as_ref().and_then(|member| member.full_at),

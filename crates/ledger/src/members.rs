@@ -31,6 +31,7 @@ static FORGOTTEN: Member = Member {
     presence: Presence::Gone,
     draining: false,
     has_left: false,
+    speed_percent: 100,
     times_late: 0,
     times_down: 0,
     full_at: None,

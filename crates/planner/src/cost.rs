@@ -52,6 +52,19 @@ impl Cost {
     }
 }
 
+fn observation_ns(grid: &Grid, reach: Margin) -> f64 {
+    let span = |axis: usize| f64::from((2 * reach[axis] + 1).min(grid.shape()[axis]));
+    OBSERVATION_NS + (0..3).map(span).product::<f64>() * TRANSITION_NS
+}
+
+impl Problem<'_> {
+    /// How many cells cost as much as one observation, by what `plan` had measured.
+    pub fn observation_cells(&self, plan: &Plan) -> f64 {
+        let measured = f64::from(plan.observation_percent) / 100.0;
+        measured * observation_ns(&self.grid, self.reach) / CELL_NS
+    }
+}
+
 /// Gives the cost of any block.
 pub struct Costs {
     grid: Grid,
@@ -102,12 +115,10 @@ impl Costs {
         let seen =
             self.sum_around(&region, self.reach, |part| self.density.within(part, negligible));
         let read = self.sum_around(&region, self.halo, |part| part.volume() as f64);
-        let span = |axis: usize| (2 * self.reach[axis] + 1).min(self.grid.shape()[axis]);
-        let transitions: f64 = (0..3).map(|axis| f64::from(span(axis))).product();
         let cells = region.volume() as f64;
         Cost {
             observations_ns: (inside + BORDER_SHARE * (seen - inside).max(0.0))
-                * (OBSERVATION_NS + transitions * TRANSITION_NS),
+                * observation_ns(&self.grid, self.reach),
             cells_ns: cells * CELL_NS,
             overhead_ns: (read - cells) * HALO_CELL_NS + BLOCK_NS,
         }

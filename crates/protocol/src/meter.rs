@@ -1,4 +1,4 @@
-//! Where a node's time goes. The coordinator compares these figures to find slow nodes.
+//! Where a node's time goes. The leader compares these figures to find slow nodes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,25 +16,17 @@ const TELLING_BYTES: usize = 32 << 10;
 const FADING: f32 = 0.75;
 /// Transfers from a peer are forgotten after this long without another, since it may have left.
 const TRANSFERS_KEPT: Duration = Duration::from_secs(3600);
-const SUSPICIOUS_LAG_S: f32 = 0.01;
-/// A long pause is not a stutter, so a late timer counts for only so much; more if it is one of
-/// several in a row.
-const LONGEST_LAG_S: f32 = 0.03;
-const LONGEST_REPEATED_LAG_S: f32 = 0.09;
 const NAMED_IN_ACTIVITY: usize = 8;
 
-/// How much use a node has made of its processor and its link, since it started.
+/// For how long a node's processor and link have been busy, since it started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
-    /// Time with a step running or queued.
-    pub computing_s: f64,
     /// The wall time of steps, divided by the number that can run at once.
     pub stepping_s: f64,
-    /// The recent cost of a byte from the peer that sends fastest. A peer with a slow link raises
-    /// the cost of its own bytes; only this node's link raises them all.
-    pub link_s_per_byte: f32,
-    /// How late its timers have recently been, which shows a process that is often stopped.
-    pub lag_s: f32,
+    /// The time that its link needed for the answers that it received.
+    pub link_s: f64,
+    /// The time by which its timers were late while it was neither running nor waiting for a core.
+    pub stopped_s: f64,
 }
 
 /// How many things of one kind are under way.
@@ -56,6 +48,11 @@ pub(crate) struct Meter {
     pub occupied: Cell<Duration>,
     asking: RefCell<BTreeMap<NodeId, usize>>,
     transfers: RefCell<BTreeMap<NodeId, Transfers>>,
+    /// The recent cost of a byte from the peer that sends fastest. A peer with a slow link raises
+    /// the cost of its own bytes; only this node's link raises them all.
+    link_s_per_byte: Cell<f32>,
+    /// When the link would have been free again, at that cost.
+    link_free_at: Cell<Time>,
 }
 
 /// One peer's recent answers.
@@ -89,7 +86,6 @@ impl Meter {
     pub fn pass(&self, elapsed: Duration) {
         let during = |busy: bool| if busy { elapsed.as_secs_f64() } else { 0.0 };
         let (steps, writes) = (self.steps.is_busy(), self.writes.is_busy());
-        self.usage.borrow_mut().computing_s += during(steps);
         self.count(|counters| {
             counters.flush_s += during(writes);
             *match () {
@@ -116,6 +112,10 @@ impl Meter {
     }
 
     pub fn transferred(&self, from: NodeId, bytes: usize, took: Duration, now: Time) {
+        let start = self.link_free_at.get().max(now.saturating_sub(took));
+        let needed = Duration::from_secs_f32(bytes as f32 * self.link_s_per_byte.get());
+        self.link_free_at.set(now.min(start + needed));
+        self.usage.borrow_mut().link_s += (self.link_free_at.get() - start).as_secs_f64();
         if bytes >= TELLING_BYTES {
             let mut transfers = self.transfers.borrow_mut();
             if !transfers.contains_key(&from) {
@@ -130,24 +130,16 @@ impl Meter {
         }
     }
 
-    /// Notes how late a timer was, and says whether that is suspicious.
-    pub fn lagged(&self, lag: Duration, was_suspicious: bool) -> bool {
-        let longest_s = if was_suspicious { LONGEST_REPEATED_LAG_S } else { LONGEST_LAG_S };
-        let (mut usage, lag_s) = (self.usage.borrow_mut(), lag.as_secs_f32().min(longest_s));
-        usage.lag_s += (lag_s - usage.lag_s) / 8.0;
-        lag_s >= SUSPICIOUS_LAG_S
-    }
-
     /// The usage so far.
     pub fn sample(&self) -> Usage {
-        let (mut usage, mut transfers) = (self.usage.borrow_mut(), self.transfers.borrow_mut());
+        let mut transfers = self.transfers.borrow_mut();
         let fresh = || transfers.values().filter(|peer| peer.is_fresh);
         if fresh().count() >= 2 {
             let best = fresh().map(|peer| peer.seconds / peer.bytes).fold(f32::INFINITY, f32::min);
             transfers.values_mut().for_each(|peer| peer.is_fresh = false);
-            usage.link_s_per_byte += (best - usage.link_s_per_byte) / 4.0;
+            self.link_s_per_byte.update(|cost| best.min(cost * FADING + best * (1.0 - FADING)));
         }
-        *usage
+        *self.usage.borrow()
     }
 
     pub fn activity(&self) -> Activity {

@@ -26,7 +26,7 @@ pub struct NodeStatus {
     pub node: NodeId,
     /// The report's age.
     pub silent_s: f64,
-    /// The recent share of time in which it was computing, from 0 to 1.
+    /// The recent share of time in which its busiest resource was busy, from 0 to 1.
     pub load: f64,
     /// Its speed as the planner takes it, where a typical node has 1.
     pub speed: f64,

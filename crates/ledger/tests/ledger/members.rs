@@ -76,3 +76,13 @@ fn a_delayed_join_cannot_bring_back_a_forgotten_node() {
     cluster.command(delayed).unwrap();
     assert!(cluster.ledger().member_with(DiskId(50)).is_none());
 }
+
+#[test]
+fn a_speed_outlasts_a_restart_and_a_new_disk_but_not_a_new_machine() {
+    let mut cluster = Cluster::of(3);
+    cluster.decide(Decision::Speed(NodeId(1), 60));
+    for (disk, machine, speed) in [(1, 1, 0.6), (50, 1, 0.6), (51, 9, 1.0)] {
+        let node = cluster.join(disk, 1, machine);
+        assert_eq!(cluster.ledger().member(node).speed(), speed);
+    }
+}

@@ -6,24 +6,17 @@
 
 mod budget;
 mod course;
-mod flushes;
-mod mix;
+mod health;
+mod liveness;
 mod outlines;
-mod pace;
-mod patience;
 mod planning;
 mod precedence;
 mod prefetch;
-mod quarrels;
-mod ration;
 mod rebuilds;
-mod speed;
 mod status;
 mod tally;
 mod track;
-mod vigil;
 mod voters;
-mod watch;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -74,7 +67,7 @@ pub(crate) struct Coordinator {
     tracks: RefCell<BTreeMap<RunId, track::Track>>,
     /// The runs that were active at the last decision.
     active_runs: RefCell<BTreeSet<RunId>>,
-    watch: RefCell<watch::Watch>,
+    health: RefCell<health::HealthMonitor>,
     course: RefCell<course::Course>,
     voters: RefCell<voters::Voters>,
     outlines: outlines::Outlines,
@@ -101,7 +94,7 @@ impl Coordinator {
             feeder: RefCell::default(),
             tracks: RefCell::default(),
             active_runs: RefCell::default(),
-            watch: watch::Watch::new(cx.config.address, cx.rt.now()).into(),
+            health: health::HealthMonitor::new(cx.config.address, cx.rt.now()).into(),
             course: RefCell::default(),
             voters: RefCell::default(),
             outlines: outlines::Outlines::default(),
@@ -235,14 +228,14 @@ impl Coordinator {
             // A node that is heard but cannot hear would be given work that it never learns of.
             let member = log.ledger().member(report.from.0);
             if member.responds() || member.times_late == report.times_late {
-                self.watch.borrow_mut().heard(report, now);
+                self.health.borrow_mut().heard(report, now);
             }
         }
         Answer::Noted(self.term)
     }
 
     async fn lead(self: &Rc<Self>, cx: &Cx) {
-        let (mut next_tick, mut vigils) = (cx.rt.now(), vigil::Vigils::default());
+        let (mut next_tick, mut probes) = (cx.rt.now(), liveness::LivenessProbes::default());
         let mut checksums = ChecksumTimer::default();
         self.press();
         for serial in 0.. {
@@ -250,7 +243,7 @@ impl Coordinator {
             if is_tick {
                 next_tick = cx.rt.now() + TICK;
                 self.feeder.borrow_mut().expire(cx.rt.now());
-                vigils.review(cx, self, self.log.borrow().ledger());
+                probes.review(cx, self, self.log.borrow().ledger());
             }
             let (decisions, (commands, waiting)) = (self.decide(cx, is_tick), self.take_commands());
             if decisions.is_empty() && commands.is_empty() {
@@ -310,14 +303,14 @@ impl Coordinator {
         }
         self.outlines.review(cx, self, ledger);
         if is_tick {
-            let mut watch = self.watch.borrow_mut();
+            let mut health = self.health.borrow_mut();
             let tracks = active.iter().map(|id| &tracks[id]);
             let tallies = tracks.clone().flat_map(|track| track.tallies.values());
-            let outdone: Vec<_> = tallies.flat_map(tally::Tally::outdone).collect();
+            let failed: Vec<_> = tallies.flat_map(tally::Tally::resource_failures).collect();
             let iteration = precedence::usual_iteration(ledger, active.iter().zip(tracks));
-            decisions.extend(watch.judge(ledger, &outdone, iteration, now));
-            decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &watch));
-            decisions.extend(self.course.borrow_mut().steer(cx, self, ledger, watch.iteration()));
+            decisions.extend(health.review(ledger, &failed, iteration, now));
+            decisions.extend(self.voters.borrow_mut().review(cx, self.term, ledger, &health));
+            decisions.extend(self.course.borrow_mut().steer(cx, self, ledger, health.iteration()));
         }
         decisions
     }

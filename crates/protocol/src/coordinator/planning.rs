@@ -92,9 +92,9 @@ impl Planning {
             let (_, sums, count) =
                 self.costs.get_or_insert((placement.plan.clone(), <_>::default(), 0));
             // The planner is told of slow nodes apart, and must not blame their blocks as well.
-            let watch = view.coordinator.watch.borrow();
             for (position, cost) in self.latest.iter().enumerate() {
-                let speed = placement.acting(position).next().map_or(1.0, |node| watch.speed(node));
+                let runner = placement.acting(position).next();
+                let speed = runner.map_or(1.0, |node| view.ledger.member(node).speed());
                 *sums.entry(cost.block).or_default() += cost.cpu_s * speed;
             }
             *count += 1;
@@ -242,7 +242,7 @@ impl Planning {
 
 /// The nodes to plan for. While a plan works, a node that is only just late keeps its place in it.
 fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
-    let (watch, now) = (view.coordinator.watch.borrow(), view.cx.rt.now());
+    let (health, now) = (view.coordinator.health.borrow(), view.cx.rt.now());
     let members = view.ledger.members.iter();
     let is_large = members.clone().filter(|it| it.works()).count() >= LEADER_ONLY_LEADS_FROM;
     let follows = |member: &Member| member.address != view.cx.config.address;
@@ -250,8 +250,8 @@ fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
     let is_spared = is_large && view.ledger.has_machines(3, |it| it.works() && follows(it));
     members
         .filter(|member| !is_spared || follows(member))
-        .filter(|member| member.works() || lenient && watch.may_be_back_soon(member, now))
-        .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: watch.speed(m.id) })
+        .filter(|member| member.works() || lenient && health.may_be_back_soon(member, now))
+        .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: m.speed() })
         .collect()
 }
 

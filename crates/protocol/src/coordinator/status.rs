@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use stratus_planner::NodeId;
 
 use super::Coordinator;
+use super::health::HealthMonitor;
 use super::precedence::Precedence;
 use super::track::Track;
-use super::watch::Watch;
 use crate::context::Cx;
 use crate::ledger::Run;
 use crate::{
@@ -19,13 +19,13 @@ const QUIET_S: f64 = 1.0;
 
 impl Coordinator {
     pub(super) fn status(&self, cx: &Cx, blocks_of: Option<SimId>) -> Status {
-        let (log, watch, tracks) = (self.log.borrow(), self.watch.borrow(), self.tracks.borrow());
+        let (log, health, tracks) = (self.log.borrow(), self.health.borrow(), self.tracks.borrow());
         let (ledger, now) = (log.ledger(), cx.rt.now());
-        let nodes = watch.reports().map(|(report, at)| NodeStatus {
+        let nodes = health.reports().map(|(report, at)| NodeStatus {
             node: report.from.0,
             silent_s: (now - *at).as_secs_f64(),
-            load: watch.load(report.from.0),
-            speed: watch.speed(report.from.0),
+            load: health.utilization(report.from.0),
+            speed: ledger.member(report.from.0).speed(),
             activity: report.activity.clone(),
             counters: report.counters,
         });
@@ -35,7 +35,7 @@ impl Coordinator {
         let simulations = heads.map(|(id, run)| {
             let track = tracks.get(id).unwrap_or(&untracked);
             let holdup = track.due_since.map(|since| {
-                let (node, why) = holdup(ledger, run, track, &watch, now);
+                let (node, why) = holdup(ledger, run, track, &health, now);
                 Holdup { node, why, waited_s: (now - since).as_secs_f64() }
             });
             let iterations_s = track.iterations_s.iter().copied().collect();
@@ -72,7 +72,7 @@ fn holdup(
     ledger: &Ledger,
     run: &Run,
     track: &Track,
-    watch: &Watch,
+    health: &HealthMonitor,
     now: Time,
 ) -> (Option<NodeId>, String) {
     if let Some(why) = impasse(ledger, run) {
@@ -92,9 +92,9 @@ fn holdup(
             tally.map(|tally| tally.holders(ledger, assignment.block)).unwrap_or_default();
         owing.extend(placement.acting(position).filter(|node| !holders.contains(node)).take(1));
     }
-    let reports = || watch.reports().filter(|(report, _)| owing.contains(&report.from.0));
+    let reports = || health.reports().filter(|(report, _)| owing.contains(&report.from.0));
     let mut awaited = BTreeMap::<NodeId, usize>::new();
-    for (report, _) in watch.reports() {
+    for (report, _) in health.reports() {
         if let Activity::Waiting(nodes) = &report.activity {
             nodes.iter().for_each(|&node| *awaited.entry(node).or_default() += 1);
         }

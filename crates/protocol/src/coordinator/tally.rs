@@ -68,7 +68,7 @@ impl Tally {
     }
 
     /// The nodes that ran out of time or memory on a block which another has computed.
-    pub fn outdone(&self) -> impl Iterator<Item = NodeId> {
+    pub fn resource_failures(&self) -> impl Iterator<Item = NodeId> {
         self.failures.iter().flat_map(|(block, (_, failed))| {
             let succeeded = self.receipts.get(block).map(|(_, witnesses)| witnesses);
             let outdone = move |it: &&Witness| succeeded.is_some_and(|others| !others.contains(it));

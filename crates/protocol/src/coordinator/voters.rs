@@ -7,7 +7,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use super::watch::Watch;
+use super::health::HealthMonitor;
 use crate::context::Cx;
 use crate::ledger::{Cause, Decision, Member, Presence};
 use crate::{Effect, Ledger, Term, Time};
@@ -65,26 +65,26 @@ impl Voters {
         cx: &Cx,
         term: Term,
         ledger: &Ledger,
-        watch: &Watch,
+        health: &HealthMonitor,
     ) -> Option<Decision> {
         let now = cx.rt.now();
         // Until consensus has reported the seats, a voter that is down would be left out.
         if now >= self.next_review && !self.seats.is_empty() {
             self.next_review = now + PERIOD;
-            self.choose(cx, term, ledger, watch);
+            self.choose(cx, term, ledger, health);
         }
         self.ready.clone().filter(|ready| *ready != ledger.voters).map(Decision::Voters)
     }
 
-    fn choose(&mut self, cx: &Cx, term: Term, ledger: &Ledger, watch: &Watch) {
+    fn choose(&mut self, cx: &Cx, term: Term, ledger: &Ledger, health: &HealthMonitor) {
         let (now, own) = (cx.rt.now(), cx.config.address);
         let asked = self.asked.as_ref().map_or(&[][..], |(asked, _)| asked);
         let merit = |member: &&Member| {
             let sits = ledger.voters.contains(&member.address) || asked.contains(&member.address);
             let is_fit = member.presence == Presence::Up
                 || is_merely_full(member, ledger)
-                || member.address == own && is_merely_busy(member, ledger, watch, now)
-                || sits && watch.unchanged_for(member, now) < PATIENCE;
+                || member.address == own && is_merely_busy(member, ledger, health, now)
+                || sits && health.unchanged_for(member, now) < PATIENCE;
             (!is_fit, !is_fit && !member.responds(), member.address != own, !sits, member.id)
         };
         let mut staying: Vec<_> =
@@ -115,7 +115,7 @@ impl Voters {
         let due = *self.next_hand_over.get_or_insert(now + LEAST_TENURE);
         let has_heir =
             ledger.members.iter().any(|m| m.works() && ledger.voters.contains(&m.address));
-        let is_excused = is_merely_busy(me, ledger, watch, now) || is_merely_full(me, ledger);
+        let is_excused = is_merely_busy(me, ledger, health, now) || is_merely_full(me, ledger);
         if !me.works() && has_heir && now >= due && !is_excused {
             self.next_hand_over = Some(now + PATIENCE);
             cx.rt.emit(Effect::HandOver);
@@ -125,10 +125,11 @@ impl Voters {
 
 /// Leading a large cluster can itself make a node slow. Its heir would be no faster, and would
 /// first have to shake hands with every member; so it sheds its blocks, and keeps its office.
-fn is_merely_busy(leader: &Member, ledger: &Ledger, watch: &Watch, now: Time) -> bool {
+fn is_merely_busy(leader: &Member, ledger: &Ledger, health: &HealthMonitor, now: Time) -> bool {
     leader.presence == Presence::Late(Cause::Slow)
         && !leader.draining
-        && watch.unchanged_for(leader, now) < SLOW_TENURE_PER_MEMBER * ledger.members.alive() as u32
+        && health.unchanged_for(leader, now)
+            < SLOW_TENURE_PER_MEMBER * ledger.members.alive() as u32
 }
 
 /// A voter that still keeps the log has no better heir while most disks are as full as its own.

@@ -27,7 +27,7 @@ pub(crate) async fn live(cx: Cx) {
         cx.rt.emit(Effect::Ready);
         join4(shelf::tidy(&cx), shelf::nurse(&cx), remember_voters(&cx), leave::leave(&cx)).await;
     };
-    let always = join3(follow::follow(&cx), report::feel_pulse(&cx), once_joined);
+    let always = join3(follow::follow(&cx), report::measure_timer_lag(&cx), once_joined);
     beside(always.map(|_| ()), incarnations(&cx)).await;
 }
 

@@ -22,6 +22,8 @@ const THIN_PERIOD_PER_MEMBER: Duration = Duration::from_micros(400);
 /// Neither is round, so that a process which is stopped periodically cannot keep in step.
 const PULSE: Duration = Duration::from_millis(233);
 const PULSE_RECHECK: Duration = Duration::from_millis(17);
+/// A timer that is less late than this shows only the system's granularity.
+const MIN_TIMER_LAG: Duration = Duration::from_millis(10);
 
 /// One iteration's results, and how many of them the leader has.
 type Posted = (Vec<BlockResult>, usize);
@@ -84,17 +86,21 @@ pub(super) async fn report(cx: &Cx, me: Witness) {
     }
 }
 
-/// Measures how late this process's timers are. After a late one it looks again at once, so a
-/// process that is stopped most of the time is found within a second, and a single pause is not.
-pub(super) async fn feel_pulse(cx: &Cx) {
-    let mut suspicious = false;
+/// Measures for how long this process is stopped, by how late its timers are. After a late timer it
+/// looks again at once, so that it misses little.
+pub(super) async fn measure_timer_lag(cx: &Cx) {
+    let mut was_stopped = false;
     loop {
-        let pause = if suspicious { PULSE_RECHECK } else { PULSE };
+        let pause = if was_stopped { PULSE_RECHECK } else { PULSE };
         let (due, before) = (cx.rt.now() + pause, cx.meter.occupied.get());
         cx.rt.sleep(pause).await;
         // A node that is merely busy is late too, and taking its work would make others busier.
         let excused = cx.meter.occupied.get().saturating_sub(before);
-        suspicious = cx.meter.lagged((cx.rt.now() - due).saturating_sub(excused), suspicious);
+        let lag = (cx.rt.now() - due).saturating_sub(excused);
+        was_stopped = lag >= MIN_TIMER_LAG;
+        if was_stopped {
+            cx.meter.usage.borrow_mut().stopped_s += lag.as_secs_f64();
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! The leader's line to every node.
+//! The leader's liveness probe of every node.
 //!
 //! It first says who leads, so that no node goes on waiting for a leader that is paused. Then,
 //! while there are simulations, it keeps a question open. That ends the moment that the node's
@@ -20,16 +20,16 @@ use crate::runtime::{Task, unless};
 use crate::{Incarnation, Index, Ledger, LinkError, NodeId, Term};
 
 const RETRY: Duration = Duration::from_secs(1);
-const CALL_THE_LOST: Duration = Duration::from_secs(10);
+const ANNOUNCE_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub(super) struct Vigils {
+pub(super) struct LivenessProbes {
     /// For each node that is not gone: its incarnation, and whether that is alive.
     lines: BTreeMap<NodeId, ((Incarnation, bool), Task)>,
     seen: Option<Index>,
 }
 
-impl Vigils {
+impl LivenessProbes {
     pub fn review(&mut self, cx: &Cx, coordinator: &Rc<Coordinator>, ledger: &Ledger) {
         if self.seen.replace(ledger.index) == Some(ledger.index) {
             return;
@@ -42,8 +42,8 @@ impl Vigils {
             }
             let witness = (member.id, member.incarnation);
             let task = match member.is_alive() {
-                true => cx.rt.spawn(keep(cx.clone(), coordinator.clone(), witness, address)),
-                false => cx.rt.spawn(call_the_lost(cx.clone(), coordinator.term, address)),
+                true => cx.rt.spawn(probe(cx.clone(), coordinator.clone(), witness, address)),
+                false => cx.rt.spawn(announce_leader(cx.clone(), coordinator.term, address)),
             };
             self.lines.insert(member.id, (state, task));
         }
@@ -52,16 +52,16 @@ impl Vigils {
 
 /// Every voter that a node knows may have been replaced while it was cut off, and then it has
 /// nobody to ask. So a node that is down is told again and again.
-async fn call_the_lost(cx: Cx, term: Term, address: SocketAddr) {
+async fn announce_leader(cx: Cx, term: Term, address: SocketAddr) {
     loop {
-        cx.rt.sleep(CALL_THE_LOST).await;
+        cx.rt.sleep(ANNOUNCE_PERIOD).await;
         questions::ask(&cx, address, Question::Lead(term, cx.config.address), Bytes::new())
             .await
             .ok();
     }
 }
 
-async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: SocketAddr) {
+async fn probe(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: SocketAddr) {
     let until_work_is = |there: bool| {
         let cx = &cx;
         cx.shaken.until(move || (cx.ledger().simulations.is_empty() != there).then_some(()))
@@ -69,15 +69,15 @@ async fn keep(cx: Cx, coordinator: Rc<Coordinator>, witness: Witness, address: S
     let (mut question, mut was_closed) =
         (Question::Lead(coordinator.term, cx.config.address), false);
     loop {
-        let is_vigil = matches!(question, Question::Vigil);
+        let is_probe = matches!(question, Question::Vigil);
         let asking = questions::ask(&cx, address, question, Bytes::new());
         let ended =
-            if is_vigil { unless(until_work_is(false), asking).await } else { Some(asking.await) };
+            if is_probe { unless(until_work_is(false), asking).await } else { Some(asking.await) };
         let error = ended.and_then(Result::err);
         // A node that refuses this link for good, but still reports, has not ended again and again.
         let is_closed = error == Some(LinkError::Closed);
         if is_closed && !was_closed {
-            coordinator.watch.borrow_mut().vanished(witness.0, cx.rt.now());
+            coordinator.health.borrow_mut().connection_closed(witness.0);
         }
         if error.is_some() {
             cx.rt.sleep(RETRY).await;

@@ -1,0 +1,100 @@
+//! The one measure of slowness: for how long a node was busy, against what its work should take.
+//!
+//! A node is busy from when a piece of work has its inputs until that work is done. Waiting for
+//! another node does not count, so a slow node does not make its neighbours look slow. Resources
+//! work in parallel, so the busiest one sets the node's pace, whichever that is.
+
+use crate::Time;
+use crate::message::Report;
+
+/// The processor, the disk, the link, and the time for which the process was stopped.
+const RESOURCES: usize = 4;
+pub const PROCESSOR: usize = 0;
+const LINK: usize = 2;
+
+/// What a node did: since it started, or between two of its reports.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub elapsed_s: f64,
+    pub busy_s: [f64; RESOURCES],
+    /// The processor seconds of its steps, and the bytes that it flushed and that it received.
+    pub work: [f64; RESOURCES],
+    /// The cells and the observations of its steps.
+    pub stepped: [f64; 2],
+}
+
+impl Load {
+    pub fn total(report: &Report, now: Time) -> Load {
+        let Report { usage, counters: it, .. } = report;
+        let received = it.halo_bytes + it.copy_bytes + it.observation_bytes + it.migrated_bytes;
+        Load {
+            elapsed_s: now.as_secs_f64(),
+            busy_s: [usage.stepping_s, it.flush_s, usage.link_s, usage.stopped_s],
+            work: [it.step_s, it.flushed_bytes as f64, received as f64, 0.0],
+            stepped: [it.cells as f64, it.observations as f64],
+        }
+    }
+
+    pub fn since(&self, earlier: &Load) -> Load {
+        // A report that was given up on can still arrive, after a later one.
+        fn minus<const N: usize>(new: [f64; N], old: [f64; N]) -> [f64; N] {
+            std::array::from_fn(|index| (new[index] - old[index]).max(0.0))
+        }
+        Load {
+            elapsed_s: self.elapsed_s - earlier.elapsed_s,
+            busy_s: minus(self.busy_s, earlier.busy_s),
+            work: minus(self.work, earlier.work),
+            stepped: minus(self.stepped, earlier.stepped),
+        }
+    }
+
+    /// The share of the time for which its busiest resource was busy.
+    pub fn utilization(&self) -> f64 {
+        self.share_of_time(self.busy_s.into_iter())
+    }
+
+    /// Whether it did more than relay a client's read.
+    pub fn is_in_use(&self) -> bool {
+        (0..RESOURCES).any(|resource| resource != LINK && self.busy_s[resource] > 0.0)
+    }
+
+    fn share_of_time(&self, times_s: impl Iterator<Item = f64>) -> f64 {
+        if self.elapsed_s > 0.0 { times_s.fold(0.0, f64::max) / self.elapsed_s } else { 0.0 }
+    }
+}
+
+/// The time that the median node takes over a unit of each kind of work.
+#[derive(Clone, Copy)]
+pub struct UnitCosts([f64; RESOURCES]);
+
+impl Default for UnitCosts {
+    /// Until nodes have been compared, any time is in order for work that gets done.
+    fn default() -> UnitCosts {
+        UnitCosts([f64::INFINITY; RESOURCES])
+    }
+}
+
+impl UnitCosts {
+    /// Takes the cost of each kind of work that at least two nodes have done.
+    pub fn update<'a>(&mut self, loads: impl Iterator<Item = &'a Load> + Clone) {
+        for (resource, cost) in self.0.iter_mut().enumerate() {
+            let used = loads.clone().filter(|load| load.work[resource] > 0.0);
+            let costs: Vec<_> = used.map(|it| it.busy_s[resource] / it.work[resource]).collect();
+            if costs.len() >= 2 {
+                *cost = median(costs);
+            }
+        }
+    }
+
+    /// The utilization that the median node would have had, with the work of `load`.
+    pub fn expected(&self, load: &Load) -> f64 {
+        let done = load.work.iter().zip(self.0).filter(|&(&work, _)| work > 0.0);
+        load.share_of_time(done.map(|(work, cost)| work * cost))
+    }
+}
+
+/// The lower median, or zero if there are no values.
+pub fn median(mut values: Vec<f64>) -> f64 {
+    let Some(last) = values.len().checked_sub(1) else { return 0.0 };
+    *values.select_nth_unstable_by(last / 2, f64::total_cmp).1
+}

@@ -1,0 +1,307 @@
+//! Decides which nodes are given work, and how much. A wrong decision costs time, never a result.
+//!
+//! Reports and the time go in, and decisions for the ledger come out; there is no I/O and no clock.
+//!
+//! - `failure_detector` finds the nodes that are silent.
+//! - `load` measures slowness, whatever its cause. From it `stragglers` finds, within seconds, a
+//!   node whose work should be taken over, and `speeds` learns the smaller, lasting differences.
+//! - `states` has the table of transitions, and `settings` has every number.
+
+mod failure_detector;
+mod load;
+mod settings;
+mod speeds;
+mod states;
+mod stragglers;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use failure_detector::FailureDetector;
+use load::Load;
+use settings::{
+    DOWN_TIMEOUT, MAX_TIMEOUT, MIN_SPEED, MIN_STRAGGLER_LAG, MIN_TIMEOUT, SPEED_PERIOD,
+    STRAGGLER_RATIO, TIMEOUT_PER_MEMBER, max_faults,
+};
+use speeds::{Period, SpeedEstimator};
+use states::{History, Symptom};
+use stragglers::StragglerDetector;
+
+use crate::ledger::{Cause, Decision, Member, Presence};
+use crate::message::Report;
+use crate::{Ledger, NodeId, Time};
+
+pub(super) struct HealthMonitor {
+    leader: SocketAddr,
+    last_review: Time,
+    /// The usual time of an iteration, when one was last under way.
+    iteration: Duration,
+    nodes: BTreeMap<NodeId, Node>,
+    failures: FailureDetector,
+    stragglers: StragglerDetector,
+    speeds: SpeedEstimator,
+    /// The number of commits at the last review, and when the period for speeds began.
+    commits: u64,
+    period_start: Option<Time>,
+}
+
+#[derive(Default)]
+struct Node {
+    /// This incarnation's last report, and when it came.
+    report: Option<(Report, Time)>,
+    /// Its totals when the period began.
+    period_start: Option<Load>,
+    history: History,
+}
+
+impl HealthMonitor {
+    pub fn new(leader: SocketAddr, now: Time) -> HealthMonitor {
+        HealthMonitor {
+            leader,
+            last_review: now,
+            iteration: MIN_STRAGGLER_LAG / 2,
+            nodes: BTreeMap::new(),
+            failures: FailureDetector::default(),
+            stragglers: StragglerDetector::default(),
+            speeds: SpeedEstimator::default(),
+            commits: 0,
+            period_start: None,
+        }
+    }
+
+    pub fn heard(&mut self, report: Report, now: Time) {
+        let id = report.from.0;
+        let node = self.nodes.entry(id).or_default();
+        if node.report.as_ref().is_none_or(|(old, _)| old.from != report.from) {
+            node.period_start = None;
+            self.stragglers.forget(id);
+        } else if self.failures.heard(id, now) > MIN_TIMEOUT {
+            self.stragglers.forgive_pause(id, now + self.failures.timeout(self.iteration));
+            node.period_start = None;
+        }
+        self.failures.expect(id, now + report.next_in);
+        self.stragglers.heard(id, Load::total(&report, now));
+        node.report = Some((report, now));
+    }
+
+    pub fn connection_closed(&mut self, node: NodeId) {
+        self.failures.closed(node);
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = &(Report, Time)> {
+        self.nodes.values().filter_map(|node| node.report.as_ref())
+    }
+
+    /// The usual time of an iteration.
+    pub fn iteration(&self) -> Duration {
+        self.iteration
+    }
+
+    pub fn utilization(&self, node: NodeId) -> f64 {
+        self.stragglers.utilization(node).min(1.0)
+    }
+
+    /// For how long a member has had its present status.
+    pub fn unchanged_for(&self, member: &Member, now: Time) -> Duration {
+        let status = self.nodes.get(&member.id).and_then(|node| node.history.status);
+        status.filter(|it| it.0 == member.presence).map_or(Duration::ZERO, |it| now - it.1)
+    }
+
+    /// Whether a silent member should keep its place in the plan for now.
+    pub fn may_be_back_soon(&self, member: &Member, now: Time) -> bool {
+        member.presence == Presence::Late(Cause::Silent)
+            && !member.draining
+            && !self.failures.is_closed(member.id)
+            && self.unchanged_for(member, now) < self.timeout().mul_f64(STRAGGLER_RATIO)
+    }
+
+    /// The nodes in `failed` ran out of time or memory on steps that others could take.
+    pub fn review(
+        &mut self,
+        ledger: &Ledger,
+        failed: &[NodeId],
+        iteration: Option<Duration>,
+        now: Time,
+    ) -> Vec<Decision> {
+        self.iteration = iteration.unwrap_or(self.iteration);
+        self.follow(ledger, now);
+        let mut speeds = self.learn_speeds(ledger, now);
+        let suspect = self.worst_suspect(ledger, now);
+        // Outside a run the load is uneven by nature, as when a few nodes take in an initial state.
+        let is_running = ledger.active_runs().next().is_some();
+        if let Some((node, Symptom::Straggling)) = suspect.filter(|_| is_running) {
+            self.speeds.forget(node);
+            speeds.push((node, MIN_SPEED));
+        }
+        let working = ledger.members.iter().filter(|it| it.works()).map(|it| it.id);
+        let backlog = self.failures.backlog(working, now);
+        let decide = |member: &Member| {
+            let blame = suspect.filter(|it| it.0 == member.id).map(|it| it.1);
+            let blame = blame.or(failed.contains(&member.id).then_some(Symptom::Straggling));
+            let quarantine = self.nodes[&member.id].history.quarantined_for(now);
+            let symptom = self.symptom(ledger, member, blame, backlog, now);
+            states::next(member.presence, symptom, quarantine)
+        };
+        let alive = ledger.members.iter().filter(|member| member.is_alive());
+        let mut statuses: Vec<_> = alive.map(|member| (member, decide(member))).collect();
+        keep_enough_machines(ledger, &mut statuses);
+
+        let mut decisions = Vec::new();
+        for (member, to) in statuses.into_iter().filter(|(member, to)| member.presence != *to) {
+            let (node, from) = (member.id.0, member.presence);
+            tracing::info!(node, machine = member.machine, ?from, ?to, "node status changed");
+            decisions.push(Decision::Presence(member.id, to));
+        }
+        for (node, speed) in speeds {
+            let percent = (100.0 * speed).round() as u8;
+            if percent != ledger.member(node).speed_percent {
+                tracing::info!(node = node.0, percent, "node speed changed");
+                decisions.push(Decision::Speed(node, percent));
+            }
+        }
+        decisions
+    }
+
+    fn timeout(&self) -> Duration {
+        self.failures.timeout(self.iteration)
+    }
+
+    /// Brings what is known of each member up to date with the ledger and the time.
+    fn follow(&mut self, ledger: &Ledger, now: Time) {
+        for (id, _) in self.nodes.extract_if(.., |&id, _| !ledger.member(id).is_alive()) {
+            self.failures.forget(id);
+            self.stragglers.forget(id);
+            self.speeds.forget(id);
+        }
+        let is_room_scarce = ledger.are_most_disks_full();
+        for member in ledger.members.iter().filter(|member| member.is_alive()) {
+            let Node { report, history, .. } = self.nodes.entry(member.id).or_default();
+            let is_new = history.status.is_none();
+            let has_rejoined = report.take_if(|it| it.0.from.1 != member.incarnation).is_some();
+            if has_rejoined || is_new && report.is_none() {
+                self.failures.expect(member.id, now + MIN_TIMEOUT + size_allowance(ledger));
+            }
+            history.record(member.presence, now);
+            // A new leader that quarantined itself would hand over at once, and so would the next.
+            history.quarantine.take_if(|_| is_new && member.address == self.leader);
+            // Leaving out a disk that has some room would only fill the others sooner.
+            history.quarantine.take_if(|(cause, _)| *cause == Cause::Disk && is_room_scarce);
+        }
+        let gap = now - std::mem::replace(&mut self.last_review, now);
+        self.failures.review(gap.saturating_sub(super::TICK * 2), now);
+        self.stragglers.review(|node| ledger.member(node).works(), now);
+    }
+
+    fn symptom(
+        &self,
+        ledger: &Ledger,
+        member: &Member,
+        blame: Option<Symptom>,
+        backlog: Duration,
+        now: Time,
+    ) -> Symptom {
+        let overdue = self.failures.overdue(member.id, now);
+        let excuse = if member.presence == Presence::Up { backlog } else { Duration::ZERO };
+        let is_busy = self.stragglers.utilization(member.id) > 1.0 / STRAGGLER_RATIO;
+        match &self.nodes[&member.id].report {
+            _ if overdue > DOWN_TIMEOUT + size_allowance(ledger) => Symptom::Dead,
+            _ if overdue > self.timeout() + excuse => Symptom::Silent,
+            _ if self.failures.is_closed(member.id) => Symptom::Silent,
+            None => Symptom::Unknown,
+            Some((report, _)) if !report.disk_works => Symptom::DiskError,
+            Some(_) => blame.unwrap_or(if is_busy { Symptom::Busy } else { Symptom::Idle }),
+        }
+    }
+
+    /// The one node to exclude now for its links or its slowness, which may clear the others. Once
+    /// more are excluded than can plausibly be faulty, the evidence has to last far longer.
+    fn worst_suspect(&self, ledger: &Ledger, now: Time) -> Option<(NodeId, Symptom)> {
+        let is_excluded =
+            |it: &&Member| matches!(it.presence, Presence::Late(Cause::Slow | Cause::Cut));
+        let excluded = ledger.members.iter().filter(is_excluded).count();
+        let extra = DOWN_TIMEOUT * u32::from(excluded >= max_faults(ledger.members.alive()));
+        let unreachable = self.most_cut_off(ledger, size_allowance(ledger) + extra, now);
+        unreachable.map(|node| (node, Symptom::Unreachable)).or_else(|| {
+            let lags = self.nodes.keys().map(|&node| (self.stragglers.lag(node), node));
+            let limit = self.iteration.max(MIN_STRAGGLER_LAG) + extra;
+            lags.max().filter(|&(lag, _)| lag > limit).map(|(_, node)| (node, Symptom::Straggling))
+        })
+    }
+
+    /// The node with the most links that have failed for `limit`; of several, the most often late.
+    fn most_cut_off(&self, ledger: &Ledger, limit: Duration, now: Time) -> Option<NodeId> {
+        let mut counts = BTreeMap::<NodeId, usize>::new();
+        for (report, at) in self.reports() {
+            for &(other, lasted) in report.unreachable.iter().filter(|it| it.1 >= limit) {
+                // A node that was stopped or restarted meanwhile was not cut off.
+                let was_up = |&id: &NodeId| {
+                    let (member, node) = (ledger.member(id), self.nodes.get(&id));
+                    let heard = node.and_then(|node| node.report.as_ref()).map(|it| it.1);
+                    member.presence == Presence::Up
+                        && self.unchanged_for(member, now) >= lasted.min(MAX_TIMEOUT)
+                        && heard.is_some_and(|heard| heard + self.timeout() >= *at)
+                };
+                let ends = [report.from.0, other];
+                if ends.iter().all(was_up) {
+                    ends.into_iter().for_each(|end| *counts.entry(end).or_default() += 1);
+                }
+            }
+        }
+        counts.into_iter().max_by_key(|&(id, n)| (n, ledger.member(id).times_late)).map(|it| it.0)
+    }
+
+    /// A period runs from one commit to another, so it leaves out the start of a cycle, in which
+    /// every node fetches from every other. Where messages cost more than bytes, a node's time says
+    /// little about its share.
+    fn learn_speeds(&mut self, ledger: &Ledger, now: Time) -> Vec<(NodeId, f64)> {
+        let has_committed = std::mem::replace(&mut self.commits, ledger.commits) != ledger.commits;
+        if !ledger.is_under_way() || ledger.is_spread_thin() {
+            self.period_start = None;
+            return Vec::new();
+        }
+        if !has_committed || self.period_start.is_some_and(|start| now < start + SPEED_PERIOD) {
+            return Vec::new();
+        }
+        let (has_ended, mut periods) = (self.period_start.replace(now).is_some(), Vec::new());
+        for (&id, node) in &mut self.nodes {
+            let member = ledger.member(id);
+            let report = node.report.as_ref().filter(|_| member.works());
+            let total = report.map(|(report, at)| Load::total(report, *at));
+            let start = std::mem::replace(&mut node.period_start, total);
+            let load = total.zip(start).filter(|_| has_ended).map(|(end, start)| end.since(&start));
+            periods.extend(load.map(|load| Period { node: id, speed: member.speed(), load }));
+        }
+        self.speeds.learn(periods, observation_cells(ledger))
+    }
+}
+
+fn size_allowance(ledger: &Ledger) -> Duration {
+    TIMEOUT_PER_MEMBER * ledger.members.alive() as u32
+}
+
+/// What a row of observations costs, in cells, if only one run is under way.
+fn observation_cells(ledger: &Ledger) -> Option<f64> {
+    let mut open = ledger.active_runs().filter_map(|(_, run)| Some((run.sim, run.open.front()?)));
+    let (sim, placement) = open.next().filter(|_| open.next().is_none())?;
+    let definition = &ledger.simulations[&sim].definition;
+    let rows = f64::from(definition.scale.observations_per_row);
+    Some(rows * definition.problem("", &[]).observation_cells(&placement.plan))
+}
+
+/// A slow or half-reachable node is better than none, when two copies cannot be made without it.
+/// A slow one is also needed for a third: without that no anchor expires, and the disks fill.
+fn keep_enough_machines(ledger: &Ledger, statuses: &mut [(&Member, Presence)]) {
+    let copies = if ledger.has_machines(4, Member::is_enrolled) { 3 } else { 2 };
+    for (cause, wanted) in [(Cause::Slow, copies), (Cause::Cut, 2)] {
+        let up = statuses.iter().filter(|(it, status)| *status == Presence::Up && !it.draining);
+        let mut seen = BTreeSet::new();
+        if up.filter(|(member, _)| seen.insert(member.machine_id)).nth(wanted - 1).is_some() {
+            return;
+        }
+        let excused = statuses.iter_mut().filter(|(_, status)| *status == Presence::Late(cause));
+        excused.for_each(|(_, status)| *status = Presence::Up);
+    }
+}

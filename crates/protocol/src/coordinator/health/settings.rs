@@ -1,0 +1,43 @@
+//! Every setting of the health component. Journals 152 and 153 have the measurements.
+
+use std::time::Duration;
+
+/// The least time by which a report may be overdue. Above this the timeout is one iteration, which
+/// is about what a takeover costs. Load is also sampled over intervals of this length.
+pub const MIN_TIMEOUT: Duration = Duration::from_millis(300);
+/// The most time by which a report may be overdue. A first quarantine also lasts this long.
+pub const MAX_TIMEOUT: Duration = Duration::from_secs(5);
+/// A node that is silent for this long is down, and its data is copied again. A shorter silence or
+/// pause is forgiven once in this time.
+pub const DOWN_TIMEOUT: Duration = Duration::from_secs(10);
+/// Each member adds this to the time allowed for finding a new leader, for a stalled link, and
+/// before a node is down: the worst of many healthy nodes is slower than the worst of a few.
+pub const TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(10);
+/// How long a delayed report raises the timeout, and how long after a quarantine another is a
+/// relapse. A speed is the mean over about this much running time.
+pub const MEMORY: Duration = Duration::from_secs(30);
+/// Machines fail independently, so one in this many, and one more, can be faulty at once. More
+/// suspects than that probably share a cause, such as congestion, which a takeover makes worse.
+pub const MEMBERS_PER_FAULT: usize = 16;
+/// If this many reports are overdue at once, they are probably queued at the leader.
+pub const MIN_CROWD: usize = 12;
+/// A quarantine doubles with each relapse, up to this.
+pub const MAX_QUARANTINE: Duration = Duration::from_secs(120);
+/// A straggler takes this many times as long as a typical node. A node that is busy for less than
+/// the inverse of this share of the time delays nobody.
+pub const STRAGGLER_RATIO: f64 = 3.0;
+/// A straggler's work is taken over once it has lost this much time, and at least one iteration.
+pub const MIN_STRAGGLER_LAG: Duration = Duration::from_secs(2);
+/// Speeds are sampled at the first commit after each such period.
+pub const SPEED_PERIOD: Duration = Duration::from_secs(3);
+/// A smaller change of speed, as a logarithm, is not worth moving blocks for.
+pub const MIN_SPEED_CHANGE: f64 = 0.06;
+/// The lowest speed, with which a straggler also returns from quarantine.
+pub const MIN_SPEED: f64 = 0.05;
+/// The highest speed. A larger share might not fit in a node's memory or on its disk.
+pub const MAX_SPEED: f64 = 1.5;
+
+/// How many of `members` can plausibly be faulty at once.
+pub fn max_faults(members: usize) -> usize {
+    1 + members.div_ceil(MEMBERS_PER_FAULT)
+}

@@ -1,0 +1,91 @@
+//! Estimates each node's lasting speed, which sets its share of the work.
+//!
+//! Each period gives two opinions: how fast the node did its work, and what share would have made
+//! it as busy as the others. The first is wrong where the unit of work is, or where latency and not
+//! volume takes the time. The second is wrong where the planner could not follow the speed. So a
+//! sample moves only as far as both agree. A speed is a running mean of such samples.
+
+use std::collections::BTreeMap;
+
+use super::load::{Load, PROCESSOR, UnitCosts, median};
+use super::settings::{
+    MAX_SPEED, MEMORY, MIN_SPEED, MIN_SPEED_CHANGE, SPEED_PERIOD, STRAGGLER_RATIO,
+};
+use crate::NodeId;
+
+/// One working node in one period.
+pub struct Period {
+    pub node: NodeId,
+    /// The speed that the ledger has.
+    pub speed: f64,
+    pub load: Load,
+}
+
+#[derive(Default)]
+pub struct SpeedEstimator {
+    /// The logarithm of each node's speed, and the number of samples that it is the mean of.
+    estimates: BTreeMap<NodeId, (f64, f64)>,
+}
+
+impl SpeedEstimator {
+    /// Starts again from the ledger's speed.
+    pub fn forget(&mut self, node: NodeId) {
+        self.estimates.remove(&node);
+    }
+
+    /// Returns the speeds that should change. An observation costs `observation_cells` cells; if
+    /// that is unknown, as when models share the nodes, steps are counted in processor seconds.
+    pub fn learn(
+        &mut self,
+        mut periods: Vec<Period>,
+        observation_cells: Option<f64>,
+    ) -> Vec<(NodeId, f64)> {
+        if let Some(weight) = observation_cells {
+            for Period { load, .. } in &mut periods {
+                load.work[PROCESSOR] = load.stepped[0] + weight * load.stepped[1];
+            }
+        }
+        let loads = || periods.iter().map(|period| &period.load);
+        // A simulation that uses few of the nodes is too small to measure them by.
+        if median(loads().map(|load| load.work[PROCESSOR]).collect()) == 0.0 {
+            return Vec::new();
+        }
+        let (mut costs, typical) =
+            (UnitCosts::default(), median(loads().map(Load::utilization).collect()));
+        costs.update(loads());
+        let revise = |&Period { node, speed, ref load }: &Period| {
+            let own = load.utilization();
+            (own.max(typical) >= 1.0 / STRAGGLER_RATIO).then_some(())?;
+            let by_work = if load.is_in_use() { costs.expected(load) / own } else { 1.0 };
+            let sample = median(vec![speed, by_work, speed * typical / own]);
+            // A disk with a long latency is always busy, whatever its share. While that hides the
+            // differences nobody waits for a slow node, so it is tried with a little more.
+            let is_saturated = typical > 1.0 - MIN_SPEED_CHANGE && speed < 1.0;
+            let estimate = match is_saturated {
+                true => self.raise(node, speed),
+                false => self.add(node, speed, sample.clamp(MIN_SPEED, MAX_SPEED), typical / own),
+            };
+            let new = if estimate.abs() < MIN_SPEED_CHANGE { 1.0 } else { estimate.exp() };
+            ((estimate - speed.ln()).abs() > MIN_SPEED_CHANGE && new != speed)
+                .then_some((node, new))
+        };
+        periods.iter().filter_map(revise).collect()
+    }
+
+    fn raise(&mut self, node: NodeId, speed: f64) -> f64 {
+        let (mean, _) = self.estimates.entry(node).or_insert((speed.ln(), 1.0));
+        *mean = (*mean + 2.0 * MIN_SPEED_CHANGE).min(0.0);
+        *mean
+    }
+
+    fn add(&mut self, node: NodeId, speed: f64, sample: f64, slack: f64) -> f64 {
+        let (mean, count) = self.estimates.entry(node).or_insert((speed.ln(), 1.0));
+        let error = sample.ln() - *mean;
+        // Noise cannot explain a node that is this far out of balance, so earlier samples are stale.
+        let is_stale = slack.ln().abs() > STRAGGLER_RATIO.ln() / 3.0;
+        let max_count = if is_stale { 1.5 } else { MEMORY.div_duration_f64(SPEED_PERIOD) };
+        *count = (*count + 1.0).min(max_count);
+        *mean += error / *count;
+        *mean
+    }
+}

@@ -1,0 +1,85 @@
+//! Every way in which a node's status changes, and the quarantine that follows a fault.
+
+use std::time::Duration;
+
+use super::settings::{DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT, MEMORY};
+use crate::Time;
+use crate::ledger::{Cause, Presence};
+
+/// The gravest thing that is now known about a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Symptom {
+    /// It has been silent for so long that it is not expected back.
+    Dead,
+    /// Its report is overdue, or its connections have closed.
+    Silent,
+    /// It has yet to report to this leader.
+    Unknown,
+    DiskError,
+    /// It is the one to blame for links that have failed.
+    Unreachable,
+    /// It holds up the others, or runs out of time or memory where another node does not.
+    Straggling,
+    /// Its processor, disk or link is in use, or it is often stopped.
+    Busy,
+    Idle,
+}
+
+/// The transition table. `quarantine` is the cause of one that has yet to end.
+pub fn next(status: Presence, symptom: Symptom, quarantine: Option<Cause>) -> Presence {
+    use Presence::{Down, Late, Up};
+    match (status, symptom, quarantine) {
+        (_, Symptom::Dead, _) => Down,
+        (_, Symptom::Silent, _) => Late(Cause::Silent),
+        (_, Symptom::Unknown, _) => status,
+        (_, Symptom::DiskError, _) => Late(Cause::Disk),
+        (_, Symptom::Unreachable, _) | (_, _, Some(Cause::Cut)) => Late(Cause::Cut),
+        (_, Symptom::Straggling, _) | (_, _, Some(_)) => Late(Cause::Slow),
+        // It has no work, so it is being stopped, or new writes would queue behind old ones.
+        (Late(Cause::Slow), Symptom::Busy, None) => Late(Cause::Slow),
+        (_, Symptom::Busy | Symptom::Idle, None) => Up,
+    }
+}
+
+/// A node's recent statuses. Whether a link or a disk is well again shows only under work, so a
+/// node is tried again after a quarantine, with exponential backoff.
+#[derive(Default)]
+pub struct History {
+    /// Its status at the last review, and since when it has had that.
+    pub status: Option<(Presence, Time)>,
+    /// The cause and the end of its last quarantine.
+    pub quarantine: Option<(Cause, Time)>,
+    quarantine_length: Duration,
+    silence_ended: Option<Time>,
+}
+
+impl History {
+    /// Takes in its status by the ledger. So a new leader also quarantines the nodes that are late.
+    pub fn record(&mut self, status: Presence, now: Time) {
+        let (was, since) = self.status.unwrap_or((Presence::Down, Time::ZERO));
+        if status == was {
+            return;
+        }
+        self.status = Some((status, now));
+        // A node whose link is choked falls silent whenever it is given work.
+        let is_silent_again = self.silence_ended.is_some_and(|then| now < then + DOWN_TIMEOUT);
+        if was == Presence::Late(Cause::Silent) {
+            self.silence_ended = Some(now);
+        }
+        match status {
+            Presence::Late(Cause::Silent) if !is_silent_again => {}
+            Presence::Late(_) if self.quarantined_for(now).is_some() => {}
+            Presence::Late(cause) => {
+                let is_relapse = now < since + MEMORY;
+                let doubled = if is_relapse { self.quarantine_length * 2 } else { Duration::ZERO };
+                self.quarantine_length = doubled.clamp(MAX_TIMEOUT, MAX_QUARANTINE);
+                self.quarantine = Some((cause, now + self.quarantine_length));
+            }
+            _ => self.quarantine = None,
+        }
+    }
+
+    pub fn quarantined_for(&self, now: Time) -> Option<Cause> {
+        self.quarantine.filter(|&(_, until)| now < until).map(|(cause, _)| cause)
+    }
+}

@@ -1,0 +1,94 @@
+//! Finds the nodes that are so slow that their open work should be taken over.
+//!
+//! This is a cumulative sum (CUSUM) test. A node's lag grows while it is busy far longer than both
+//! its work and the other nodes explain, and shrinks otherwise. When everything is slow, no node
+//! stands out. Steps are counted in processor seconds, so a costly model is not a slow node.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::load::{Load, UnitCosts, median};
+use super::settings::{DOWN_TIMEOUT, MIN_TIMEOUT, STRAGGLER_RATIO};
+use crate::{NodeId, Time};
+
+#[derive(Default)]
+pub struct StragglerDetector {
+    nodes: BTreeMap<NodeId, Intervals>,
+    costs: UnitCosts,
+}
+
+#[derive(Default)]
+struct Intervals {
+    /// The node's totals when the present interval began.
+    start: Load,
+    latest: Load,
+    /// Whether `latest` has yet to be added to the lag.
+    is_new: bool,
+    lag_s: f64,
+    /// Until when its intervals may include a pause that was forgiven.
+    forgiven_until: Option<Time>,
+}
+
+impl StragglerDetector {
+    pub fn heard(&mut self, node: NodeId, total: Load) {
+        let first = Intervals { start: total, ..Intervals::default() };
+        let intervals = self.nodes.entry(node).or_insert(first);
+        let latest = total.since(&intervals.start);
+        if latest.elapsed_s >= MIN_TIMEOUT.as_secs_f64() {
+            (intervals.start, intervals.latest, intervals.is_new) = (total, latest, true);
+        }
+    }
+
+    /// A pause counts as busy time in whatever it interrupted, which ends by `until`. One pause
+    /// says nothing about a node's speed, but pauses that keep coming do.
+    pub fn forgive_pause(&mut self, node: NodeId, until: Time) {
+        let is_due = |it: &&mut Intervals| {
+            it.forgiven_until.is_none_or(|earlier| until >= earlier + DOWN_TIMEOUT)
+        };
+        if let Some(intervals) = self.nodes.get_mut(&node).filter(is_due) {
+            intervals.forgiven_until = Some(until);
+        }
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.nodes.remove(&node);
+    }
+
+    /// Adds new intervals to the lags. A node that does not work has no lag.
+    pub fn review(&mut self, works: impl Fn(NodeId) -> bool, now: Time) {
+        let loads: Vec<_> =
+            self.nodes.iter().filter(|(node, _)| works(**node)).map(|(_, it)| it.latest).collect();
+        self.costs.update(loads.iter());
+        let typical = typical_utilization(&loads);
+        for (&node, intervals) in &mut self.nodes {
+            let is_forgiven = intervals.forgiven_until.is_some_and(|until| now < until);
+            let (load, is_new) = (&intervals.latest, std::mem::take(&mut intervals.is_new));
+            if !works(node) {
+                intervals.lag_s = 0.0;
+            } else if is_new && !is_forgiven {
+                let explained = self.costs.expected(load).max(typical);
+                let allowed = (STRAGGLER_RATIO * explained).max(1.0 / STRAGGLER_RATIO);
+                let own = load.utilization();
+                let excess_s =
+                    (own - if own > allowed { explained } else { allowed }) * load.elapsed_s;
+                intervals.lag_s = (intervals.lag_s + excess_s).max(0.0);
+            }
+        }
+    }
+
+    pub fn lag(&self, node: NodeId) -> Duration {
+        let lag_s = self.nodes.get(&node).map_or(0.0, |it| it.lag_s);
+        Duration::try_from_secs_f64(lag_s).unwrap_or(Duration::MAX)
+    }
+
+    pub fn utilization(&self, node: NodeId) -> f64 {
+        self.nodes.get(&node).map_or(0.0, |it| it.latest.utilization())
+    }
+}
+
+/// The median among the nodes that are in use, since a small simulation leaves most nodes idle. A
+/// few idle nodes count too, for the case that all the others are waiting for the stragglers.
+fn typical_utilization(loads: &[Load]) -> f64 {
+    let (used, idle): (Vec<_>, Vec<_>) = loads.iter().partition(|load| load.is_in_use());
+    median(used.into_iter().chain(idle.into_iter().take(3)).map(Load::utilization).collect())
+}

@@ -1,0 +1,151 @@
+//! One test for each rule. `tests/planted/health-*.patch` show that each fails without its rule.
+
+use std::time::Duration;
+
+use super::failure_detector::FailureDetector;
+use super::load::Load;
+use super::settings::*;
+use super::speeds::{Period, SpeedEstimator};
+use super::states::{History, Symptom, next};
+use super::stragglers::StragglerDetector;
+use crate::ledger::Cause::{Cut, Silent, Slow};
+use crate::ledger::Presence::{Late, Up};
+use crate::{NodeId, Time};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A detector that expected 100 reports at time zero, and got some after these seconds.
+fn detector(delays_s: &[(u32, u32)]) -> FailureDetector {
+    let mut it = FailureDetector::default();
+    (0..100).for_each(|node| it.expect(NodeId(node), Time::ZERO));
+    delays_s.iter().for_each(|&(node, delay_s)| _ = it.heard(NodeId(node), SECOND * delay_s));
+    it.review(Duration::ZERO, 10 * SECOND);
+    it
+}
+
+#[test]
+fn the_timeout_covers_an_iteration_and_recent_delays_that_two_nodes_came_back_from() {
+    assert_eq!(detector(&[]).timeout(SECOND), SECOND);
+    assert_eq!(detector(&[(1, 1), (1, 2)]).timeout(Duration::ZERO), MIN_TIMEOUT);
+    assert_eq!(detector(&[(1, 9), (2, 9)]).timeout(Duration::ZERO), MIN_TIMEOUT);
+    let mut it = detector(&[(1, 1), (2, 2)]);
+    assert_eq!(it.timeout(Duration::ZERO), 2 * SECOND);
+    it.review(Duration::ZERO, MEMORY * 2);
+    assert_eq!(it.timeout(Duration::ZERO), MIN_TIMEOUT);
+}
+
+#[test]
+fn a_stalled_leader_and_a_crowd_of_overdue_reports_are_no_nodes_fault() {
+    let (mut it, crowd) = (detector(&[]), MIN_CROWD as u32);
+    assert_eq!(it.backlog((1..crowd).map(NodeId), SECOND), Duration::ZERO);
+    assert_eq!(it.backlog((0..crowd).map(NodeId), SECOND), SECOND);
+    it.review(9 * SECOND, 10 * SECOND);
+    assert_eq!(it.overdue(NodeId(0), 10 * SECOND), SECOND);
+}
+
+/// A second in which a node's disk was busy for `busy_s`, over this much work.
+fn flushing((busy_s, work): (f64, f64)) -> Load {
+    let (busy_s, work) = ([0.0, busy_s, 0.0, 0.0], [work, work, 0.0, 0.0]);
+    Load { elapsed_s: 1.0, busy_s, work, stepped: [0.0; 2] }
+}
+
+/// Node 0's lag after ten such seconds of each node, in some of which it reported late.
+fn lag(loads: &[(f64, f64)], late_in: &[u32]) -> Duration {
+    let mut it = StragglerDetector::default();
+    for second in 0..=10 {
+        let (now, times) = (SECOND * second, f64::from(second));
+        if late_in.contains(&second) {
+            it.forgive_pause(NodeId(0), now + 5 * SECOND);
+        }
+        for (node, &(busy_s, work)) in (0..).zip(loads) {
+            let total = flushing((busy_s * times, work * times));
+            it.heard(NodeId(node), Load { elapsed_s: times, ..total });
+        }
+        it.review(|_| true, now);
+    }
+    it.lag(NodeId(0))
+}
+
+#[test]
+fn a_straggler_is_busier_than_its_work_and_the_other_nodes_explain() {
+    let lags = |own, others| !lag(&[own, others, others, others], &[]).is_zero();
+    assert!(lags((1.0, 1.0), (0.1, 1.0)));
+    assert!(!lags((1.0, 10.0), (0.1, 1.0)), "it has more work");
+    assert!(!lags((1.0, 0.1), (0.9, 1.0)), "all disks have a long latency");
+    assert!(!lags((0.2, 1.0), (0.01, 1.0)), "nobody waits for it");
+    assert!(!lags((1.0, 1.0), (0.0, 0.0)), "there is nothing to compare with");
+}
+
+#[test]
+fn stalled_nodes_do_not_excuse_each_other_but_the_nodes_of_a_small_simulation_do() {
+    let idle = vec![(0.0, 0.0); 50];
+    assert!(!lag(&[vec![(1.0, 0.0); 3], idle.clone()].concat(), &[]).is_zero());
+    assert!(lag(&[vec![(1.0, 0.1)], vec![(1.0, 1.0); 7], idle].concat(), &[]).is_zero());
+}
+
+#[test]
+fn one_pause_is_forgiven_and_the_next_is_not() {
+    let lag = |late_in| lag(&[(1.0, 0.0), (0.0, 0.0)], late_in);
+    assert_eq!([lag(&[]), lag(&[1]), lag(&[1, 6])], [10, 5, 5].map(Duration::from_secs));
+}
+
+/// Node 0's speed after each period, in which it and the others have loads that depend on that.
+fn speeds(first: f64, count: usize, loads: impl Fn(usize, f64) -> [(f64, f64); 2]) -> Vec<f64> {
+    let (mut it, mut speed) = (SpeedEstimator::default(), first);
+    let learn = |index| {
+        let [own, others] = loads(index, speed).map(flushing);
+        let period = |node, speed, load| Period { node: NodeId(node), speed, load };
+        let periods = (1..5).map(|node| period(node, 1.0, others)).chain([period(0, speed, own)]);
+        speed = it.learn(periods.collect(), None).last().map_or(speed, |change| change.1);
+        speed
+    };
+    (0..count).map(learn).collect()
+}
+
+const TYPICAL: (f64, f64) = (0.6, 1.0);
+
+#[test]
+fn a_lasting_speed_is_learned_and_noise_then_moves_nothing() {
+    let noise = |index: usize| [0.8, 1.25][index % 2];
+    let all = speeds(1.0, 60, |index, speed| [(speed / 0.6 * 0.6 * noise(index), speed), TYPICAL]);
+    assert!(all[30..].iter().all(|&speed| speed == all[30] && (0.55..0.68).contains(&speed)));
+}
+
+#[test]
+fn a_straggler_that_is_well_again_has_its_share_back_in_a_few_periods() {
+    assert!(speeds(MIN_SPEED, 6, |_, speed| [(0.6 * speed, speed), TYPICAL])[5] > 0.75);
+}
+
+#[test]
+fn a_speed_stays_unless_both_its_work_and_its_load_say_otherwise() {
+    let last = |own, others| speeds(1.0, 30, |_, _| [own, others])[29];
+    assert!(last((0.9, 1.0), TYPICAL) < 0.75);
+    assert_eq!(last((0.6, 0.5), TYPICAL), 1.0, "its work is miscounted");
+    assert_eq!(last((0.9, 1.5), TYPICAL), 1.0, "the plan gives it too much");
+    assert_eq!(last((0.2, 1.0), (0.1, 1.0)), 1.0, "nobody waits for it");
+    let few = |node| Period { node: NodeId(node), speed: 0.5, load: flushing(TYPICAL) };
+    let idle = |node| Period { load: Load::default(), ..few(node) };
+    let slow = Period { load: flushing((0.9, 0.1)), ..few(0) };
+    let periods = (1..3).map(few).chain([slow]).chain((3..9).map(idle));
+    assert_eq!(SpeedEstimator::default().learn(periods.collect(), None), []);
+}
+
+#[test]
+fn a_speed_rises_while_every_disk_is_busy_whatever_its_share() {
+    assert_eq!(speeds(MIN_SPEED, 30, |_, speed| [(1.0, speed), (1.0, 1.0)])[29], 1.0);
+}
+
+#[test]
+fn a_quarantine_doubles_with_each_relapse_and_keeps_a_cut_node_cut() {
+    let (mut history, mut now) = (History::default(), Time::ZERO);
+    for (well_for, length) in [(SECOND, 1), (SECOND, 2), (MEMORY, 1)] {
+        history.record(Up, now);
+        history.record(Late(Cut), now + well_for);
+        now += well_for + MAX_TIMEOUT * length;
+        assert_eq!(history.quarantine, Some((Cut, now)));
+    }
+    assert_eq!(next(Late(Cut), Symptom::Idle, Some(Cut)), Late(Cut));
+    assert_eq!(next(Late(Silent), Symptom::Unknown, None), Late(Silent));
+    assert_eq!(next(Late(Slow), Symptom::Busy, None), Late(Slow));
+    assert_eq!(next(Late(Slow), Symptom::Idle, None), Up);
+}
