@@ -36,7 +36,16 @@ struct Past {
     values: BTreeMap<Iteration, Cells>,
     /// The iteration of each fetch that is under way.
     expected: Vec<Iteration>,
+    /// The iteration that was put last, and when.
+    last: Iteration,
     used: Time,
+    box_bytes: usize,
+}
+
+impl Past {
+    fn trim(&mut self, depth: usize) {
+        self.values.retain(|kept, _| kept.abs_diff(self.last) < depth as u64);
+    }
 }
 
 #[derive(Default)]
@@ -97,9 +106,9 @@ impl Halos {
     pub fn put(&self, stream: Stream, iteration: Iteration, cells: Cells, now: Time) {
         let mut streams = self.streams.borrow_mut();
         let past = streams.entry(stream).or_default();
+        (past.last, past.used, past.box_bytes) = (iteration, now, cells.bytes().len());
         past.values.insert(iteration, cells);
-        past.values.retain(|kept, _| kept.abs_diff(iteration) < self.depth() as u64);
-        past.used = now;
+        past.trim(self.depth());
         if stream.direction == Direction::Received {
             self.arrival.notify();
         }
@@ -112,26 +121,20 @@ impl Halos {
         }
     }
 
-    /// Drops the streams that their runs have left behind. Returns the size of the rest.
+    /// Drops the streams that their runs have left behind, and the iterations that do not fit in
+    /// memory. Returns the size of the rest.
     pub(super) fn evict(&self, ledger: &Ledger, now: Time, memory_bytes: usize) -> usize {
-        let (mut bytes, mut iteration_bytes) = (0, 0);
-        self.streams.borrow_mut().retain(|stream, past| {
-            let done = ledger.runs.get(&stream.run).map(|run| run.done);
-            let newest = past.values.last_key_value().filter(|(newest, _)| {
-                now < past.used + IDLE_STOPPED && done.is_some_and(|done| done <= *newest + 1)
-            });
-            match newest.map(|(_, cells)| cells.bytes().len()) {
-                Some(each) => {
-                    bytes += each * past.values.len();
-                    iteration_bytes += each;
-                }
-                None => past.values.clear(),
-            }
-            !past.values.is_empty() || !past.expected.is_empty()
+        let mut streams = self.streams.borrow_mut();
+        streams.retain(|stream, past| {
+            let is_current =
+                ledger.runs.get(&stream.run).is_some_and(|it| it.done <= past.last + 1);
+            is_current && now < past.used + IDLE_STOPPED || !past.expected.is_empty()
         });
+        let iteration_bytes: usize = streams.values().map(|past| past.box_bytes).sum();
         let depth = (memory_bytes / MEMORY_DIVISOR).checked_div(iteration_bytes);
         self.shortfall.set(HISTORY.saturating_sub(depth.unwrap_or(HISTORY)));
-        bytes
+        streams.values_mut().for_each(|past| past.trim(self.depth()));
+        streams.values().map(|past| past.box_bytes * past.values.len()).sum()
     }
 
     fn depth(&self) -> usize {

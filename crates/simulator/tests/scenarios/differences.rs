@@ -1,7 +1,7 @@
 //! Records and halos are coded against their past, whenever there is memory for it.
 
-use stratus_grid::{Dtype, Field, Grid, Schema};
-use stratus_protocol::{Counters, Request, Response};
+use stratus_grid::{Dtype, Field, Grid, Region, Schema, Work};
+use stratus_protocol::{Request, Response};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -17,10 +17,10 @@ fn scene(seed: u64, machines: usize, compresses: bool) -> Scene {
     })
 }
 
-fn total(scene: &mut Scene, of: fn(&Counters) -> u64) -> u64 {
+fn halo_bytes(scene: &mut Scene) -> u64 {
     scene.world.pass(3 * SECOND);
     let Ok(Response::Status(status)) = scene.world.call(Request::Status) else { panic!() };
-    status.nodes.iter().map(|node| of(&node.counters)).sum()
+    status.nodes.iter().map(|node| node.counters.halo_bytes).sum()
 }
 
 #[test]
@@ -28,7 +28,7 @@ fn halos_travel_as_differences_though_several_iterations_are_asked_for_at_once()
     let [raw, coded] = [false, true].map(|compresses| {
         let mut scene = scene(0, 3, compresses);
         scene.world.run(scene.sim, ITERATIONS).unwrap();
-        total(&mut scene, |counters| counters.halo_bytes)
+        halo_bytes(&mut scene)
     });
     assert!(coded * 4 < raw * 3, "{coded} bytes for {raw}");
 }
@@ -48,14 +48,27 @@ fn halos_are_right_when_a_neighbour_loses_their_past() {
 }
 
 #[test]
-fn running_one_iteration_at_a_time_flushes_no_more_than_running_them_all() {
-    let [together, apart] = [ITERATIONS, 1].map(|stride| {
-        let mut scene = scene(0, 3, true);
-        for until in (stride..=ITERATIONS).step_by(stride as usize) {
-            scene.world.run(scene.sim, until).unwrap();
-            scene.world.pass(3 * SECOND);
+fn reading_a_commit_piece_by_piece_decodes_nothing_if_it_fits_in_memory() {
+    let mut scene = scene(0, 3, true);
+    // The state is 36 KiB, so some node's share is more than the spare quarter of this.
+    scene.world.set_budgets(44 << 10, 1 << 30);
+    for host in scene.world.hosts() {
+        scene.world.kill(host);
+        scene.world.start(host);
+        scene.world.until("it is back", |world| world.is_ready(host));
+    }
+    let sim = scene.sim;
+    scene.world.run(sim, 3).unwrap();
+    let mut decoded_in_reading = || {
+        Work::DecodedCell.take();
+        for y in (0..96).step_by(8) {
+            let region = Region { low: [0, y, 0], high: [1, y + 8, 96] };
+            let read = Request::Read { sim, iteration: 3, region, field: Some(0), if_stored: true };
+            scene.world.call(read).unwrap();
+            scene.world.pass(SECOND / 2);
         }
-        total(&mut scene, |counters| counters.flushed_bytes)
-    });
-    assert!(apart * 10 < together * 11, "{apart} bytes for {together}");
+        Work::DecodedCell.take()
+    };
+    decoded_in_reading();
+    assert_eq!(decoded_in_reading(), 0);
 }
