@@ -40,6 +40,10 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [7](07-raw-or-differences.md) Raw blocks, or differences?
 - [20](20-predicting-cells.md) Predict each value from its own past
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
+- [156](156-a-fitted-recurrence.md) A predictor that is fitted to each tile
+- [157](157-the-start-of-a-chain.md) What the start of a chain costs, and coding whole records by planes
+- [158](158-coding-halos.md) Send halos as differences from their own past
+- [159](159-what-stays-decoded.md) What a node keeps decoded, and how deep the history goes when memory is short
 - [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
 - [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
 - [93](93-out-of-full-disks.md) Getting a run out of disks that are all full
