@@ -1,10 +1,9 @@
 //! What only the leader decides. A decision is applied to the very ledger on which it was made.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use stratus_planner::{NodeId, Plan};
+use stratus_planner::{NodeId, PlanDelta};
 
 use super::{
     ANCHOR_INTERVAL, Checkpoint, CommitRecord, Halt, Holders, Ledger, Presence, Run, Summary,
@@ -22,8 +21,9 @@ pub enum Decision {
     Presence(NodeId, Presence),
     /// Sets a member's [speed](crate::Member::speed_percent).
     Speed(NodeId, u8),
-    /// A plan for the iterations that a run opens next.
-    Plan(RunId, Arc<Plan>),
+    /// A plan for the iterations that a run opens next, against [`Ledger::plan_of`] the run. An
+    /// entry has at most one for a run.
+    Plan(RunId, PlanDelta),
     /// Starts or stops prefetching for a run that has nothing open. Opening also stops it.
     Prefetch(RunId, bool),
     /// Places a run's open iterations again, under its newest plan.
@@ -67,7 +67,10 @@ impl Ledger {
                     member.speed_percent = percent;
                 }
             }
-            Decision::Plan(run, plan) => self.run_mut(run).plan = Some(plan),
+            Decision::Plan(run, delta) => {
+                let plan = delta.apply(self.plan_of(&self.runs[&run]).map(|old| &**old));
+                self.run_mut(run).plan = Some(plan.into());
+            }
             Decision::Prefetch(run, is_on) => self.run_mut(run).is_prefetching = is_on,
             Decision::Replace(run) => {
                 let chains: Vec<u8> =

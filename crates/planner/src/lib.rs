@@ -36,6 +36,7 @@ mod copy;
 mod correction;
 mod cost;
 mod crew;
+mod delta;
 mod density;
 mod grain;
 mod heirs;
@@ -53,6 +54,7 @@ mod verdict;
 
 use stratus_grid::Block;
 
+pub use delta::PlanDelta;
 pub use plan::{Assignment, MachineId, NodeId, Plan};
 pub use problem::{Capacity, Measurement, Problem, Sample};
 

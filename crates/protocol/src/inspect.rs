@@ -110,7 +110,7 @@ pub fn describe_entry(entry: &[u8]) -> String {
         return "a garbled entry".into();
     };
     let decisions = decisions.iter().map(|decision| match decision {
-        Decision::Plan(run, plan) => format!("Plan({run:?}, {} blocks)", plan.assignments.len()),
+        Decision::Plan(run, delta) => format!("Plan({run:?}, {} changes)", delta.changed_blocks()),
         other => brief(other),
     });
     let parts: Vec<_> = decisions.chain(commands.iter().map(brief)).collect();

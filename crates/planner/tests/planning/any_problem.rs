@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use stratus_grid::Grid;
-use stratus_planner::{Capacity, MachineId, NodeId, Plan, Problem, Sample, plan};
+use stratus_planner::{Capacity, MachineId, NodeId, Plan, PlanDelta, Problem, Sample, plan};
 
 /// Which nodes are there, with their speeds, and heaps of observations.
 type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
@@ -78,6 +78,9 @@ proptest! {
             while let Some(new) = after(&current) {
                 prop_assert_eq!(after(&current), Some(new.clone()));
                 assert_valid(&new, &problem);
+                let delta = PlanDelta::between(current.as_ref(), &new);
+                prop_assert_eq!(&delta.apply(current.as_ref()), &new);
+                prop_assert_eq!(PlanDelta::between(Some(&new), &new).changed_blocks(), 0);
                 (current, plans) = (Some(new), plans + 1);
                 prop_assert!(plans <= 5, "the planner does not come to rest");
             }

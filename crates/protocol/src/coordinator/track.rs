@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratus_planner::Plan;
+use stratus_planner::{Plan, PlanDelta};
 
 use super::Coordinator;
 use super::budget::{Budget, USUAL_WINDOW};
@@ -55,10 +55,13 @@ impl View<'_> {
 
     /// The decision that makes `plan` the run's, unless it is already.
     pub fn adopt(&self, plan: Arc<Plan>) -> Option<Decision> {
-        self.ledger.plan_of(self.run).is_none_or(|old| !Arc::ptr_eq(old, &plan)).then(|| {
+        let old = self.ledger.plan_of(self.run);
+        old.is_none_or(|old| !Arc::ptr_eq(old, &plan)).then(|| {
             let (from, blocks) = (self.run.opened() + 1, plan.assignments.len());
-            tracing::info!(sim = self.sim().name, from, blocks, "a new plan");
-            Decision::Plan(self.id, plan)
+            let delta = PlanDelta::between(old.map(|old| &**old), &plan);
+            let changed = delta.changed_blocks();
+            tracing::info!(sim = self.sim().name, from, blocks, changed, "a new plan");
+            Decision::Plan(self.id, delta)
         })
     }
 
