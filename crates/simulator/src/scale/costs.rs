@@ -86,8 +86,16 @@ impl Costs {
         flush_s: 2e-3,
     };
 
-    /// The present kernel and codec, on the same machines.
-    pub const PRESENT: Costs = Costs { ..Costs::MEASURED };
+    /// The present kernel and codec. Their times are those above, scaled by what a Xeon gained.
+    pub const PRESENT: Costs = Costs {
+        trigger_ns: 114.0,
+        cell_ns: 19.6,
+        decode_ns: 8.4,
+        record_bytes: [11.4, 8.7, 4.7, 1.9, 1.25],
+        halo_bytes: 2.2,
+        halo_ns: 8.0,
+        ..Costs::MEASURED
+    };
 
     /// The processor seconds for the work that this thread has counted since the last call.
     pub(super) fn take_work_s(&self, observations_per_row: f64) -> f64 {
