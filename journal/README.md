@@ -64,6 +64,10 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba
 - [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change
 - [80](80-where-a-step-goes.md) Where a step's time goes
+- [143](143-folding-spreads-together.md) Fold the spreads of one cell together
+- [144](144-totals-that-do-not-depend-on-the-state.md) Caching the total weight would save about 2%, so it is not built
+- [145](145-extremes-and-decimal-quanta.md) Vector loops for `Min`, `Max` and decimal quanta
+- [146](146-ordering-transitions.md) Sort observations, not transitions, for `Ordered` fields
 - [147](147-interpolating-in-the-host.md) The host interpolates the state at each observation
 - [148](148-copies-and-prefetching.md) Copies, prefetching and page faults in a step
 - [149](149-native-kernels.md) Native kernels would save 7% of a step, so models stay in WebAssembly

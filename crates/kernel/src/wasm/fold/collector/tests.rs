@@ -141,23 +141,50 @@ fn read_carefully(collector: &mut Collector, mut log: &[Word]) -> Result<(), Fai
     Ok(())
 }
 
+fn assert_quick_ways_agree(case: &Case) {
+    let expected = case.totals(read_carefully);
+    assert_eq!(case.totals(|it, log| it.read_with(Portable, log)), expected);
+    #[cfg(target_arch = "x86_64")]
+    if Collector::new(&Arc::new(case.model())).longest_table() <= vectors::LINE_LANES {
+        if let Some(v) = vectors::Avx2::detect() {
+            // SAFETY: the processor has its features.
+            assert_eq!(case.totals(|it, log| unsafe { it.read_with_avx2(v, log) }), expected);
+        }
+        if let Some(v) = vectors::Avx512::detect() {
+            // SAFETY: likewise.
+            assert_eq!(case.totals(|it, log| unsafe { it.read_with_avx512(v, log) }), expected);
+        }
+    }
+}
+
+/// Nine observations in each cell, which reach no other. Each has one value and one statistic.
+fn crowded(extent: [u32; 3], value: f64, statistic: f64) -> Case {
+    Case {
+        kind: record::SPREAD,
+        folds: vec![Fold::Sum(1.0)],
+        statistics: vec![1.0],
+        reach: [0; 3],
+        extent,
+        crowds: vec![9],
+        numbers: vec![value, 1.0, 1.0, 1.0, statistic],
+        spoiler: None,
+    }
+}
+
+#[test]
+fn a_large_value_overflows_with_the_run_before_it() {
+    let ninth_value = Some((8 * 5, (i64::MAX as f64).next_down()));
+    assert_quick_ways_agree(&Case { spoiler: ninth_value, ..crowded([1; 3], 1e12, 0.0) });
+}
+
+#[test]
+fn a_statistic_may_pass_64_bits() {
+    assert_quick_ways_agree(&crowded([4, 5, 33], 1.0, 2e15));
+}
+
 proptest! {
     #[test]
     fn quick_ways_give_the_same_totals_and_failures_as_careful_ones(case in cases()) {
-        let expected = case.totals(read_carefully);
-        prop_assert_eq!(&case.totals(|it, log| it.read_with(Portable, log)), &expected);
-        #[cfg(target_arch = "x86_64")]
-        if Collector::new(&Arc::new(case.model())).longest_table() <= vectors::LINE_LANES {
-            if let Some(v) = vectors::Avx2::detect() {
-                // SAFETY: the processor has its features.
-                let found = case.totals(|it, log| unsafe { it.read_with_avx2(v, log) });
-                prop_assert_eq!(&found, &expected);
-            }
-            if let Some(v) = vectors::Avx512::detect() {
-                // SAFETY: likewise.
-                let found = case.totals(|it, log| unsafe { it.read_with_avx512(v, log) });
-                prop_assert_eq!(&found, &expected);
-            }
-        }
+        assert_quick_ways_agree(&case);
     }
 }
