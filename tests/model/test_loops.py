@@ -10,7 +10,7 @@ import pytest
 import stratus
 from model.specimens import slope, window
 from model.test_language import assert_same_as_python
-from stratus import Max, Model, ModelError, SpeedWarning, Sum, nearby
+from stratus import Max, Model, ModelError, Ordered, SpeedWarning, Sum, nearby
 
 
 def model_of(trigger, b=None, reach=(1, 2, 1)):
@@ -205,6 +205,16 @@ def test_a_separable_loop_may_have_a_maximum(trigger):
 @pytest.mark.parametrize("trigger", [commuted, in_helpers])
 def test_a_separable_loop_is_fast_even_if_its_reach_is_too_long_for_a_box(trigger):
     assert_same_as_python(model_of(trigger, reach=20), (3, 4, 5), [False] * 3)
+
+
+def test_a_warning_names_a_long_reach_or_ordered_fields_as_the_cause():
+    with pytest.warns(SpeedWarning, match="shorter reach"):
+        model_of(in_a_helper_with_a_branch, reach=20).compile()
+    ordered = Model({"t": "f8"}, {"t": "f4"}, {"a": Ordered()}, reach=1)
+    ordered.trigger(in_a_helper_with_a_branch)
+    ordered.aggregate(lambda cell, total: None)
+    with pytest.warns(SpeedWarning, match="every turn reaches"):
+        ordered.compile()
 
 
 def run_at_origin(trigger):

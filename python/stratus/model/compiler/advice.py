@@ -7,7 +7,10 @@ from typing import Any
 from numba import types
 from numba.core import analysis, ir
 
+from stratus.model.compiler.abi import MOST_BOXES_BYTES
+from stratus.model.compiler.boxes import record_bytes
 from stratus.model.compiler.views import Views
+from stratus.model.layout import Layout
 
 #: With fewer cells within reach, the form of a loop makes little difference.
 MIN_CELLS = 25
@@ -20,6 +23,8 @@ _SINGLY = "These transitions are added one at a time, which is two to five times
 NOT_PLAIN = _SINGLY + (
     "Emit only to the turn's own cell, not from an inner loop, and use no `break` or `return`."
 )
+ORDERED = " With `Ordered` fields, have one `emit` that every turn reaches."
+TOO_LARGE = _SINGLY + "Use a shorter reach, fewer fields, or `emit.spread`."
 NOT_NEARBY = _SINGLY + "Loop over `nearby(obs)`, or use `emit.spread`."
 IN_HELPER = _SINGLY + "Call `emit` in the loop itself, or use `emit.spread`."
 
@@ -30,7 +35,7 @@ def slow_emits(
     """The calls that emit to many cells one by one, each with advice. `fast` are those that are
     logged as boxes or spreads."""
     layout, graph = views.layout, analysis.compute_cfg_from_blocks(blocks)
-    if layout.ordered or math.prod(2 * cells + 1 for cells in layout.emit) < MIN_CELLS:
+    if math.prod(2 * cells + 1 for cells in layout.emit) < MIN_CELLS:
         return
     for label, block in blocks.items():
         headers = [blocks[loop.header] for loop in graph.in_loops(label)]
@@ -47,4 +52,10 @@ def slow_emits(
             elif not in_nearby:
                 yield call.loc, NOT_NEARBY
             else:
-                yield call.loc, NOT_PLAIN
+                yield call.loc, _advise_on_nearby(layout)
+
+
+def _advise_on_nearby(layout: Layout) -> str:
+    if record_bytes(layout) > MOST_BOXES_BYTES:
+        return TOO_LARGE
+    return NOT_PLAIN + ORDERED * layout.ordered

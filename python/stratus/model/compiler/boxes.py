@@ -41,7 +41,7 @@ def plan_boxes(
     layout: Layout, turns: Turns, emits: list[tuple[int, ir.Expr]], cite: Callable[[ir.Loc], int]
 ) -> list[Box]:
     """A box for each of a loop's own emits, or for none. `cite` numbers a line's site."""
-    size = _record_bytes(layout)
+    size = record_bytes(layout)
     once = not any(turns.may_repeat(label) for label, _ in emits)
     if layout.ordered and (len(emits) != 1 or turns.may_skip(emits[0][0])):
         # An empty cell would be taken for a transition, and several boxes would lose their order.
@@ -57,9 +57,10 @@ def plan_boxes(
 def close_boxes(scope: Scope, boxes: list[Box]) -> None:
     for box in boxes:
         scope["log"].store(scope.header(Record.BOX, box.site), box.start)
-    scope.extend_log(len(boxes) * _record_bytes(scope.layout))
+    scope.extend_log(len(boxes) * record_bytes(scope.layout))
 
 
-def _record_bytes(layout: Layout) -> int:
+def record_bytes(layout: Layout) -> int:
+    """The size of one box in the log."""
     cells = math.prod(2 * reach + 1 for reach in layout.emit)
     return 8 * (1 + 2 * BOX_PADDING_WORDS + cells * len(layout.transition))
