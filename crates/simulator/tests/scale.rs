@@ -23,7 +23,7 @@ fn the_figures_do_not_depend_on_the_number_of_threads() {
 }
 
 #[test]
-#[ignore = "it takes 15 minutes of one core"]
+#[ignore = "each cycle takes three minutes of one core"]
 fn a_forecast_day_on_400_machines_is_within_its_bounds() {
     let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay);
     assert!(slowest.cycle_s <= 115.0);

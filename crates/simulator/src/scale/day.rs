@@ -32,7 +32,7 @@ struct Day {
     cluster: Cluster,
     storm: Storm,
     sim: SimId,
-    /// The machine that a slow scenario slows.
+    /// The machine that a slow scenario slows. If possible, no sender shares it.
     slow: usize,
     latencies: Latencies,
     cycles: Vec<Cycle>,
@@ -55,8 +55,10 @@ impl Day {
     fn new(options: &Options, costs: &Costs) -> Day {
         let mut rng = Rng::with_seed(options.seed);
         let storm = Storm::new(options.load(), &mut rng);
-        let slow = rng.usize(LEADER + 1..options.nodes);
         let mut cluster = Cluster::new(options, costs, storm.grid, rng);
+        let senders = cluster.senders(&storm);
+        let others = Vec::from_iter((LEADER + 1..options.nodes).filter(|it| !senders.contains(it)));
+        let slow = cluster.rng.choice(others).unwrap_or(LEADER + 1);
         await_nodes(&mut cluster);
         let create = Request::Create { name: NAME.into(), definition: storm.definition() };
         cluster.persist(create, |_, _| ());

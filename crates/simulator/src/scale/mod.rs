@@ -20,6 +20,7 @@ mod log;
 mod machine;
 mod network;
 mod nodes;
+mod senders;
 mod speeds;
 mod storm;
 
