@@ -95,6 +95,9 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [47](47-first-separate-machines.md) What separate machines showed that one box had hidden
 - [75](75-full-size.md) The first cycle at full size ran every machine out of memory
 - [77](77-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
+- [140](140-the-full-size-simulator.md) Simulate the full-size job with the real protocol and no cell data
+- [141](141-what-limits-400-nodes.md) What else limits a cycle on 400 nodes: speeds, the window and the leader
+- [142](142-plans-as-differences.md) Log a plan as its difference from the one before
 
 ## Testing
 

@@ -1,7 +1,7 @@
 //! Bounds on simulated time, which is the same on every machine.
 //!
-//! The ignored tests need an optimised build, which `make test` gives them. Each bound is about a
-//! tenth above the worst of several seeds. When a change makes the job faster, lower the bounds.
+//! The ignored tests need an optimised build, which `make test` gives them. Each bound is a
+//! tenth or more above the worst that was seen. When a change makes the job faster, lower the bounds.
 
 use stratus_simulator::scale::{Costs, Figures, Options, Scenario, run};
 
@@ -34,16 +34,17 @@ fn a_forecast_day_on_400_machines_is_within_its_bounds() {
 
 #[test]
 #[ignore = "it takes a minute of one core"]
-fn each_fault_on_16_machines_costs_no_more_than_its_bound() {
-    for (scenario, max_iterations) in [
-        (Scenario::SlowNode, 20.0),
-        (Scenario::SlowDisk, 20.0),
-        (Scenario::SlowLink, 60.0),
-        (Scenario::LongPause, 20.0),
-        (Scenario::RotatingPause, 60.0),
-        (Scenario::LostBlock, 110.0),
+fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
+    for (scenario, max_s) in [
+        (Scenario::SlowNode, 42.0),
+        (Scenario::SlowDisk, 44.0),
+        (Scenario::SlowLink, 70.0),
+        (Scenario::LongPause, 39.0),
+        (Scenario::RotatingPause, 55.0),
+        (Scenario::LostBlock, 51.0),
     ] {
-        let cost = simulate(16, scenario).cost_in_iterations;
-        assert!(cost.is_some_and(|cost| cost <= max_iterations), "{scenario:?}: {cost:?}");
+        let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario);
+        assert!(calm_cycle_s.is_some_and(|calm_s| calm_s <= 38.0));
+        assert!(slowest.cycle_s <= max_s, "{scenario:?} took {} s", slowest.cycle_s);
     }
 }
