@@ -6,7 +6,7 @@
 //! never comes, it asks again.
 
 use bytes::Bytes;
-use stratus_grid::{Block, Cells, Digest, Region};
+use stratus_grid::{Block, Cells, Digest, Grid, Region, Schema};
 use stratus_planner::NodeId;
 
 use super::call;
@@ -59,7 +59,7 @@ impl<'a> Exchange<'a> {
             let payload = (coding.bytes <= body.len()).then(|| body.split_to(coding.bytes))?;
             let cells = match self.received(wanted) {
                 Some(stream) => self.receive(stream, coding, &payload).await,
-                None => self.decode(wanted.region, coding, &payload, &[]),
+                None => decode(self.format(), wanted.region, coding, &payload, &[]),
             };
             parts.push((cells?, coding.bytes));
         }
@@ -75,16 +75,18 @@ impl<'a> Exchange<'a> {
             let cells = Cells::new(region, bytes);
             let stream = Stream { block, region, run: self.run, direction: Direction::Sent };
             let past = halos.before(stream, iteration, history.unwrap_or(0));
-            let payload = stratus_codec::encode(&cells, &self.definition.model.state, &past);
-            let is_coded = payload.len() < cells.bytes().len();
-            let digest = is_coded.then(|| Digest::of(&self.definition.grid, &cells));
+            let coded = encode(self.format(), &cells, &past);
             if history.is_some() {
                 halos.put(stream, iteration, cells, self.cx.rt.now());
             }
-            (HaloCoding { bytes: payload.len(), history: past.len() as u8, digest }, payload)
+            coded
         };
         let (codings, payloads): (_, Vec<_>) = boxes.iter().zip(blocks).map(code).unzip();
         (Answer::Halos(codings), payloads.concat().into())
+    }
+
+    fn format(&self) -> (&Grid, &Schema) {
+        (&self.definition.grid, &self.definition.model.state)
     }
 
     fn received(&self, &Wanted { block, region, recurs }: &Wanted) -> Option<Stream> {
@@ -97,23 +99,48 @@ impl<'a> Exchange<'a> {
         halos.settled(stream, iteration, coding.history).await;
         let past = halos.before(stream, iteration, coding.history);
         // A copy, so that a raw box does not keep the rest of its message in memory.
-        let cells = self.decode(stream.region, coding, &Bytes::copy_from_slice(payload), &past);
+        let cells =
+            decode(self.format(), stream.region, coding, &Bytes::copy_from_slice(payload), &past);
         match cells.clone() {
             Some(cells) => halos.put(stream, iteration, cells, self.cx.rt.now()),
             None => halos.forget(stream),
         }
         cells
     }
+}
 
-    fn decode(
-        &self,
-        region: Region,
-        coding: HaloCoding,
-        payload: &Bytes,
-        past: &[Cells],
-    ) -> Option<Cells> {
-        let Definition { grid, model, .. } = self.definition;
-        let cells = stratus_codec::decode(payload, region, &model.state, past).ok()?;
-        coding.digest.is_none_or(|digest| digest == Digest::of(grid, &cells)).then_some(cells)
+/// Gives `None` if `past` is not the one that the sender had.
+fn decode(
+    (grid, schema): (&Grid, &Schema),
+    region: Region,
+    coding: HaloCoding,
+    payload: &Bytes,
+    past: &[Cells],
+) -> Option<Cells> {
+    let cells = stratus_codec::decode(payload, region, schema, past).ok()?;
+    coding.digest.is_none_or(|digest| digest == Digest::of(grid, &cells)).then_some(cells)
+}
+
+fn encode((grid, schema): (&Grid, &Schema), cells: &Cells, past: &[Cells]) -> (HaloCoding, Bytes) {
+    let payload = stratus_codec::encode(cells, schema, past);
+    let digest = (payload.len() < cells.bytes().len()).then(|| Digest::of(grid, cells));
+    (HaloCoding { bytes: payload.len(), history: past.len() as u8, digest }, payload)
+}
+
+#[cfg(test)]
+mod tests {
+    use stratus_grid::{Dtype, Field};
+
+    use super::*;
+
+    #[test]
+    fn a_halo_is_refused_if_the_two_nodes_have_different_pasts() {
+        let grid = Grid::new([1, 2, 200], [false; 3]).unwrap();
+        let schema = Schema(vec![Field { name: "value".into(), dtype: Dtype::I4 }]);
+        let (format, region) = ((&grid, &schema), grid.whole());
+        let filled = |value: i32| Cells::new(region, value.to_le_bytes().repeat(400));
+        let (coding, payload) = encode(format, &filled(2), &[filled(1)]);
+        assert_eq!(decode(format, region, coding, &payload, &[filled(1)]), Some(filled(2)));
+        assert_eq!(decode(format, region, coding, &payload, &[filled(5)]), None);
     }
 }
