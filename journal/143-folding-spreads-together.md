@@ -50,6 +50,11 @@ detection of AVX-512 turned off for the AVX2 columns. **Nothing here was timed o
 By `perf`'s shares, the fold of a dense observation went from about 95 to 80 ns with AVX-512, and from
 about 160 to 100 with AVX2. The three rejected versions were steps towards the last, and were not committed.
 
+In one stand-in cycle on 8 nodes afterwards, at a load average of 70, the fold took about 19 of 80
+processor seconds. That load can double every time, and the old commit was not run beside it, so the
+gain for a whole cycle is unmeasured. Lone spreads took about 6 of the 19, and their samples fall on
+the loads of the ring. Prefetching those lines is the next thing to try.
+
 ## Wrong guesses
 
 - Counting operations promised 40%, and the first version was 14% *slower* with AVX-512. Its inner loop
