@@ -18,9 +18,10 @@ _LEAST_CLIENTS = 4
 _MOST_ROWS_A_CLIENT = 18_750_000
 _SMALL_ROWS = 100
 # Each client has as many batches on their way as `Simulation.ingest` has by default.
-_IN_FLIGHT = 4
-# That makes 40 senders, in enough processes that Python's own speed is not what gets measured.
+_IN_FLIGHT = 8
+# 40 senders of small batches, in enough processes that Python's own speed is not what is measured.
 _SMALL_PROCESSES = 10
+_SMALL_IN_FLIGHT = 4
 
 
 class TimedAck(NamedTuple):
@@ -90,7 +91,7 @@ def _send(pipe, sim, storm, cycle, part, small) -> None:
         ack = sim.observe(tables[id], id=id)
         return TimedAck(ack.first_iteration, sent_s, time.monotonic() - start)
 
-    with ThreadPoolExecutor(_IN_FLIGHT) as pool:
+    with ThreadPoolExecutor(_SMALL_IN_FLIGHT if small else _IN_FLIGHT) as pool:
         answers = pool.map(observe, tables)
         acks = [next(answers) for _ in range(len(tables) // 2)]
         pipe.send("half")

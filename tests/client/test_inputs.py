@@ -36,7 +36,7 @@ def read(initial, model=MODEL, **arguments):
 
 def rows(observations, grid=GRID):
     body = encode(observations, list(MODEL.observation), grid)
-    return pa.ipc.open_stream(pa.py_buffer(body)).read_all().to_pydict()
+    return pa.ipc.open_stream(b"".join(body)).read_all().to_pydict()
 
 
 def in_km(dataset):

@@ -3,6 +3,8 @@
 Values are checked by the node that takes a batch, so every client gets the same refusals.
 """
 
+import hashlib
+import io
 import itertools
 import mmap
 import os
@@ -22,29 +24,62 @@ MOST_ROWS = 1 << 24
 MOST_BYTES = 256 << 20
 PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
+#: A smaller table is copied into one piece, which costs less than a send for each column.
+MIN_UNCOPIED_BYTES = 256 << 10
+
+#: A batch's body, in pieces.
+Pieces = tuple[memoryview, ...]
 
 
-def encode(observations: Any, fields: Sequence[str], grid: Grid) -> memoryview:
-    """One batch's body. A Parquet file goes as it is, straight from the page cache."""
+class _Collector(io.RawIOBase):
+    """A file that keeps references to what is written. Arrow gives it the columns' own memory."""
+
+    def __init__(self) -> None:
+        self.pieces: list[memoryview] = []
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        self.pieces.append(memoryview(data).cast("B"))
+        return len(self.pieces[-1])
+
+
+def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
+    """One batch's body. Columns are sent from where they are, and files from the page cache."""
     if isinstance(observations, str | os.PathLike):
         file = _open(Path(observations))
         _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
         if "x" in file.schema_arrow.names:
             with Path(observations).open("rb") as raw:
-                return memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ))
+                return (memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ)),)
         observations = file.read()
     table = _table(observations, fields, grid)
     _check_size(table.num_rows, table.nbytes)
-    sink = pa.BufferOutputStream()
+    is_large = table.nbytes >= MIN_UNCOPIED_BYTES * len(table.to_batches())
+    sink: Any = _Collector() if is_large else pa.BufferOutputStream()
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
-    return memoryview(sink.getvalue()).cast("B")
+    return tuple(sink.pieces) if is_large else (memoryview(sink.getvalue()).cast("B"),)
 
 
-def first_rows(body: memoryview, count: int) -> pa.Table:
+def content_id(body: Pieces) -> str:
+    """The id of a batch that was given none."""
+    digest = hashlib.sha256()
+    for piece in body:
+        digest.update(piece)
+    return digest.hexdigest()[:32]
+
+
+def joined(body: Pieces) -> pa.Buffer:
+    """A body in one piece."""
+    return pa.py_buffer(body[0] if len(body) == 1 else b"".join(body))
+
+
+def first_rows(body: Pieces, count: int) -> pa.Table:
     """Up to `count` rows from the start of a body that a node has accepted."""
-    buffer = pa.py_buffer(body)
-    if body[:4] != b"PAR1":
+    buffer = joined(body)
+    if body[0][:4] != b"PAR1":
         return pa.ipc.open_stream(buffer).read_all().slice(0, count)
     import pyarrow.parquet as pq
 

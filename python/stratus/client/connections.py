@@ -16,7 +16,13 @@ from urllib.parse import urlsplit
 
 MOST_IDLE = 64
 
-Body = bytes | memoryview
+#: Bytes, or several runs of bytes that are sent one after another.
+Body = bytes | memoryview | tuple[memoryview, ...]
+
+
+def body_bytes(body: Body | None) -> int:
+    """A body's length."""
+    return sum(map(len, body)) if isinstance(body, tuple) else len(body or b"")
 
 
 @dataclass(frozen=True)
@@ -115,6 +121,8 @@ class Attempt:
         body: Body | None,
     ) -> Answer:
         reusable = False
+        if isinstance(body, tuple):
+            headers = headers | {"Content-Length": str(body_bytes(body))}
         try:
             with self._lock:
                 if self._abandoned:

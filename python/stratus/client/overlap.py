@@ -2,11 +2,14 @@
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from typing import TypeVar
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
+
+#: While one item is slow, each thread goes on with up to this many later ones.
+MAX_AHEAD = 4
 
 
 def overlapped(
@@ -24,7 +27,10 @@ def overlapped(
     try:
         for item in items:
             pending.append(pool.submit(work, item))
-            if len(pending) > threads:
+            unfinished = [future for future in pending if not future.done()]
+            if len(unfinished) > threads:
+                wait(unfinished, return_when=FIRST_COMPLETED)
+            while pending and (pending[0].done() or len(pending) > MAX_AHEAD * threads):
                 yield pending.popleft().result()
         while pending:
             yield pending.popleft().result()

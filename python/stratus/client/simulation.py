@@ -1,7 +1,6 @@
 """A simulation: one model's state on one grid, with the observations that drive it."""
 
 import contextlib
-import hashlib
 import json
 import operator
 from collections.abc import Iterable, Iterator, Sequence
@@ -86,7 +85,7 @@ class Simulation:
         """
         fields = [field["name"] for field in self._description["model"]["observation"]]
         body = batches.encode(observations, fields, self.grid)
-        id = hashlib.sha256(body).hexdigest()[:32] if id is None else id
+        id = batches.content_id(body) if id is None else id
         request = Request("POST", f"{self._path}/batches/{segment(id)}", body, kind="batch")
         try:
             ack = Ack.from_json(json.loads(self._transport.send(request)[1]))
@@ -101,7 +100,7 @@ class Simulation:
         source: StrPath | Sequence[StrPath] | Iterable[tuple[str, Any]],
         *,
         batch_rows: int = 250_000,
-        threads: int = 4,
+        threads: int = 8,
         progress: bool | None = None,
     ) -> list[Ack]:
         """Adds many batches, a few at a time, and returns their acknowledgments in order given.

@@ -19,7 +19,7 @@ from typing import Any
 from urllib.parse import quote
 
 from stratus import errors
-from stratus.client.connections import Answer, Attempt, Body, Pool
+from stratus.client.connections import Answer, Attempt, Body, Pool, body_bytes
 from stratus.client.roster import LEAST_HEDGE_S, Pace, Roster
 from stratus.folder import ClusterFolder
 
@@ -63,7 +63,7 @@ class Request:
     @property
     def size_bytes(self) -> int:
         """How much travels, both ways."""
-        return self.answer_bytes + (0 if self.body is None else len(self.body))
+        return self.answer_bytes + body_bytes(self.body)
 
 
 class Transport:

@@ -70,7 +70,7 @@ class Problem:
 
 
 def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
-    body = pa.py_buffer(tables.encode(observations, list(model.observation), grid))
+    body = tables.joined(tables.encode(observations, list(model.observation), grid))
     is_parquet = body[:4] == b"PAR1"
     table = (
         pq.read_table(pa.BufferReader(body)) if is_parquet else pa.ipc.open_stream(body).read_all()
