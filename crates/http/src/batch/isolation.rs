@@ -8,7 +8,7 @@
 //! in a process that then sees a stranger's.
 //!
 //! The node writes a frame with the [`Target`] and a frame with the table. The decoder answers
-//! with a frame that holds an optional [`Refusal`], and a frame of rows.
+//! with frames of rows as it packs them, an empty frame, and a frame with an optional [`Refusal`].
 
 use std::io::{self, BufRead, Write};
 use std::os::fd::AsFd;
@@ -22,9 +22,9 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
-use super::{MAX_DECODERS, MOST_BATCH_BYTES, Refusal, Target, decode};
+use super::{MAX_DECODERS, MOST_BATCH_BYTES, Refusal, Target, decode_in_stripes};
 
-/// Room for the largest table as sent, as columns and as rows that grew by doubling.
+/// Room for the largest table as sent and as columns, which their readers grow by doubling.
 const LIMITS: Limits = Limits { memory_bytes: 5 * MOST_BATCH_BYTES as u64, cpu_s: 30 };
 /// A process takes no more tables once it is this old, which leaves its last most of its limit.
 const LIFE: Duration = Duration::from_secs(2);
@@ -84,17 +84,18 @@ impl Decoder {
         target: &Target,
         table: &[Bytes],
     ) -> io::Result<Result<Bytes, Refusal>> {
-        let is_small = table.iter().map(Bytes::len).sum::<usize>() <= SMALL_BYTES;
+        let table_bytes = table.iter().map(Bytes::len).sum();
         let mut process = match self.idle.take(sim) {
             Some(process) => process,
             None => self.start(sim).await?,
         };
         send(&mut process.child, target, table).await?;
-        let answer = match receive(&mut process.child).await {
+        let answer = match receive(&mut process.child, table_bytes).await {
             Ok(answer) => answer,
             Err(error) => return blame(process.child, error).await.map(Err),
         };
-        if is_small && answer.as_ref().is_ok_and(|rows| rows.len() <= SMALL_BYTES) {
+        if table_bytes <= SMALL_BYTES && answer.as_ref().is_ok_and(|rows| rows.len() <= SMALL_BYTES)
+        {
             self.idle.keep(process);
         }
         Ok(answer)
@@ -133,23 +134,30 @@ fn widen(_pipe: &impl AsFd) {
     let _ = rustix::pipe::fcntl_setpipe_size(_pipe, 1 << 20);
 }
 
-async fn receive(child: &mut Child) -> io::Result<Result<Bytes, Refusal>> {
+async fn receive(child: &mut Child, likely_bytes: usize) -> io::Result<Result<Bytes, Refusal>> {
     let mut output = BufReader::new(child.stdout.as_mut().expect("it was piped"));
-    match postcard::from_bytes(&receive_frame(&mut output).await?).map_err(io::Error::other)? {
-        Some(refusal) => Ok(Err(refusal)),
-        None => receive_frame(&mut output).await.map(Ok),
-    }
+    let (mut rows, mut verdict) = (Vec::with_capacity(likely_bytes), Vec::new());
+    while append_frame(&mut output, &mut rows).await? > 0 {}
+    append_frame(&mut output, &mut verdict).await?;
+    let refusal: Option<Refusal> = postcard::from_bytes(&verdict).map_err(io::Error::other)?;
+    rows.shrink_to_fit();
+    Ok(refusal.map_or(Ok(rows.into()), Err))
 }
 
-async fn receive_frame(output: &mut (impl AsyncRead + Unpin)) -> io::Result<Bytes> {
-    let length = MOST_BATCH_BYTES.min(output.read_u32_le().await? as usize);
-    let mut frame = Vec::with_capacity(length);
-    while frame.len() < length {
-        if output.take((length - frame.len()) as u64).read_buf(&mut frame).await? == 0 {
+/// Appends one frame, as far as `bytes` stays within a batch's limit. Returns how much it appended.
+async fn append_frame(
+    output: &mut (impl AsyncRead + Unpin),
+    bytes: &mut Vec<u8>,
+) -> io::Result<usize> {
+    let length = (MOST_BATCH_BYTES - bytes.len()).min(output.read_u32_le().await? as usize);
+    let end = bytes.len() + length;
+    bytes.reserve(length);
+    while bytes.len() < end {
+        if output.take((end - bytes.len()) as u64).read_buf(bytes).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
     }
-    Ok(frame.into())
+    Ok(length)
 }
 
 /// Decides whether a decoder that gave no answer died of its table, or was stopped from outside.
@@ -168,12 +176,16 @@ pub fn run_decoder() -> io::Result<()> {
     let (mut input, mut output) = (io::stdin().lock(), isolation::output()?);
     while !input.fill_buf()?.is_empty() {
         let target = postcard::from_bytes(&read_frame(&mut input)?).map_err(io::Error::other)?;
-        let (refusal, rows) = match decode(&target, read_frame(&mut input)?.into()) {
-            Ok(rows) => (None, rows),
-            Err(refusal) => (Some(refusal), Vec::new()),
+        let (table, mut written) = (read_frame(&mut input)?.into(), Ok(()));
+        let emit = |rows: &[u8]| {
+            if written.is_ok() {
+                written = write_frame(&mut output, rows);
+            }
         };
+        let refusal = decode_in_stripes(&target, table, emit).err();
+        written?;
+        write_frame(&mut output, &[])?;
         write_frame(&mut output, &postcard::to_stdvec(&refusal).map_err(io::Error::other)?)?;
-        write_frame(&mut output, &rows)?;
         output.flush()?;
     }
     Ok(())

@@ -68,9 +68,19 @@ enum Defect {
 ///
 /// A hostile `body` can make the readers panic or exhaust memory, so a node uses a [`Decoder`].
 pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
+    let mut packed = Vec::new();
+    decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|()| packed)
+}
+
+/// Gives `emit` a few rows at a time. They must not be used unless this then succeeds.
+fn decode_in_stripes(
+    target: &Target,
+    body: Bytes,
+    mut emit: impl FnMut(&[u8]),
+) -> Result<(), Refusal> {
     let mut table = formats::open(target, body)?;
     let mut packer = packer::Packer::new(target, &table.schema)?;
-    table.parts.try_for_each(|part| packer.push(&part?))?;
+    table.parts.try_for_each(|part| packer.push(&part?, &mut emit))?;
     packer.finish()
 }
 

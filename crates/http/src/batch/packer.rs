@@ -19,7 +19,9 @@ const MAX_POSITION_ERROR: f64 = 1.0 / 16.0;
 
 pub(super) struct Packer<'a> {
     target: &'a Target,
-    packed: Vec<u8>,
+    /// The rows that are being packed, and the number of those before them.
+    stripe: Vec<u8>,
+    rows_before: usize,
     /// For each field and defect: how many rows have it, and the first that does.
     defects: BTreeMap<(usize, Defect), (u64, u64)>,
 }
@@ -40,22 +42,27 @@ impl<'a> Packer<'a> {
         for (index, field) in target.schema.0.iter().enumerate() {
             check_column(field, index + target.dimensions < 3, columns)?;
         }
-        Ok(Packer { target, packed: Vec::new(), defects: BTreeMap::new() })
+        Ok(Packer { target, stripe: Vec::new(), rows_before: 0, defects: BTreeMap::new() })
     }
 
-    pub fn push(&mut self, part: &RecordBatch) -> Result<(), Refusal> {
-        let (rows, before) = (part.num_rows(), self.packed.len() / self.target.schema.bytes());
-        self.target.check_rows(before.saturating_add(rows))?;
-        self.packed.reserve(rows * self.target.schema.bytes());
+    /// Gives `emit` the packed rows of `part`, a stripe at a time.
+    pub fn push(
+        &mut self,
+        part: &RecordBatch,
+        emit: &mut impl FnMut(&[u8]),
+    ) -> Result<(), Refusal> {
+        let rows = part.num_rows();
+        self.target.check_rows(self.rows_before.saturating_add(rows))?;
         for first in (0..rows).step_by(STRIPE_ROWS) {
             self.push_stripe(&part.slice(first, STRIPE_ROWS.min(rows - first)));
+            emit(&self.stripe);
         }
         Ok(())
     }
 
-    pub fn finish(self) -> Result<Vec<u8>, Refusal> {
+    pub fn finish(self) -> Result<(), Refusal> {
         if self.defects.is_empty() {
-            return Ok(self.packed);
+            return Ok(());
         }
         let bad_rows = self.defects.into_iter().map(|((field, reason), (rows, first_row))| {
             BadRows { reason, column: self.target.schema.0[field].name.clone(), rows, first_row }
@@ -65,19 +72,21 @@ impl<'a> Packer<'a> {
 
     fn push_stripe(&mut self, stripe: &RecordBatch) {
         let Target { grid, schema, .. } = self.target;
-        let (start, row_bytes) = (self.packed.len(), schema.bytes());
-        self.packed.resize(start + stripe.num_rows() * row_bytes, 0);
+        let row_bytes = schema.bytes();
+        // A column that the table leaves out is never written, so it stays zero.
+        self.stripe.resize(stripe.num_rows() * row_bytes, 0);
         for (index, (field, offset)) in schema.offsets().enumerate() {
             let Some(column) = stripe.column_by_name(&field.name) else { continue };
             let end = (index < 3).then(|| grid.shape()[index] - u32::from(!grid.periodic()[index]));
-            let rows = &mut self.packed[start..];
+            let rows = &mut self.stripe;
             let slots =
                 Slots { rows, row_bytes, offset, dtype: field.dtype, end: end.map(f64::from) };
             slots.fill(column, &mut |row, defect| {
-                let row = (start / row_bytes + row) as u64;
+                let row = (self.rows_before + row) as u64;
                 self.defects.entry((index, defect)).or_insert((0, row)).0 += 1;
             });
         }
+        self.rows_before += stripe.num_rows();
     }
 }
 
