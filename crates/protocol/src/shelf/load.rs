@@ -19,20 +19,24 @@ pub(crate) async fn cells(cx: &Cx, id: BlockId) -> Option<Cells> {
     let definition = cx.ledger().definition_of(id.state())?;
     match once(cx, Name::Block(id), decode(cx, id, definition)).await? {
         Value::Cells(cells) => Some(cells),
-        Value::Parcel(_) => None,
+        _ => None,
     }
 }
 
 /// A parcel's rows, if this node has them.
 pub(crate) async fn parcel(cx: &Cx, id: ParcelId, of: &Definition) -> Option<Arc<SortedRows>> {
     let (name, format) = (Name::Parcel(id), of.row_format());
+    let uploaded = cx.shelf.memory.borrow_mut().take_upload(name);
     let index = async {
-        let (_, rows) = read(cx, name).await?;
+        let rows = match uploaded {
+            Some(rows) => rows,
+            None => read(cx, name).await?.1,
+        };
         Some(Value::Parcel(Arc::new(cx.urgently(move || SortedRows::index(format, rows)).await)))
     };
     match once(cx, name, index).await? {
         Value::Parcel(rows) => Some(rows),
-        Value::Cells(_) => None,
+        _ => None,
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratus_codec::HISTORY;
 use stratus_grid::Cells;
 
@@ -18,6 +19,8 @@ const IDLE_PARCEL: Duration = Duration::from_secs(20);
 /// The same when its simulation is stopped, and so makes no more values. A user may then read it
 /// field by field, or run one more iteration.
 pub(super) const IDLE_STOPPED: Duration = Duration::from_secs(30);
+/// A parcel that nobody asks for soon after its upload is not being prefetched from this node.
+const IDLE_UPLOAD: Duration = Duration::from_secs(3);
 /// Memory for values that may be asked for again, on a node of ordinary size.
 const SPARE_BYTES: usize = 192 << 20;
 
@@ -25,6 +28,8 @@ const SPARE_BYTES: usize = 192 << 20;
 pub(super) enum Value {
     Cells(Cells),
     Parcel(Arc<SortedRows>),
+    /// A parcel's payload as it arrived, which saves reading it back.
+    Upload(Bytes),
 }
 
 #[derive(Default)]
@@ -54,7 +59,7 @@ impl Memory {
     pub fn cells(&self, id: BlockId) -> Option<Cells> {
         match self.values.get(&Name::Block(id))? {
             (Value::Cells(cells), _) => Some(cells.clone()),
-            (Value::Parcel(_), _) => None,
+            _ => None,
         }
     }
 
@@ -64,6 +69,16 @@ impl Memory {
 
     pub(super) fn put(&mut self, name: Name, value: Value, now: Time) {
         self.values.insert(name, (value, now));
+    }
+
+    pub(super) fn put_upload(&mut self, name: Name, payload: Bytes, now: Time) {
+        self.values.entry(name).or_insert((Value::Upload(payload), now));
+    }
+
+    pub(super) fn take_upload(&mut self, name: Name) -> Option<Bytes> {
+        let (Value::Upload(payload), _) = self.values.get(&name)?.clone() else { return None };
+        self.values.remove(&name);
+        Some(payload)
     }
 
     pub(super) fn touch(&mut self, name: Name, now: Time) -> Option<Value> {
@@ -89,9 +104,11 @@ impl Memory {
                 // Evicting it would free nothing, and the next question would load a second one.
                 Value::Parcel(rows) if Arc::strong_count(rows) > 1 => continue,
                 Value::Parcel(rows) => rows.bytes(),
+                Value::Upload(payload) => payload.len(),
             };
             let used_within = |idle: Duration| now < used + idle;
-            match self.need(ledger, name) {
+            let is_upload = matches!(value, Value::Upload(_));
+            match if is_upload { Need::Perhaps(IDLE_UPLOAD) } else { self.need(ledger, name) } {
                 Need::Now => room = room.saturating_sub(bytes),
                 Need::History(iteration) => history.push((iteration, name, bytes)),
                 Need::Next if used_within(IDLE_STOPPED) => recent.push(((true, used), name, bytes)),

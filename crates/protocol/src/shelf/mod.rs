@@ -74,6 +74,9 @@ pub(crate) async fn store_upload(cx: &Cx, name: Name, label: Label, payload: Byt
     let (shelf, bytes, task_cx) = (&cx.shelf, payload.len(), cx.clone());
     shelf.uploaded.until(|| (shelf.uploading_bytes.get() < UPLOADING_BYTES).then_some(())).await;
     shelf.uploading_bytes.update(|sum| sum + bytes);
+    if let Name::Parcel(_) = name {
+        shelf.memory.borrow_mut().put_upload(name, payload.clone(), cx.rt.now());
+    }
     store(cx, name, label, payload);
     cx.rt.detach(async move {
         flushed(&task_cx, name).await;
