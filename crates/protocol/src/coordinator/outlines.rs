@@ -21,8 +21,9 @@ use crate::{Index, Ledger, Name, ParcelId, Time};
 /// A plan is made without the outlines that have not come by then.
 const OUTLINE_PATIENCE: Duration = Duration::from_millis(1500);
 /// An outline has one key for so many rows that a node's share of the cells would get about this
-/// many if they held one observation each; but at least a few.
-const KEYS_PER_NODE: usize = 4096;
+/// many if they held one observation each; but at least a few. The first eighth of a cycle's
+/// outlines must be enough to plan from.
+const KEYS_PER_NODE: usize = 1 << 14;
 const LEAST_KEYS: usize = 32;
 const MOST_KEYS: usize = 1 << 14;
 

@@ -8,6 +8,7 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -19,16 +20,18 @@ use stratus_planner::NodeId;
 use super::Stage;
 use crate::context::Cx;
 use crate::fetch::{Errand, call, fetch_all};
-use crate::ledger::Holders;
+use crate::ledger::{Holders, Portion};
 use crate::message::{Answer, Area, Want};
 use crate::runtime::{Signal, Task};
-use crate::{Iteration, Ledger, Name, ParcelId, RunId, SimId};
+use crate::{Iteration, Ledger, Name, ParcelId, RunId, SimId, Time};
 
 /// Rows outlive their last use by this many iterations, since a late node soon has its blocks back.
 const GRACE_ITERATIONS: u64 = 8;
 const MANY_MEMBERS: usize = 64;
 /// Three times as many large parcels still fit in a node's spare memory.
 const FEW_PARCELS_EACH: usize = 5;
+/// A node asks a third of the members, so it makes a new connection in three times this.
+const RAMP_PER_MEMBER: Duration = Duration::from_millis(12);
 /// Prefetching pauses when its rows take this part of the node's memory, as they may under a plan
 /// that was made before most of them arrived.
 const PREFETCH_MEMORY_DIVISOR: u64 = 4;
@@ -46,6 +49,8 @@ struct Slot {
     keep_until: Iteration,
     /// Whether only iterations that have not started have asked for it.
     is_prefetched: bool,
+    /// When this node began to fetch the cohort.
+    began: Time,
     _fetching: Rc<Task>,
 }
 
@@ -67,6 +72,7 @@ struct Collection {
     /// A part that is dropped is never filled again, since it may have missed a round.
     parts: Vec<(Area, Weak<Part>)>,
     blocks_in_plan: usize,
+    began: Time,
 }
 
 /// Fetches some of the cohort's parcels.
@@ -104,6 +110,8 @@ impl Observations {
             if missing.is_empty() {
                 continue;
             }
+            let earlier = slots.iter().find(|(key, _)| (key.0, key.1) == (stage.run, first));
+            let began = earlier.map_or(stage.cx.rt.now(), |(_, slot)| slot.began);
             let collection = Collection {
                 cx: stage.cx.clone(),
                 sim: sim.id,
@@ -111,10 +119,11 @@ impl Observations {
                 format: stage.definition.row_format(),
                 parts: missing.iter().map(|(area, part)| (*area, Rc::downgrade(part))).collect(),
                 blocks_in_plan: stage.plan.assignments.len(),
+                began,
             };
             let task = Rc::new(stage.cx.rt.spawn(collection.run()));
             for (area, part) in missing {
-                let slot = Slot { part, keep_until, is_prefetched, _fetching: task.clone() };
+                let slot = Slot { part, keep_until, is_prefetched, began, _fetching: task.clone() };
                 slots.insert((stage.run, first, area), slot);
             }
         }
@@ -182,20 +191,41 @@ impl Collection {
         let sim = ledger.simulations.get(&self.sim)?;
         let (portions, members) = (sim.cohorts.get(&self.first)?, ledger.members.alive());
         let (new, is_last) = (&portions[taken..], sim.started >= self.first);
-        let is_worthwhile = || {
-            let (config, answers) = (&self.cx.config, new.len().min(members) as u64);
-            let bytes = self.likely_bytes(new.iter().map(|portion| portion.rows).sum());
-            let room = config.memory_bytes / PREFETCH_MEMORY_DIVISOR;
-            answers > 0
-                && bytes >= answers * config.min_prefetch_bytes
-                && bytes + self.cx.observations.prefetched_bytes() <= room
-        };
-        (is_last || is_worthwhile()).then(|| {
+        (is_last || self.is_worth_prefetching(portions.split_at(taken), members)).then(|| {
             let uses_every_copy = portions.len() * 3 < members
                 || members > MANY_MEMBERS && portions.len() <= members * FEW_PARCELS_EACH;
             let parcels = new.iter().map(|portion| portion.parcel).collect();
             ((Round { of: self, uses_every_copy }, parcels), (!is_last).then_some(portions.len()))
         })
+    }
+
+    /// Whether the answers for the `new` parcels would be large enough, and fit in memory.
+    fn is_worth_prefetching(&self, (old, new): (&[Portion], &[Portion]), members: usize) -> bool {
+        let (config, answers) = (&self.cx.config, new.len().min(members) as u64);
+        let rows = |portions: &[Portion]| portions.iter().map(|it| it.rows).sum::<u64>();
+        let (own_bytes, least) =
+            (self.likely_bytes(rows(new)), answers * config.min_prefetch_bytes);
+        let mean_node_bytes = rows(new) * self.format.row_bytes() as u64 / members.max(1) as u64;
+        let room = config.memory_bytes / PREFETCH_MEMORY_DIVISOR;
+        // Where a node has few blocks, or a new plan has added one, its answers are always small.
+        answers > 0
+            && (own_bytes >= least || mean_node_bytes >= least && rows(new) >= rows(old) / 4)
+            && own_bytes + self.cx.observations.prefetched_bytes() <= room
+    }
+
+    /// While prefetching, each node first asks the holders one after another, in its own order.
+    /// Connecting to all at once would delay the connections that store the batches.
+    async fn await_turn(&self, source: NodeId) {
+        let (cx, Some((me, _))) = (&self.cx, self.cx.me.get()) else { return };
+        let members = cx.ledger().members.alive().max(1) as u32;
+        let place = (source.0 % members + members - me.0 % members) % members;
+        let Some(wait) = (self.began + RAMP_PER_MEMBER * place).checked_sub(cx.rt.now()) else {
+            return;
+        };
+        let is_fixed = |ledger: &Ledger| {
+            ledger.simulations.get(&self.sim).is_some_and(|sim| sim.started >= self.first)
+        };
+        cx.rt.within(wait, cx.when(is_fixed)).await;
     }
 
     fn wanted(&self) -> impl Iterator<Item = &(Area, Weak<Part>)> {
@@ -229,6 +259,7 @@ impl Errand for Round<'_> {
 
     async fn attempt(&self, source: NodeId, parcels: &[ParcelId]) -> Option<()> {
         let Collection { ref cx, sim, first, .. } = *self.of;
+        self.of.await_turn(source).await;
         let (areas, parts): (Vec<_>, Vec<_>) = self.of.wanted().cloned().unzip();
         let want = Want::Rows { sim, first, parcels: parcels.to_vec(), areas };
         let (Answer::Rows(sizes), mut body) = call(cx, source, want, Bytes::new()).await? else {
