@@ -94,6 +94,7 @@ impl Costs {
         record_bytes: [11.4, 8.7, 4.7, 1.9, 1.25],
         halo_bytes: 2.2,
         halo_ns: 8.0,
+        client_ns: 2.0,
         ..Costs::MEASURED
     };
 

@@ -16,7 +16,7 @@ use super::storm::Storm;
 
 const MIN_SENDERS: usize = 4;
 const MAX_BATCHES_PER_SENDER: usize = 75;
-const BATCHES_IN_FLIGHT: usize = 4;
+const BATCHES_IN_FLIGHT: usize = 8;
 /// A batch is late after this many times the usual latency.
 const HEDGE_IN_LATENCIES: u32 = 3;
 const FIRST_LATENCY: Duration = Duration::from_millis(700);
