@@ -24,7 +24,8 @@ Blocks, halos, border observations and dependency cones are then exact. Three th
 - `Work` counts sorted rows, decoded cells and so on where they happen, so a job is priced whoever starts it.
 
 The weakness is a rule that reads the length of a payload. The choice of a parcel's holders did, and so made three
-transfers in place of two. The measurement of links did too, and saw none.
+transfers in place of two. The measurement of links did too, and saw none. Both are mended, but an upload is still hedged
+as early as a small one would be.
 
 A machine has one core, which serves traffic, then urgent jobs, then steps. Its speeds come second by second from a
 trace of 356 of the same VMs. They differ fourfold in memory bandwidth, mostly in a lasting way.

@@ -49,7 +49,27 @@ about half as fast, and nothing keeps them from leading. Its plans were the othe
 - **The anchor.** Its whole records add about 1 s to the last iteration. Its third copies are 90 MB a node, made after
   the cycle; we did not separate what they cost the next one.
 
+## With the present kernel, codec, prefetching and health code
+
+`Costs::PRESENT` scales the measured times by what a Xeon gained (0.67 for the trigger, 0.8 for a cell), and takes its
+bytes from the codec's measurements. These runs were made just before 557741a, with seed 1 and recorded machines. Their
+senders did not yet hedge.
+
+| | 400 nodes, two cycles of a forecast day | 1,000 nodes, calm |
+|---|---|---|
+| the slowest cycle, s | 63.0 | 51.0 |
+| ingest, s | 18.6 | 14.3 |
+| first iteration, s | 5.8 | 14.6 |
+| the other 49, s | 38.6 | 22.1 |
+| a perfect scheduler, s | 39.3 | 23.8 |
+| mean core idle | 51% | 66% |
+| leader's core | 87% | 94% |
+
+At 400 nodes no corrected plan came for the first 25 iterations, though over a hundred speeds had changed. At 1,000 the
+leader is saturated, and 31 healthy nodes were taken for slow during the first iteration.
+
 ## What is left
 
-- Ingest and the first iteration were 21 of those 41 s.
+- Ingest and the first iteration are over a third of a cycle. We do not know why ingest follows the leader's speed so
+  closely. It holds copies of parcels, and the model serves those only when its core has nothing else to do.
 - Let a fast voter lead, or halve the leader's calls by starting an iteration in the entry that commits an earlier one.

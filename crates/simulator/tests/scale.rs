@@ -23,13 +23,13 @@ fn the_figures_do_not_depend_on_the_number_of_threads() {
 }
 
 #[test]
-#[ignore = "each cycle takes three minutes of one core"]
+#[ignore = "each cycle takes four minutes of one core"]
 fn a_forecast_day_on_400_machines_is_within_its_bounds() {
     let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay);
-    assert!(slowest.cycle_s <= 115.0);
-    assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 32.0);
-    assert!(slowest.idle_share <= 0.65);
-    assert!(reads.is_some_and(|reads| reads.slowest_1_percent_s <= 4.0));
+    assert!(slowest.cycle_s <= 75.0);
+    assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 30.0);
+    assert!(slowest.idle_share <= 0.6);
+    assert!(reads.is_some_and(|reads| reads.slowest_1_percent_s <= 5.5));
 }
 
 #[test]
