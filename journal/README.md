@@ -81,6 +81,8 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [41](41-hedging-client.md) The client asks a second node when the first is late
 - [35](35-a-process-for-each-table.md) Each table is decoded in a process of its own
 - [82](82-small-batches.md) Small batches: the nodes were starting processes
+- [161](161-prefetching-a-cycle.md) Plan from the first batches, and prefetch while the rest arrive
+- [162](162-the-cost-of-a-batch.md) A batch's cost was in fresh memory, not in sorting
 - [36](36-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
 - [37](37-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
 - [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
