@@ -56,6 +56,10 @@ impl Compute {
                 inbox.report(Event::Computed { op, output, cpu, wall });
             })
         };
+        if self.held.iter().any(|job| matches!(job.0, Priority::Step { rank: ..0, .. })) {
+            self.compiles.throttle();
+            self.steps.throttle();
+        }
         let urgent = self.held.extract_if(.., |(priority, ..)| *priority == Priority::Urgent);
         self.urgent.run(urgent.map(timed));
         let compiles = self.held.extract_if(.., |job| matches!(job.0, Priority::Compile { .. }));

@@ -18,6 +18,11 @@ const TIME_SLICE: Duration = Duration::from_millis(50);
 /// Paused jobs keep their memory. Once this many are paused for each core, an account starts a job
 /// only if it has no other under way, or if an administrator gave it a priority above 0.
 const MAX_PAUSED_PER_CORE: usize = 2;
+/// A job that fills every gap between the forecast's steps slows its messages and flushes. So for
+/// this long after a step of a priority above 0, long jobs of lower priority share a small part of
+/// the cores.
+const THROTTLE_PERIOD: Duration = Duration::from_secs(2);
+const THROTTLED_SHARE: f64 = 0.03;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Action {
@@ -29,6 +34,7 @@ pub(super) enum Action {
 pub(super) struct FairShare {
     cores: usize,
     charged_until: Instant,
+    throttled_until: Instant,
     /// By rank first, and then by user.
     queues: BTreeMap<(i64, Account), Queue>,
 }
@@ -38,6 +44,7 @@ struct Queue {
     /// Decayed core-seconds of this account, and of all its user's accounts at this rank.
     usage_s: f64,
     user_usage_s: f64,
+    is_throttled: bool,
     waiting: BTreeSet<(Priority, Op)>,
     /// By when they first started.
     running: BTreeSet<(Instant, Op)>,
@@ -46,11 +53,16 @@ struct Queue {
 
 impl FairShare {
     pub fn new(cores: usize, now: Instant) -> FairShare {
-        FairShare { cores, charged_until: now, queues: BTreeMap::new() }
+        FairShare { cores, charged_until: now, throttled_until: now, queues: BTreeMap::new() }
     }
 
     pub fn add(&mut self, priority: Priority, op: Op) {
         self.queues.entry(key(priority)).or_default().waiting.insert((priority, op));
+    }
+
+    /// Notes that a step of a priority above 0 is due.
+    pub fn throttle(&mut self, now: Instant) {
+        self.throttled_until = now + THROTTLE_PERIOD;
     }
 
     /// Forgets a job that has ended or is cancelled.
@@ -67,6 +79,16 @@ impl FairShare {
     pub fn decide(&mut self, now: Instant) -> Vec<Action> {
         self.charge(now);
         let mut actions = Vec::new();
+        let ordinary = self.queues.iter().filter(|((rank, _), _)| *rank >= 0);
+        let is_throttling = now < self.throttled_until
+            && ordinary.map(|(_, queue)| queue.usage_s / DECAY_S).sum::<f64>()
+                > THROTTLED_SHARE * self.cores as f64;
+        for (&(rank, _), queue) in &mut self.queues {
+            queue.is_throttled = is_throttling && rank >= 0 && queue.has_long_job(now);
+            while queue.is_throttled && !queue.running.is_empty() {
+                actions.extend(queue.pause());
+            }
+        }
         while let Some(next) = self.next() {
             if self.queues.values().map(|queue| queue.running.len()).sum::<usize>() >= self.cores {
                 let Some(victim) = self.victim(next, now) else { break };
@@ -98,7 +120,8 @@ impl FairShare {
         let has_room = paused < MAX_PAUSED_PER_CORE * self.cores;
         let is_ready = |&(&(rank, _), queue): &(&(i64, Account), &Queue)| {
             let may_start = has_room || rank < 0 || !queue.is_under_way();
-            !queue.paused.is_empty() || may_start && !queue.waiting.is_empty()
+            !queue.is_throttled
+                && (!queue.paused.is_empty() || may_start && !queue.waiting.is_empty())
         };
         self.queues.iter().filter(is_ready).min_by_key(|it| standing(*it)).map(|(&key, _)| key)
     }
@@ -122,6 +145,11 @@ impl FairShare {
 impl Queue {
     fn is_under_way(&self) -> bool {
         !self.running.is_empty() || !self.paused.is_empty()
+    }
+
+    fn has_long_job(&self, now: Instant) -> bool {
+        let mut oldest = self.running.first().into_iter().chain(self.paused.first());
+        oldest.any(|&(started, _)| now - started >= TIME_SLICE)
     }
 
     fn pause(&mut self) -> Option<Action> {
@@ -177,6 +205,29 @@ pub(super) mod tests {
         assert_eq!(policy.decide(now + 100 * TIME_SLICE), []);
         policy.remove(high, Op(2), now + 100 * TIME_SLICE);
         assert_eq!(policy.decide(now + 100 * TIME_SLICE), [Action::Resume(Op(1))]);
+    }
+
+    #[test]
+    fn a_long_job_gets_a_small_share_between_the_steps_of_a_forecast_and_all_of_it_afterwards() {
+        let mut now = Instant::now();
+        let mut policy = FairShare::new(1, now);
+        policy.add(step(0, 1, 1), Op(1));
+        let mut is_running = false;
+        let mut share = |is_forecast_due: bool| {
+            let ticks = (0..6000).filter(|_| {
+                now += Duration::from_millis(10);
+                if is_forecast_due {
+                    policy.throttle(now);
+                }
+                for action in policy.decide(now) {
+                    is_running = !matches!(action, Action::Pause(_));
+                }
+                is_running
+            });
+            ticks.count() as f64 / 6000.0
+        };
+        assert!((0.02..0.05).contains(&share(true)));
+        assert!(share(false) > 0.95);
     }
 
     #[test]

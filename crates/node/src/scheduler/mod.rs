@@ -21,6 +21,8 @@ use crate::pool::{Pool, Task, task};
 use fair_share::{Action, FairShare};
 use memory::{Budget, Reservation};
 
+const REVIEW_PERIOD: Duration = Duration::from_millis(250);
+
 thread_local!(static CURRENT: RefCell<Option<Current>> = const { RefCell::new(None) });
 
 pub(crate) struct Scheduler(Arc<Shared>);
@@ -76,6 +78,11 @@ impl Scheduler {
             state.queued.insert(op, job);
         }
         self.0.reschedule(state);
+    }
+
+    /// Holds back long jobs of ordinary priority for a while.
+    pub fn throttle(&self) {
+        self.0.state.lock().policy.throttle(Instant::now());
     }
 
     /// Drops a job that has not started, or makes its next safepoint fail.
@@ -173,8 +180,11 @@ pub(crate) fn safepoint(was_interrupted: bool, memory_bytes: usize) -> Result<()
             if permit.is_cancelled.load(Ordering::SeqCst) {
                 return Err(Failure::uncertain("was cancelled"));
             }
-            if permit.is_withdrawn.load(Ordering::SeqCst) {
-                permit.changed.wait(&mut state);
+            // A throttle ends with time alone, so a paused job has the policy decide again.
+            if permit.is_withdrawn.load(Ordering::SeqCst)
+                && permit.changed.wait_for(&mut state, REVIEW_PERIOD).timed_out()
+            {
+                scheduler.reschedule(state);
             }
             *paused += since.elapsed();
         }
