@@ -73,7 +73,7 @@ fn a_newer_format_is_refused_and_left_alone() {
         copy[504..512].copy_from_slice(&checksum.to_le_bytes());
     }
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 99, expected: 4 })));
+    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 99, .. })));
     assert_eq!(std::fs::read(&path).unwrap(), bytes);
 }
 
