@@ -1,6 +1,8 @@
-//! Finding the whole records on a disk, in one pass from its start to its end.
+//! Finding the whole records on a disk, in one pass. A large disk is read by several threads.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Mutex;
 
 use crate::disk::Buffer;
 use crate::piece::{self, Piece, Place, Stamp};
@@ -9,6 +11,9 @@ use crate::{Disk, Entry, PAGE_BYTES, superblock};
 
 /// Twice the longest piece, so that a piece cut by one window is whole in the next.
 const WINDOW_PAGES: u64 = 2 * piece::MAX_PAGES;
+/// Each thread reads at least this many pages.
+const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
+const MAX_THREADS: u64 = 8;
 
 /// What a disk holds.
 pub struct Recovered {
@@ -27,8 +32,9 @@ struct Writing {
 
 /// Reads the first `end` pages of `disk`.
 pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
-    let mut writings = BTreeMap::<Stamp, Writing>::new();
-    each_piece(disk, secret, end, |piece, extent| {
+    let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
+    let found = |piece: Piece, extent| {
+        let mut writings = writings.lock().expect("no thread panics");
         let writing = writings.entry(piece.stamp).or_insert_with(|| {
             let (name, label) = (piece.name.to_vec(), piece.label.to_vec());
             let entry = Entry { name, label, bytes: piece.total_bytes };
@@ -36,7 +42,21 @@ pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
         });
         writing.found_bytes += piece.part.len() as u64;
         writing.extents.insert(piece.offset, extent);
+    };
+    // A piece belongs to the thread in whose range it begins.
+    let (first, pages) = (superblock::PAGES, end - superblock::PAGES);
+    let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
+    let scan = |thread: u64| {
+        let [from, to] = [thread, thread + 1].map(|cut| first + pages * cut / threads);
+        each_piece(disk, secret, from..to, end, found);
+    };
+    std::thread::scope(|scope| {
+        for thread in 1..threads {
+            scope.spawn(move || scan(thread));
+        }
+        scan(0);
     });
+    let writings = writings.into_inner().expect("no thread panics");
     let next_sequence = writings.last_key_value().map_or(0, |(stamp, _)| stamp.sequence + 1);
     let mut records = BTreeMap::new();
     for (stamp, Writing { entry, found_bytes, extents }) in writings {
@@ -48,14 +68,21 @@ pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
     Recovered { records, next_sequence }
 }
 
-fn each_piece(disk: &dyn Disk, secret: u128, end: u64, mut found: impl FnMut(Piece, Extent)) {
+/// Finds the pieces that begin in `range`, on a disk of `end` pages.
+fn each_piece(
+    disk: &dyn Disk,
+    secret: u128,
+    range: Range<u64>,
+    end: u64,
+    found: impl Fn(Piece, Extent),
+) {
     let mut buffer = Buffer::default();
-    let mut page = superblock::PAGES;
-    while page < end {
+    let mut page = range.start;
+    while page < range.end {
         let window = Extent { first: page, pages: WINDOW_PAGES.min(end - page) };
         let bytes = buffer.pages(window.pages);
         read_what_can_be_read(disk, page, bytes);
-        while page < window.end() {
+        while page < window.end().min(range.end) {
             let rest = &bytes[(page - window.first) as usize * PAGE_BYTES..];
             let claimed = piece::claimed_pages(secret, rest);
             if claimed.is_some_and(|pages| page + pages > window.end()) && window.end() < end {

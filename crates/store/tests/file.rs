@@ -30,6 +30,17 @@ fn records_of_every_size_come_back_after_a_restart() {
 }
 
 #[test]
+fn a_file_that_several_threads_read_gives_each_record_once() {
+    let records: Vec<_> = (0..40).map(|n| record(n, 1_234_567 * (n as usize % 5))).collect();
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("records");
+    open(&path).unwrap().0.write(&records).unwrap();
+    let (store, found) = open(&path).unwrap();
+    assert_eq!(found.len(), records.len());
+    assert!(records.iter().all(|record| store.read(&record.name).unwrap() == record.payload));
+}
+
+#[test]
 fn labels_of_over_a_page_are_written_into_a_file_that_is_full_of_small_holes() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("records");
