@@ -25,6 +25,8 @@ pub struct Member {
     pub machine: String,
     /// The same for all members with one label.
     pub machine_id: MachineId,
+    /// How many steps it runs at once.
+    pub threads: u16,
     /// How much memory it may use.
     pub memory_bytes: u64,
     /// How much disk it may use.
@@ -106,6 +108,7 @@ pub struct Join {
     pub address: SocketAddr,
     pub url: String,
     pub machine: String,
+    pub threads: u16,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
     pub disk_works: bool,
@@ -270,6 +273,7 @@ impl Ledger {
             url: join.url,
             machine_id: neighbour.map_or(MachineId(id.0), |member| member.machine_id),
             machine: join.machine,
+            threads: join.threads,
             memory_bytes: join.memory_bytes,
             disk_bytes: join.disk_bytes,
             incarnation: self.last_incarnation,

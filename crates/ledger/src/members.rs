@@ -25,6 +25,7 @@ static FORGOTTEN: Member = Member {
     url: String::new(),
     machine: String::new(),
     machine_id: MachineId(u32::MAX),
+    threads: 0,
     memory_bytes: 0,
     disk_bytes: 0,
     incarnation: Incarnation(0),

@@ -76,7 +76,12 @@ fn members() {
         history.nodes.remove(count / 2);
         history.show("one leaves", &weather);
         let id = count as u32;
-        history.nodes.push(Capacity { node: NodeId(id), machine: MachineId(id), speed: 1.0 });
+        history.nodes.push(Capacity {
+            node: NodeId(id),
+            machine: MachineId(id),
+            threads: 1,
+            speed: 1.0,
+        });
         history.show("one joins", &weather);
         history.nodes[1].speed = 0.1;
         history.show("one slows to a tenth", &weather);
@@ -121,7 +126,12 @@ fn drift() {
             history.nodes.remove(cycle as usize * 7 % count);
             history.advance(&weather);
             let id = 1000 + cycle;
-            history.nodes.push(Capacity { node: NodeId(id), machine: MachineId(id), speed: 1.0 });
+            history.nodes.push(Capacity {
+                node: NodeId(id),
+                machine: MachineId(id),
+                threads: 1,
+                speed: 1.0,
+            });
             history.advance(&weather);
         }
     }

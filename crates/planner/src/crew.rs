@@ -57,6 +57,11 @@ impl Crew {
         self.machines
     }
 
+    /// The mean number of threads of a node.
+    pub fn threads(&self) -> f64 {
+        self.members.iter().map(|member| f64::from(member.threads)).sum::<f64>() / self.len() as f64
+    }
+
     pub fn seat(&self, node: NodeId) -> Option<usize> {
         self.members.binary_search_by_key(&node, |member| member.node).ok()
     }

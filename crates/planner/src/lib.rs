@@ -14,7 +14,7 @@
 //! use stratus_grid::Grid;
 //! use stratus_planner::{Capacity, MachineId, NodeId, Problem, plan};
 //!
-//! let node = |n| Capacity { node: NodeId(n), machine: MachineId(n), speed: 1.0 };
+//! let node = |n| Capacity { node: NodeId(n), machine: MachineId(n), threads: 1, speed: 1.0 };
 //! let problem = Problem {
 //!     grid: Grid::new([100, 360, 560], [false; 3])?,
 //!     cell_bytes: 16,

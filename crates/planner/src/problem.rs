@@ -11,6 +11,8 @@ pub struct Capacity {
     pub node: NodeId,
     /// Its machine.
     pub machine: MachineId,
+    /// How many steps it runs at once.
+    pub threads: u16,
     /// How much it can do, where a typical node can do 1. Above zero.
     pub speed: f64,
 }

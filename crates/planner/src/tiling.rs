@@ -17,6 +17,11 @@ const SHARD_WORK: f64 = 0.1;
 /// A cut that multiplies the cost of a block's observations by more than this runs through a crowd
 /// of them. A cut through evenly spread observations never does.
 const MAX_REPEATED_WORK: f64 = 1.5;
+/// A block's steps follow each other, so no iteration is shorter than the longest step. That may be
+/// this part of one thread's share, which leaves time for its halo to travel.
+const MAX_THREAD_WORK: f64 = 0.75;
+/// A step this short is not split for more threads: its messages would take longer.
+const MIN_THREAD_NS: f64 = 4e6;
 /// A block is hot if its cells cost this many times the mean.
 const HOT: f64 = 1.25;
 
@@ -64,6 +69,7 @@ pub struct Tiler<'a> {
     /// What a node of mean speed should get.
     share_ns: f64,
     share_cells: f64,
+    threads: f64,
 }
 
 impl<'a> Tiler<'a> {
@@ -71,7 +77,7 @@ impl<'a> Tiler<'a> {
         let share_ns = costs.of(Block::ROOT).total_ns() / crew.len() as f64;
         let share_cells = problem.grid.whole().volume() as f64 / crew.len() as f64;
         let grain = Grain::of(problem, crew.len());
-        Tiler { problem, costs, crew, grain, share_ns, share_cells }
+        Tiler { problem, costs, crew, grain, share_ns, share_cells, threads: crew.threads() }
     }
 
     /// A piece's arithmetic, where a node's share is 1.
@@ -137,6 +143,7 @@ impl<'a> Tiler<'a> {
     fn is_too_large(&self, piece: &Piece) -> bool {
         piece.region.volume() * self.problem.cell_bytes > MOST_BLOCK_BYTES
             || self.work(piece) > self.grain.most_block
+            || piece.ns() > (MAX_THREAD_WORK * self.share_ns / self.threads).max(MIN_THREAD_NS)
             || self.state(piece) > self.most_block_state()
     }
 

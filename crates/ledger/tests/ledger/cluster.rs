@@ -60,6 +60,7 @@ impl Cluster {
             address: address(port),
             url: format!("http://{}", address(port)),
             machine: format!("machine-{machine}"),
+            threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,
             disk_works: true,

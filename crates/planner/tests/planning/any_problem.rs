@@ -49,7 +49,7 @@ proptest! {
         let (grid, mut current) = (Grid::new(shape, periodic)?, None);
         for (speeds, heaps) in steps {
             let member = |((id, speed), &machine): ((u32, Option<f64>), &u32)| {
-                Some(Capacity { node: NodeId(id), machine: MachineId(machine), speed: speed? })
+                Some(Capacity { node: NodeId(id), machine: MachineId(machine), threads: 1, speed: speed? })
             };
             let members = (0..count as u32).zip(speeds).zip(&machines);
             let nodes: &Vec<_> = &members.filter_map(member).collect();

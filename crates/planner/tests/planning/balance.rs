@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::Region;
-use stratus_planner::{MachineId, Plan, Problem, plan};
+use stratus_planner::{Capacity, MachineId, Plan, Problem, plan};
 
-use crate::figures::Figures;
+use crate::figures::{Figures, block_costs_s};
 use crate::weather::{Shape, Weather, nodes};
 
 fn first(problem: &Problem<'_>) -> Plan {
@@ -93,6 +93,17 @@ fn a_crowded_cell_is_sharded_before_its_reach_is_cut_into_many_blocks() {
     let repeats = Vec::from_iter(repeats);
     // A cut near the root of the tree cannot be avoided, wherever the crowd is.
     assert!(repeats.iter().sum::<usize>() <= 2 * repeats.len(), "{repeats:?}");
+}
+
+#[test]
+fn no_block_takes_longer_than_one_threads_share() {
+    let weather = Weather::stand_in(Shape::Storm(0), 3);
+    for threads in [1, 16, 32] {
+        let nodes = Vec::from_iter(nodes(3).into_iter().map(|node| Capacity { threads, ..node }));
+        let costs_s = block_costs_s(&first(&weather.problem(&nodes)), &weather);
+        let share_s = costs_s.iter().sum::<f64>() / f64::from(3 * threads);
+        assert!(costs_s.iter().all(|&cost_s| cost_s < share_s), "{threads} threads");
+    }
 }
 
 #[test]

@@ -27,7 +27,7 @@ pub(super) async fn create(cx: &Cx, name: String, definition: Definition) -> Out
         ledger.check_durability().and(ledger.check_room(&definition))?;
         let working = ledger.members.iter().filter(|member| member.works());
         working
-            .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: 1.0 })
+            .map(|m| Capacity { node: m.id, machine: m.machine_id, threads: m.threads, speed: 1.0 })
             .collect::<Vec<_>>()
     };
     let planned =

@@ -251,7 +251,12 @@ fn nodes(view: &View, lenient: bool) -> Vec<Capacity> {
     members
         .filter(|member| !is_spared || follows(member))
         .filter(|member| member.works() || lenient && health.may_be_back_soon(member, now))
-        .map(|m| Capacity { node: m.id, machine: m.machine_id, speed: m.speed() })
+        .map(|m| Capacity {
+            node: m.id,
+            machine: m.machine_id,
+            threads: m.threads,
+            speed: m.speed(),
+        })
         .collect()
 }
 

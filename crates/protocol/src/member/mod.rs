@@ -86,6 +86,7 @@ async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
                 address: config.address,
                 url: config.url.clone(),
                 machine: config.machine.clone(),
+                threads: config.threads.try_into().unwrap_or(u16::MAX),
                 memory_bytes: config.memory_bytes,
                 disk_bytes: config.disk_bytes,
                 disk_works: cx.shelf.failed_write.get().is_none(),
