@@ -1,7 +1,7 @@
 //! Runs the protocol's jobs, and times them.
 
 use std::collections::HashMap;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use cpu_time::ThreadTime;
 use stratus_protocol::{Event, Job, Op, Priority};
@@ -14,6 +14,11 @@ use crate::scheduler::{self, Scheduler};
 /// answers at once, and is not starved by other programs on its machine.
 const USER_NICENESS: i32 = 10;
 
+/// While steps queue for a thread, events may wait for this part of the queue's time.
+const SLACK_DIVISOR: u32 = 4;
+/// Other nodes and clients may be waiting for those events.
+const MAX_SLACK: Duration = Duration::from_millis(2);
+
 /// Each kind of job has threads of its own, so that none waits for a job of another kind.
 pub(crate) struct Compute {
     urgent: Pool<(Priority, Op)>,
@@ -22,6 +27,8 @@ pub(crate) struct Compute {
     open: HashMap<Op, Priority>,
     held: Vec<(Priority, Op, Job)>,
     has_cancelled: bool,
+    /// The recent mean of a step's processor time.
+    usual_step: Duration,
     inbox: Inbox,
 }
 
@@ -35,6 +42,7 @@ impl Compute {
             open: HashMap::new(),
             held: Vec::new(),
             has_cancelled: false,
+            usual_step: Duration::ZERO,
             inbox,
         }
     }
@@ -83,7 +91,14 @@ impl Compute {
         }
     }
 
-    pub fn finished(&mut self, op: Op) {
-        self.open.remove(&op);
+    pub fn finished(&mut self, op: Op, cpu: Duration) {
+        if let Some(Priority::Step { .. }) = self.open.remove(&op) {
+            self.usual_step = (self.usual_step * 7 + cpu) / 8;
+        }
+    }
+
+    /// How long events can wait without leaving a thread idle.
+    pub fn slack(&self) -> Duration {
+        (self.usual_step.mul_f64(self.steps.queued_per_core()) / SLACK_DIVISOR).min(MAX_SLACK)
     }
 }

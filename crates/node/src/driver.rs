@@ -93,10 +93,12 @@ impl Driver {
         }
     }
 
-    /// Where many processes share a core, each wakes to find its caches empty, and that costs more
-    /// than the message that woke it. So the whole thread, links and all, lets messages gather.
+    /// A thread that wakes finds its caches empty and empties those of a step, which costs more than
+    /// the message that woke it. So the whole thread, links and all, lets messages gather while the
+    /// node has steps queued, or while many processes share its core.
     async fn rest(&mut self) {
-        if self.clients.is_empty() && self.occupancy.rest(self.node.slack()) {
+        let (queue_slack, cluster_slack) = (self.parts.compute.slack(), self.node.slack());
+        if self.clients.is_empty() && self.occupancy.rest(queue_slack, cluster_slack) {
             // Each link reads what has come, so that one advance covers it all.
             yield_now().await;
             yield_now().await;
@@ -140,8 +142,8 @@ impl Driver {
                         return Some(Event::Abandoned(ticket));
                     }
                 }
-                Mail::Event(event @ Event::Computed { op, .. }) => {
-                    self.parts.compute.finished(op);
+                Mail::Event(event @ Event::Computed { op, cpu, .. }) => {
+                    self.parts.compute.finished(op, cpu);
                     return Some(event);
                 }
                 Mail::Event(event) => return Some(event),
@@ -173,7 +175,8 @@ impl Driver {
             outcome = self.perform(effect).or(outcome);
         }
         self.parts.compute.dispatch();
-        self.parts.disk.dispatch(self.node.slack() * LINGER_IN_SLACKS);
+        let slack = self.node.slack().max(self.parts.compute.slack());
+        self.parts.disk.dispatch(slack * LINGER_IN_SLACKS);
         outcome
     }
 

@@ -96,6 +96,11 @@ impl Scheduler {
         }
     }
 
+    /// How many jobs have not started, for each core.
+    pub fn queued_per_core(&self) -> f64 {
+        self.0.state.lock().queued.len() as f64 / self.0.cores as f64
+    }
+
     /// Gives away the cores of cancelled jobs. It is apart from [`Self::cancel`] so that a job is
     /// not started just before it is cancelled too.
     pub fn fill_cores(&self) {
