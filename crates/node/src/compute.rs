@@ -14,11 +14,6 @@ use crate::scheduler::{self, Scheduler};
 /// answers at once, and is not starved by other programs on its machine.
 const USER_NICENESS: i32 = 10;
 
-/// While steps queue for a thread, events may wait for this part of the queue's time.
-const SLACK_DIVISOR: u32 = 4;
-/// Other nodes and clients may be waiting for those events.
-const MAX_SLACK: Duration = Duration::from_millis(2);
-
 /// Each kind of job has threads of its own, so that none waits for a job of another kind.
 pub(crate) struct Compute {
     urgent: Pool<(Priority, Op)>,
@@ -97,8 +92,8 @@ impl Compute {
         }
     }
 
-    /// How long events can wait without leaving a thread idle.
-    pub fn slack(&self) -> Duration {
-        (self.usual_step.mul_f64(self.steps.queued_per_core()) / SLACK_DIVISOR).min(MAX_SLACK)
+    /// About how long it will be until the last queued step has started.
+    pub fn backlog(&self) -> Duration {
+        self.usual_step.mul_f64(self.steps.queued_per_core())
     }
 }

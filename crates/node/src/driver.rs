@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use stratus_consensus::Consensus;
 use stratus_protocol::{Effect, Event, Node, Quit, Ticket};
@@ -26,6 +27,10 @@ const EVENTS_PER_TURN: usize = 256;
 
 /// No step waits for a flush, so a write can wait longer than a message.
 const LINGER_IN_SLACKS: u32 = 4;
+
+/// A commit needs the steps that are still queued, so a write can wait to share their flush. But a
+/// batch or another simulation may be waiting for the same write.
+const MAX_BACKLOG_LINGER: Duration = Duration::from_millis(8);
 
 /// All that the protocol acts through.
 pub(crate) struct Parts {
@@ -93,12 +98,10 @@ impl Driver {
         }
     }
 
-    /// A thread that wakes finds its caches empty and empties those of a step, which costs more than
-    /// the message that woke it. So the whole thread, links and all, lets messages gather while the
-    /// node has steps queued, or while many processes share its core.
+    /// Where many processes share a core, each wakes to find its caches empty, and that costs more
+    /// than the message that woke it. So the whole thread, links and all, lets messages gather.
     async fn rest(&mut self) {
-        let (queue_slack, cluster_slack) = (self.parts.compute.slack(), self.node.slack());
-        if self.clients.is_empty() && self.occupancy.rest(queue_slack, cluster_slack) {
+        if self.clients.is_empty() && self.occupancy.rest(self.node.slack()) {
             // Each link reads what has come, so that one advance covers it all.
             yield_now().await;
             yield_now().await;
@@ -175,8 +178,8 @@ impl Driver {
             outcome = self.perform(effect).or(outcome);
         }
         self.parts.compute.dispatch();
-        let slack = self.node.slack().max(self.parts.compute.slack());
-        self.parts.disk.dispatch(slack * LINGER_IN_SLACKS);
+        let backlog = self.parts.compute.backlog().min(MAX_BACKLOG_LINGER);
+        self.parts.disk.dispatch(backlog.max(self.node.slack() * LINGER_IN_SLACKS));
         outcome
     }
 

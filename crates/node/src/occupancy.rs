@@ -15,8 +15,6 @@ const PERIOD: Duration = Duration::from_millis(5);
 /// A thread rests only if it usually waits this long for a core, and then for a multiple of that.
 const CROWDED: Duration = Duration::from_micros(500);
 const REST_IN_WAITS: u32 = 32;
-/// A shorter rest would gather nothing, and is one more wake-up.
-const MIN_REST: Duration = Duration::from_micros(200);
 
 /// It belongs to the thread that made it.
 pub(crate) struct Occupancy {
@@ -47,11 +45,10 @@ impl Occupancy {
         })
     }
 
-    /// Blocks the thread for `least`, or for up to `most` if cores are scarce. Says whether it did.
-    pub fn rest(&mut self, least: Duration, most: Duration) -> bool {
-        let waits = if self.usual_wait >= CROWDED { REST_IN_WAITS } else { 0 };
-        let rest = most.min(self.usual_wait * waits).max(least);
-        let pays = rest >= MIN_REST;
+    /// Blocks the thread for up to `most` if cores are scarce, and says whether it did.
+    pub fn rest(&mut self, most: Duration) -> bool {
+        let rest = most.min(self.usual_wait * REST_IN_WAITS);
+        let pays = self.usual_wait >= CROWDED && !rest.is_zero();
         if pays {
             std::thread::sleep(rest);
             self.rested += rest;
@@ -95,7 +92,7 @@ mod tests {
             for _ in 0..200 {
                 occupancy.note((occupancy.queued.0 + wait, occupancy.queued.1 + 1));
             }
-            occupancy.rest(Duration::ZERO, most)
+            occupancy.rest(most)
         };
         assert!(rests_after(CROWDED * 2, CROWDED));
         assert!(!rests_after(CROWDED * 2, Duration::ZERO));

@@ -224,6 +224,16 @@ mod tests {
     }
 
     #[test]
+    fn only_jobs_that_wait_for_a_core_count_as_queued() {
+        let (scheduler, priority) = (Scheduler::new("test", 1, 0, 0), step(0, 1, 1));
+        let _running = spin(&scheduler, priority, Op(1));
+        assert_eq!(scheduler.queued_per_core(), 0.0);
+        scheduler.run([task((priority, Op(2)), || ())]);
+        assert_eq!(scheduler.queued_per_core(), 1.0);
+        scheduler.cancel(priority, Op(1));
+    }
+
+    #[test]
     fn endless_jobs_yield_their_core_and_end_when_cancelled_whether_running_or_paused() {
         let scheduler = Scheduler::new("test", 1, 0, 0);
         let jobs = [(step(0, 1, 1), Op(1)), (step(0, 2, 2), Op(2)), (step(-1, 3, 3), Op(3))];
