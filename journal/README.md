@@ -30,6 +30,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 - [30](30-two-layers.md) Plan in two layers, starting from the last plan
 - [85](85-one-territory.md) Where shares are small, give each node one territory
+- [172](172-crowded-cells-and-chunked-files.md) A crowded cell, and an initial state that is compressed by level
 - [31](31-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
 - [4](04-when-to-take-over.md) When to take over, and when to wait
 - [76](76-what-to-believe.md) Most of what the leader saw on shared machines was noise
@@ -37,6 +38,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 ## Disks and memory
 
 - [21](21-one-file-no-index.md) The store: one file, overwritten in place, with no index
+- [170](170-direct-writes.md) Direct writes win, if the buffer is in huge pages
 - [7](07-raw-or-differences.md) Raw blocks, or differences?
 - [20](20-predicting-cells.md) Predict each value from its own past
 - [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
@@ -94,6 +96,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [25](25-link.md) The link frames its own calls, inside rustls
 - [27](27-a-thousand-nodes.md) What a thousand nodes on one machine pay for
 - [70](70-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
+- [171](171-many-cores-in-one-node.md) Many cores in one node, and the cost of everything but steps
 - [47](47-first-separate-machines.md) What separate machines showed that one box had hidden
 - [75](75-full-size.md) The first cycle at full size ran every machine out of memory
 - [77](77-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
@@ -120,6 +123,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [45](45-checking-at-any-size.md) A workload made in pieces, and a check that fits any size
 - [46](46-baseline.md) The baseline
 - [86](86-what-the-figures-hid.md) Three figures of balance that misled us
+- [169](169-the-limit-and-the-rival.md) New yardsticks: the arithmetic in C, and a rival in C and MPI
 
 ## Installing, starting and reading it
 
