@@ -99,7 +99,8 @@ pub(super) async fn measure_timer_lag(cx: &Cx) {
         let lag = (cx.rt.now() - due).saturating_sub(excused);
         was_stopped = lag >= MIN_TIMER_LAG;
         if was_stopped {
-            cx.meter.usage.borrow_mut().stopped_s += lag.as_secs_f64();
+            // One long pause is the failure detector's business.
+            cx.meter.usage.borrow_mut().stopped_s += lag.min(PULSE).as_secs_f64();
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::message::Report;
 const RESOURCES: usize = 4;
 pub const PROCESSOR: usize = 0;
 const LINK: usize = 2;
+const STOPPED: usize = 3;
 
 /// What a node did: since it started, or between two of its reports.
 #[derive(Clone, Copy, Default)]
@@ -51,6 +52,11 @@ impl Load {
     /// The share of the time for which its busiest resource was busy.
     pub fn utilization(&self) -> f64 {
         self.share_of_time(self.busy_s.into_iter())
+    }
+
+    /// The share of the time for which its process was stopped.
+    pub fn stopped(&self) -> f64 {
+        self.share_of_time([self.busy_s[STOPPED]].into_iter())
     }
 
     /// Whether it did more than relay a client's read.

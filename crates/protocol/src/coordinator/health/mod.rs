@@ -9,6 +9,8 @@
 
 mod failure_detector;
 mod load;
+#[cfg(test)]
+mod monitor_tests;
 mod settings;
 mod speeds;
 mod states;
@@ -130,11 +132,15 @@ impl HealthMonitor {
         self.follow(ledger, now);
         let mut speeds = self.learn_speeds(ledger, now);
         let suspect = self.worst_suspect(ledger, now);
-        // Outside a run the load is uneven by nature, as when a few nodes take in an initial state.
-        let is_running = ledger.active_runs().next().is_some();
-        if let Some((node, Symptom::Straggling)) = suspect.filter(|_| is_running) {
-            self.speeds.forget(node);
-            speeds.push((node, MIN_SPEED));
+        if is_running(ledger) {
+            let is_slow = |&(&id, node): &(&NodeId, &Node)| {
+                suspect == Some((id, Symptom::Straggling))
+                    || node.history.quarantined_for(now) == Some(Cause::Slow)
+            };
+            for (&id, _) in self.nodes.iter().filter(is_slow) {
+                self.speeds.forget(id);
+                speeds.push((id, MIN_SPEED));
+            }
         }
         let working = ledger.members.iter().filter(|it| it.works()).map(|it| it.id);
         let backlog = self.failures.backlog(working, now);
@@ -192,7 +198,7 @@ impl HealthMonitor {
         }
         let gap = now - std::mem::replace(&mut self.last_review, now);
         self.failures.review(gap.saturating_sub(super::TICK * 2), now);
-        self.stragglers.review(|node| ledger.member(node).works(), now);
+        self.stragglers.review(|node| ledger.member(node).works(), is_running(ledger), now);
     }
 
     fn symptom(
@@ -276,6 +282,11 @@ impl HealthMonitor {
         }
         self.speeds.learn(periods, observation_cells(ledger))
     }
+}
+
+/// Outside a run the load is uneven by nature, as when a few nodes take in an initial state.
+fn is_running(ledger: &Ledger) -> bool {
+    ledger.active_runs().next().is_some()
 }
 
 fn size_allowance(ledger: &Ledger) -> Duration {

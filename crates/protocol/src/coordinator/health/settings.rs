@@ -13,15 +13,16 @@ pub const DOWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Each member adds this to the time allowed for finding a new leader, for a stalled link, and
 /// before a node is down: the worst of many healthy nodes is slower than the worst of a few.
 pub const TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(10);
-/// How long a delayed report raises the timeout, and how long after a quarantine another is a
-/// relapse. A speed is the mean over about this much running time.
+/// How long a delayed report raises the timeout. A speed is the mean over this much running time.
 pub const MEMORY: Duration = Duration::from_secs(30);
 /// Machines fail independently, so one in this many, and one more, can be faulty at once. More
 /// suspects than that probably share a cause, such as congestion, which a takeover makes worse.
 pub const MEMBERS_PER_FAULT: usize = 16;
 /// If this many reports are overdue at once, they are probably queued at the leader.
 pub const MIN_CROWD: usize = 12;
-/// A quarantine doubles with each relapse, up to this.
+/// Each relapse makes a quarantine this many times as long. A failed try costs seconds.
+pub const BACKOFF: u32 = 4;
+/// The longest quarantine. A fault within this time of the last is a relapse.
 pub const MAX_QUARANTINE: Duration = Duration::from_secs(120);
 /// A straggler takes this many times as long as a typical node. A node that is busy for less than
 /// the inverse of this share of the time delays nobody.

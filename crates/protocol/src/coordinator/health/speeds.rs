@@ -53,11 +53,12 @@ impl SpeedEstimator {
         let (mut costs, typical) =
             (UnitCosts::default(), median(loads().map(Load::utilization).collect()));
         costs.update(loads());
+        let typical_speed = median(periods.iter().map(|period| period.speed).collect());
         let revise = |&Period { node, speed, ref load }: &Period| {
             let own = load.utilization();
             (own.max(typical) >= 1.0 / STRAGGLER_RATIO).then_some(())?;
             let by_work = if load.is_in_use() { costs.expected(load) / own } else { 1.0 };
-            let sample = median(vec![speed, by_work, speed * typical / own]);
+            let sample = median(vec![speed, by_work, speed / typical_speed * typical / own]);
             // A disk with a long latency is always busy, whatever its share. While that hides the
             // differences nobody waits for a slow node, so it is tried with a little more.
             let is_saturated = typical > 1.0 - MIN_SPEED_CHANGE && speed < 1.0;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::settings::{DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT, MEMORY};
+use super::settings::{BACKOFF, DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT};
 use crate::Time;
 use crate::ledger::{Cause, Presence};
 
@@ -70,9 +70,10 @@ impl History {
             Presence::Late(Cause::Silent) if !is_silent_again => {}
             Presence::Late(_) if self.quarantined_for(now).is_some() => {}
             Presence::Late(cause) => {
-                let is_relapse = now < since + MEMORY;
-                let doubled = if is_relapse { self.quarantine_length * 2 } else { Duration::ZERO };
-                self.quarantine_length = doubled.clamp(MAX_TIMEOUT, MAX_QUARANTINE);
+                let is_relapse = now < since + MAX_QUARANTINE;
+                let longer =
+                    if is_relapse { self.quarantine_length * BACKOFF } else { Duration::ZERO };
+                self.quarantine_length = longer.clamp(MAX_TIMEOUT, MAX_QUARANTINE);
                 self.quarantine = Some((cause, now + self.quarantine_length));
             }
             _ => self.quarantine = None,

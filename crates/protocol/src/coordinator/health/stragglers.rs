@@ -54,23 +54,25 @@ impl StragglerDetector {
         self.nodes.remove(&node);
     }
 
-    /// Adds new intervals to the lags. A node that does not work has no lag.
-    pub fn review(&mut self, works: impl Fn(NodeId) -> bool, now: Time) {
+    /// Adds new intervals to the lags. A node that does not work has no lag. Outside a run, being
+    /// busy holds up less and counts for less.
+    pub fn review(&mut self, works: impl Fn(NodeId) -> bool, is_running: bool, now: Time) {
         let loads: Vec<_> =
             self.nodes.iter().filter(|(node, _)| works(**node)).map(|(_, it)| it.latest).collect();
         self.costs.update(loads.iter());
         let typical = typical_utilization(&loads);
+        let typical_stopped = median(loads.iter().map(Load::stopped).collect());
         for (&node, intervals) in &mut self.nodes {
             let is_forgiven = intervals.forgiven_until.is_some_and(|until| now < until);
             let (load, is_new) = (&intervals.latest, std::mem::take(&mut intervals.is_new));
             if !works(node) {
                 intervals.lag_s = 0.0;
             } else if is_new && !is_forgiven {
-                let explained = self.costs.expected(load).max(typical);
-                let allowed = (STRAGGLER_RATIO * explained).max(1.0 / STRAGGLER_RATIO);
-                let own = load.utilization();
-                let excess_s =
-                    (own - if own > allowed { explained } else { allowed }) * load.elapsed_s;
+                let busy = excess(load.utilization(), self.costs.expected(load).max(typical));
+                let busy = if is_running { busy } else { busy.min(busy / STRAGGLER_RATIO) };
+                // No work explains being stopped, and it delays every message that others wait for.
+                let stopped = STRAGGLER_RATIO * excess(load.stopped(), typical_stopped);
+                let excess_s = busy.max(stopped) * load.elapsed_s;
                 intervals.lag_s = (intervals.lag_s + excess_s).max(0.0);
             }
         }
@@ -84,6 +86,12 @@ impl StragglerDetector {
     pub fn utilization(&self, node: NodeId) -> f64 {
         self.nodes.get(&node).map_or(0.0, |it| it.latest.utilization())
     }
+}
+
+/// The share of the time that a node lost, if it stands out. Otherwise it is negative.
+fn excess(own: f64, explained: f64) -> f64 {
+    let allowed = (STRAGGLER_RATIO * explained).max(1.0 / STRAGGLER_RATIO);
+    own - if own > allowed { explained } else { allowed }
 }
 
 /// The median among the nodes that are in use, since a small simulation leaves most nodes idle. A

@@ -61,7 +61,7 @@ fn lag(loads: &[(f64, f64)], late_in: &[u32]) -> Duration {
             let total = flushing((busy_s * times, work * times));
             it.heard(NodeId(node), Load { elapsed_s: times, ..total });
         }
-        it.review(|_| true, now);
+        it.review(|_| true, true, now);
     }
     it.lag(NodeId(0))
 }
@@ -136,9 +136,9 @@ fn a_speed_rises_while_every_disk_is_busy_whatever_its_share() {
 }
 
 #[test]
-fn a_quarantine_doubles_with_each_relapse_and_keeps_a_cut_node_cut() {
+fn a_quarantine_grows_with_each_relapse_and_keeps_a_cut_node_cut() {
     let (mut history, mut now) = (History::default(), Time::ZERO);
-    for (well_for, length) in [(SECOND, 1), (SECOND, 2), (MEMORY, 1)] {
+    for (well_for, length) in [(SECOND, 1), (SECOND, BACKOFF), (MAX_QUARANTINE, 1)] {
         history.record(Up, now);
         history.record(Late(Cut), now + well_for);
         now += well_for + MAX_TIMEOUT * length;
@@ -148,4 +148,10 @@ fn a_quarantine_doubles_with_each_relapse_and_keeps_a_cut_node_cut() {
     assert_eq!(next(Late(Silent), Symptom::Unknown, None), Late(Silent));
     assert_eq!(next(Late(Slow), Symptom::Busy, None), Late(Slow));
     assert_eq!(next(Late(Slow), Symptom::Idle, None), Up);
+}
+
+#[test]
+fn speeds_that_are_all_low_return_to_one() {
+    let period = |node| Period { node: NodeId(node), speed: 0.5, load: flushing(TYPICAL) };
+    assert_eq!(SpeedEstimator::default().learn((0..4).map(period).collect(), None).len(), 4);
 }

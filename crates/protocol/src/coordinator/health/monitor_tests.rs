@@ -1,0 +1,126 @@
+//! The rules that concern several nodes, on a ledger of 16 with nothing running.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use super::HealthMonitor;
+use super::settings::DOWN_TIMEOUT;
+use crate::ledger::{Cause, Command, Decision, Entry, Holdings, Join, Presence};
+use crate::message::{Report, encode};
+use crate::{Activity, DiskId, Log, NodeId, Term, Time};
+
+const SECOND: Duration = Duration::from_secs(1);
+const STEP: Duration = Duration::from_millis(50);
+
+struct Cluster(Log, HealthMonitor, Time);
+
+impl Cluster {
+    fn new() -> Cluster {
+        let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
+        let mut it = Cluster(Log::default(), HealthMonitor::new(address(0), Time::ZERO), STEP);
+        let join = |n: u16| Join {
+            disk: DiskId(n.into()),
+            replaces: None,
+            attempt: (0, 0),
+            address: address(n),
+            url: String::new(),
+            machine: n.to_string(),
+            memory_bytes: 1 << 30,
+            disk_bytes: 1 << 30,
+            disk_works: true,
+            threads: 1,
+            holdings: Holdings::default(),
+        };
+        it.apply(Vec::new(), (0..16).map(|n| Command::Join(join(n).into())).collect());
+        it.pass(DOWN_TIMEOUT, |_, _| true);
+        it
+    }
+
+    fn apply(&mut self, decisions: Vec<Decision>, commands: Vec<Command>) {
+        let basis = self.0.ledger().index;
+        self.0.append(encode(&Entry { mark: (Term(1), 0), basis, decisions, commands }));
+    }
+
+    /// Each report is edited, given the time so far, and sent if that says so. Gives who is late.
+    fn pass(&mut self, time: Duration, edit: impl Fn(&mut Report, Duration) -> bool) -> Vec<u32> {
+        let start = self.2;
+        while self.2 < start + time {
+            self.2 += STEP;
+            for member in &self.0.ledger().members {
+                let (results, times_late, unreachable, usage, counters) = Default::default();
+                let (from, activity) = ((member.id, member.incarnation), Activity::Idle);
+                #[rustfmt::skip]
+                let mut report = Report {
+                    from, next_in: STEP, disk_works: true, activity,
+                    results, times_late, unreachable, usage, counters,
+                };
+                if edit(&mut report, self.2 - start) {
+                    self.1.heard(report, self.2);
+                }
+            }
+            let decisions = self.1.review(self.0.ledger(), &[], None, self.2);
+            self.apply(decisions, Vec::new());
+        }
+        self.0.ledger().members.iter().filter(|it| !it.works()).map(|it| it.id.0).collect()
+    }
+
+    fn cut(&mut self, time: Duration, links: &[[u32; 2]]) -> Vec<u32> {
+        self.pass(time, |report, lasted| {
+            let own = links.iter().filter(|link| link[0] == report.from.0.0);
+            report.unreachable.extend(own.map(|link| (NodeId(link[1]), lasted)));
+            true
+        })
+    }
+}
+
+#[test]
+fn lasting_link_failures_are_blamed_on_the_node_with_the_most_and_then_on_the_most_often_late() {
+    assert!(Cluster::new().cut(2 * STEP, &[[1, 2]]).is_empty());
+    let mut cluster = Cluster::new();
+    assert_eq!(cluster.cut(SECOND, &[[3, 2], [4, 2], [2, 5]]), [2]);
+    assert!(cluster.cut(2 * DOWN_TIMEOUT, &[]).is_empty());
+    assert_eq!(cluster.cut(SECOND, &[[2, 7]]), [2]);
+}
+
+#[test]
+fn more_suspects_than_can_be_faulty_are_excluded_only_after_a_long_time() {
+    let links = [[1, 2], [3, 4], [5, 6], [7, 8]];
+    assert_eq!(Cluster::new().cut(3 * SECOND, &links).len(), 2);
+    assert_eq!(Cluster::new().cut(2 * DOWN_TIMEOUT, &links).len(), 4);
+}
+
+#[test]
+fn nodes_that_all_fall_silent_together_are_waited_for() {
+    assert_eq!(Cluster::new().pass(3 * SECOND, |report, _| report.from.0.0 != 5), [5]);
+    assert!(Cluster::new().pass(3 * SECOND, |report, _| report.from.0.0 < 2).is_empty());
+}
+
+#[test]
+fn a_stopped_process_is_found_among_busy_nodes_and_keeps_its_speed_outside_a_run() {
+    let mut cluster = Cluster::new();
+    let late = cluster.pass(2 * SECOND, |report, time| {
+        report.counters.flush_s = 0.5 * time.as_secs_f64();
+        report.usage.stopped_s = if report.from.0.0 == 3 { 0.8 * time.as_secs_f64() } else { 0.0 };
+        true
+    });
+    assert_eq!((late, cluster.0.ledger().member(NodeId(3)).speed()), (vec![3], 1.0));
+}
+
+#[test]
+fn outside_a_run_a_stalled_disk_is_given_longer() {
+    let stall = |report: &mut Report, time: Duration| {
+        report.counters.flush_s = if report.from.0.0 == 3 { time.as_secs_f64() } else { 0.0 };
+        true
+    };
+    assert!(Cluster::new().pass(4 * SECOND, stall).is_empty());
+    assert_eq!(Cluster::new().pass(20 * SECOND, stall), [3], "and stays out until it has ended");
+}
+
+#[test]
+fn a_new_leader_quarantines_the_nodes_that_it_finds_late_but_not_itself() {
+    let mut cluster = Cluster::new();
+    let late = |node| Decision::Presence(NodeId(node), Presence::Late(Cause::Slow));
+    cluster.apply(vec![late(0), late(1)], Vec::new());
+    cluster.1 = HealthMonitor::new(cluster.0.ledger().member(NodeId(0)).address, cluster.2);
+    assert_eq!(cluster.pass(SECOND, |_, _| true), [1]);
+}
