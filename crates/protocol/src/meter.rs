@@ -14,8 +14,8 @@ use crate::{Activity, Counters, Time};
 const TELLING_BYTES: usize = 32 << 10;
 /// What is left of the weight of a peer's earlier answers at each new one.
 const FADING: f32 = 0.75;
-/// Transfers from a peer are forgotten after this long without another, since it may have left.
-const TRANSFERS_KEPT: Duration = Duration::from_secs(3600);
+/// After this long without a transfer from a peer, the next may include the time to connect.
+const WARM_FOR: Duration = Duration::from_secs(10);
 const NAMED_IN_ACTIVITY: usize = 8;
 
 /// For how long a node's processor and link have been busy, since it started.
@@ -118,10 +118,12 @@ impl Meter {
         self.usage.borrow_mut().link_s += (self.link_free_at.get() - start).as_secs_f64();
         if bytes >= TELLING_BYTES {
             let mut transfers = self.transfers.borrow_mut();
-            if !transfers.contains_key(&from) {
-                transfers.retain(|_, peer| now < peer.last_end + TRANSFERS_KEPT);
-            }
-            let old = transfers.entry(from).or_default();
+            let is_warm = |peer: &Transfers| now < peer.last_end + took + WARM_FOR;
+            let Some(old) = transfers.get_mut(&from).filter(|peer| is_warm(peer)) else {
+                transfers.retain(|_, peer| is_warm(peer));
+                transfers.insert(from, Transfers { last_end: now, ..Transfers::default() });
+                return;
+            };
             // Time spent behind earlier answers would make a link that is just full look broken.
             let took_s = took.min(now - old.last_end).as_secs_f32();
             let (seconds, bytes) =
@@ -151,5 +153,29 @@ impl Meter {
                 self.asking.borrow().keys().copied().take(NAMED_IN_ACTIVITY).collect(),
             ),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The link's busy time after a megabyte a second from each of two peers, which took this long.
+    fn link_s(rounds: u32, took_ms: [u64; 2]) -> f64 {
+        let meter = Meter::default();
+        for now in (1..=rounds).map(|round| Duration::from_secs(round.into())) {
+            for (peer, took) in (0..).zip(took_ms.map(Duration::from_millis)) {
+                meter.transferred(NodeId(peer), 1 << 20, took, now);
+            }
+            meter.sample();
+        }
+        meter.sample().link_s
+    }
+
+    #[test]
+    fn a_link_is_busy_only_if_every_peer_is_slow_after_connecting() {
+        assert!(link_s(20, [900, 900]) > 10.0);
+        assert!(link_s(20, [900, 10]) < 1.0);
+        assert_eq!(link_s(2, [900, 900]), 0.0);
     }
 }
