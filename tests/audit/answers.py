@@ -20,8 +20,10 @@ EARNED |= dict.fromkeys(("hold", "tag", "fork", "fork_ghost"), (404, 410))
 EARNED |= dict.fromkeys(("fork_delete", "lease_delete"), (404, 410))
 EARNED |= dict.fromkeys(("fork_observe", "fork_run"), (422,))
 EARNED |= dict.fromkeys(("revoke", "untag", "drain"), (404,))
-NEED_ROOM = ("fork", "fork_fork", "lease_create")
-ENDINGS = ("revoke", "untag", "drain", "remove", "fork_delete", "lease_delete")
+EARNED |= {"family_observe": (409,), "family_read": (410,), "family_fork": (410,)}
+EARNED |= {"family_delete": (404, 410)}
+NEED_ROOM = ("fork", "fork_fork", "lease_create", "family_create", "family_fork")
+ENDINGS = ("revoke", "untag", "drain", "remove", "fork_delete", "lease_delete", "family_delete")
 
 
 def check(judge: Judge) -> None:

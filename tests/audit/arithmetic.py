@@ -47,7 +47,7 @@ def step(state: Columns, live: Sequence[Columns]) -> Columns:
     return {name: aggregate(state[name], sums[n], sums[4]) for n, name in enumerate(FIELDS)}
 
 
-@numba.njit
+@numba.njit(nogil=True)
 def aggregate(old: np.ndarray, pull: np.ndarray, weight: np.ndarray) -> np.ndarray:
     new = np.empty_like(old)
     for cell in np.ndindex(old.shape):
@@ -80,7 +80,7 @@ def around(p: float, n: int) -> range:
     return range(max(nearest - 2, 0), min(nearest + 3, n))
 
 
-@numba.njit
+@numba.njit(nogil=True)
 def scatter(sums: np.ndarray, points: np.ndarray, pulls: np.ndarray) -> None:
     """Adds each observation's four pulls and its weight, in quanta, to its 125 cells."""
     for row in range(len(points)):

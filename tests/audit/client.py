@@ -30,7 +30,7 @@ class Client:
     tls: ssl.SSLContext | None = None
     timeout_s: float = 6
     side: tuple[str, str] | None = None
-    """For another simulation than the main one: `fork` or `lease`, and its name."""
+    """For another simulation than the main one: `fork`, `lease` or `family`, and its name."""
 
     def call(
         self,
@@ -87,9 +87,13 @@ class Client:
             "waiting_for": ours[0]["waiting_for"] if ours else None,
         }
 
-    def create(self, node: str, retention: int) -> Event:
+    def create(self, node: str, retention: int | None) -> Event:
         body = {"shape": self.shape, "model": storm_model(), "retention": retention}
-        return self.call("create", node, "PUT $", body, progress)
+        return self.call("create", node, "PUT $", body, progress, shape=self.shape)
+
+    def set_retention(self, node: str, retention: int | None) -> Event:
+        body: dict[str, Any] = {"retention": retention}
+        return self.call("retention", node, "PUT $/retention", body, progress, **body)
 
     def pieces(self, node: str) -> Event:
         return self.call("pieces", node, "GET $/pieces")
@@ -156,9 +160,12 @@ class Client:
 
         return self.call("blocks", node, "GET $/blocks", decode=decode)
 
-    def fork(self, node: str, name: str, base: int, without: list[str]) -> Event:
+    def fork(
+        self, node: str, name: str, base: int, without: list[str], later_batches: bool = False
+    ) -> Event:
         body: dict[str, Any] = {"name": name, "iteration": base, "without": without}
-        return self.call("fork", node, "POST $/fork", body, progress, **body)
+        body["later_batches"] = later_batches
+        return self.call("fork", node, "POST $/fork", body, progress, child=name, **body)
 
     def pin(self, node: str, reader: int | None = None) -> Event:
         route = "POST $/iterations/newest/pin" + (f"?reader={reader}" if reader else "")
@@ -226,5 +233,5 @@ def storm_model() -> Any:
 
 def progress(answer: bytes) -> dict[str, Any]:
     simulation = json.loads(answer)
-    keys = ("id", "committed", "digest", "until", "oldest", "tags", "failure")
+    keys = ("id", "committed", "digest", "until", "oldest", "retention", "tags", "failure")
     return {key: simulation[key] for key in keys}

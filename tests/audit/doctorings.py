@@ -343,3 +343,38 @@ def acknowledge_part_of_a_batch(events: Events) -> None:
 @breaks(Promise.BOUNDED, "cancelled")
 def run_on_after_a_cancel(events: Events) -> None:
     last(events, "lease_describe").got["committed"] += 20
+
+
+@breaks(Promise.ONCE, "it already had")
+def take_an_inherited_id_again(events: Events) -> None:
+    ack = last(events, "family_observe")
+    again(events, ack, got={**ack.got, "sequence": 10**6})
+
+
+@breaks(Promise.ONCE, "a conflict with nothing")
+def refuse_an_id_that_only_a_relative_has(events: Events) -> None:
+    ack = last(events, "family_observe")
+    again(events, ack, status=409, sent={**ack.sent, "id": "other"})
+
+
+@breaks(Promise.FORKED, "it should list")
+def inherit_a_batch_that_was_left_out(events: Events) -> None:
+    last(events, "family_fork").sent["without"] = []
+    last(events, "family_fork").sent["later_batches"] = True
+
+
+@breaks(Promise.EXACT, "other bits")
+def recompute_a_window_wrongly(events: Events) -> None:
+    last(events, "family_read").got["cells"] = "0"
+
+
+@breaks(Promise.KEPT, "expired within its retention")
+def ignore_a_longer_retention(events: Events) -> None:
+    last(events, "family_read").status = 410
+
+
+@breaks(Promise.BOUNDED, "it was cancelled")
+def commit_after_a_cancel(events: Events) -> None:
+    state = last(events, "family_wait")
+    again(events, state, kind="family_cancel")
+    again(events, state, kind="family_describe", got={**state.got, "until": 10**6})

@@ -6,7 +6,7 @@ import math
 import random
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 
@@ -50,7 +50,7 @@ class Errands:
 
     def fork(self, rng: random.Random, base: int, without: list[str], poison: bool) -> None:
         """Forks a commit without some batches, runs and reads the fork, and deletes it."""
-        name = self._name("fork")
+        name = self.name("fork")
         made = self.attempt(rng, partial(self.client.fork, name=name, base=base, without=without))
         if not made:
             return
@@ -68,7 +68,8 @@ class Errands:
 
         It takes a simulation of its own, since any other read would renew the lease.
         """
-        sim, iteration = self._loaded(rng), rng.randint(1, 45)
+        sim = self.loaded(rng, "lease", workload.LEASED_SHAPE, workload.LEASED_RETENTION)
+        iteration = rng.randint(1, 45)
         self.attempt(rng, partial(sim.observe, id="only", content=rng.getrandbits(48)))
         self._run(rng, sim, iteration)
         leaver, keeper, stranger = (rng.getrandbits(64) for _ in range(3))
@@ -100,11 +101,13 @@ class Errands:
         self._stop.wait(rng.uniform(0, 2))
         self.attempt(rng, sim.describe)
 
-    def _loaded(self, rng: random.Random) -> Client:
+    def loaded(
+        self, rng: random.Random, side: str, shape: Sequence[int], retention: int | None
+    ) -> Client:
         """A new simulation. A piece that was confirmed is never sent again."""
-        name, seed, shape = self._name("lease"), rng.getrandbits(32), workload.LEASED_SHAPE
-        sim = replace(self.client, simulation=name, shape=shape, side=("lease", name))
-        made = self._need(rng, partial(sim.create, retention=workload.LEASED_RETENTION))
+        name, seed = self.name(side), rng.getrandbits(32)
+        sim = replace(self.client, simulation=name, shape=shape, side=(side, name))
+        made = self._need(rng, partial(sim.create, retention=retention))
         sim.simulation = f"~{made.got['id']}"
         for piece in self._need(rng, sim.pieces).got["pieces"]:
             self._need(rng, partial(sim.load, piece=piece, seed=seed))
@@ -118,7 +121,7 @@ class Errands:
 
     def revoke(self, rng: random.Random) -> None:
         """Makes a token, uses it, revokes it, and tries it at every node."""
-        name, call = self._name("user"), self.client.call
+        name, call = self.name("user"), self.client.call
         # The secret is kept out of the record.
         secret: dict[str, str] = {}
 
@@ -136,7 +139,7 @@ class Errands:
         for node in rng.sample(self.client.urls, len(self.client.urls)):
             use(node)
 
-    def _name(self, kind: str) -> str:
+    def name(self, kind: str) -> str:
         return f"{kind}{self.client.simulation.replace('~', '-')}-{next(self._numbers)}"
 
     def _run(self, rng: random.Random, fork: Client, until: int) -> None:
@@ -152,7 +155,7 @@ class Errands:
         self.attempt(rng, partial(fork.observe, id="bad", content=1, spoiled=workload.OVERFLOWING))
         self._run(rng, fork, newest + 2)
         self.attempt(rng, partial(fork.observe, id="late", content=2))
-        rescue = partial(fork.fork, name=self._name("fork"), base=newest, without=["bad"])
+        rescue = partial(fork.fork, name=self.name("fork"), base=newest, without=["bad"])
         if made := self.attempt(rng, rescue):
             rescued = replace(fork, simulation=f"~{made.got['id']}")
             self._run(rng, rescued, newest + 2)

@@ -14,6 +14,7 @@ from . import workload
 from .arithmetic import FIELDS
 from .client import Client
 from .errands import PATIENCE_S, Errands, StuckError
+from .families import Family
 from .record import Event, brief
 from .scenarios import Scenario
 
@@ -22,6 +23,7 @@ READERS = 4
 LESSEES = 6
 QUESTIONS = 150
 TAGS = 12
+FAMILY_CYCLES = 12
 
 
 class Load:
@@ -75,6 +77,7 @@ class Load:
         turns += [self._read_by_name, self._read_ahead]
         turns += [self._errands.lease] * (LESSEES if self.scenario.roomy else 1)
         turns += [self._storm] if self.scenario.storm else []
+        turns += [partial(self._own_family, shape) for shape in self.scenario.families]
         # With a runner for each node, iterations go on while some nodes hang.
         for node in self.client.urls:
             turns += [partial(self._probe, node), partial(self._advance, node)]
@@ -254,6 +257,9 @@ class Load:
             base = max(0, self.newest - rng.choice([0, 0, 2, 30]))
             without = sorted({rng.choice(self.acknowledged[-100:])[0] for _ in range(3)})
             self._errands.fork(rng, base, without, poison=rng.random() < 0.5)
+
+    def _own_family(self, shape: Sequence[int], rng: random.Random) -> None:
+        Family(self._errands, self._stop, rng, shape).live(FAMILY_CYCLES)
 
     def _revoke(self, rng: random.Random) -> None:
         if not self._stop.wait(5):

@@ -10,7 +10,7 @@ import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from .errands import PATIENCE_S
+from .errands import PATIENCE_S, StuckError
 from .nodes import Node
 from .reshaper import Reshaper
 
@@ -36,10 +36,11 @@ class Nemesis(Reshaper):
         faults += [self.lasting_kill, self.lasting_pause, self.lasting_cut, self.lasting_cut_pair]
         faults += [self.lasting_wipe, self.lasting_full_disk, self.fill_all_disks]
         faults += [self.kill_many, self.move, self.replace_machine, self.remove_the_living]
-        faults += [self.lasting_failing_disk, self.fail_all_disks]
+        faults += [self.lasting_failing_disk, self.fail_all_disks, self.wipe_while_running]
         if len(self.nodes) >= 5:
             faults += [self.wipe_two, self.wipe_machines, self.shrink_and_grow]
             faults += [self.drain_many, self.remove_while_draining, self.long_absence]
+            faults += [self.roll_back_and_wipe, self.start_on_other_folders]
         left_out = () if all(node.proxied for node in self.nodes) else WHOLE_CUTS
         return {fault.__name__: fault for fault in faults if fault.__name__ not in left_out}
 
@@ -239,6 +240,17 @@ class Nemesis(Reshaper):
         self.load.read_newest()
         self._start(victims, victims, "empty")
 
+    def wipe_while_running(self) -> None:
+        """The node must stop by itself."""
+        self.settle()
+        for node in (victims := self._victims()):
+            node.wipe()
+        for node in victims:
+            if node.await_exit(PATIENCE_S) != 1:
+                raise StuckError(f"{node.url} did not stop with status 1 when its folder went")
+            node.discard()
+        self._start(victims, victims, "empty")
+
     def wipe_and_kill_all(self) -> None:
         self._harm(1, "empty", Node.wipe, everyone=True)
 
@@ -276,6 +288,20 @@ class Nemesis(Reshaper):
 
     def roll_back_and_kill_all(self) -> None:
         self._roll_back(everyone=True)
+
+    def roll_back_and_wipe(self) -> None:
+        """Of two voters, one comes back with an old disk and one with an empty one."""
+        self.settle()
+        old, empty = self.rng.sample(self.voters, 2)
+        copy = old.snapshot()
+        self._linger(1, 5)
+        self.settle()
+        dead = self.nodes if self.rng.random() < 0.5 else [old, empty]
+        self._kill(dead)
+        old.restore(copy)
+        empty.wipe()
+        empty.start("empty")
+        self._start([node for node in dead if node is not empty], [old], "old")
 
     def roll_back_behind_cut(self) -> None:
         """Offers an old disk the deciding vote, beside voters that missed what it forgot."""

@@ -57,6 +57,22 @@ class Reshaper(Saboteur):
         self._remove(id)
         self._replace(node)
 
+    def start_on_other_folders(self) -> None:
+        """New nodes start on the machines of two that are down. Then each first one returns."""
+        self.settle()
+        self._kill(victims := self._victims(2))
+        folders = [node.dir.rename(node.dir.with_name(f"{node.dir.name}.old")) for node in victims]
+        self._linger(0, 16)
+        for node in victims:
+            node.wipe()
+            node.move(self.network)
+        self._start(victims, victims, "empty")
+        for node, folder in zip(victims, folders, strict=True):
+            self.settle()
+            node.kill()
+            node.restore(folder)
+            node.start("old")
+
     def remove_the_living(self) -> None:
         """A node that has answered all along must not be removed."""
         self.settle()

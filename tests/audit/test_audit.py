@@ -15,12 +15,14 @@ from . import arithmetic, record, runs
 from .client import Client
 from .doctorings import DOCTORINGS
 from .errands import Errands
+from .families import Family
 from .load import Load
 from .nodes import cluster
 from .promises import check
 from .record import Event
 from .scenarios import SCENARIOS
 from .verdict import Promise
+from .workload import LEASED_SHAPE
 
 VECTORS = Path(__file__).parents[1] / "vectors"
 SMALL = SCENARIOS["small"]
@@ -65,6 +67,7 @@ def sound_record(folder: Path) -> list[Event]:
         errands.fork(rng, base=2, without=[], poison=True)
         errands.revoke(rng)
         errands.lease(random.Random(1))
+        Family(errands, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
     return record.load(folder / runs.RECORD)
 
 

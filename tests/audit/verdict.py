@@ -13,7 +13,7 @@ from .record import Event, brief
 # docs/guarantees.md, promise 4, for fewer than 250 nodes.
 OPEN_AT_ONCE = 6
 # Kinds of request that concern another simulation than the main one begin with these.
-SIDES = ("fork", "lease")
+SIDES = ("fork", "lease", "family")
 
 
 class Promise(Enum):
