@@ -30,30 +30,6 @@ impl Entry {
     pub fn decode(bytes: &[u8]) -> Option<Entry> {
         postcard::from_bytes(bytes).ok()
     }
-
-    /// Whether others may be waiting for it than its proposers, who get it with their answers.
-    pub fn is_pressing(&self) -> bool {
-        let can_wait = |command: &Command| {
-            matches!(
-                command,
-                Command::Sync
-                    | Command::Pin { .. }
-                    | Command::Replay(..)
-                    | Command::Release(..)
-                    | Command::Declare { .. }
-                    | Command::Load { .. }
-                    | Command::Record(_)
-                    | Command::Archive(..)
-                    | Command::CloseUploads(..)
-                    | Command::Claim(..)
-            )
-        };
-        !self.commands.iter().all(can_wait)
-            || self
-                .decisions
-                .iter()
-                .any(|decision| !matches!(decision, Decision::Unpin(..) | Decision::Checksum(_)))
-    }
 }
 
 /// The state machine that the voters replicate: a ledger, and its last few entries so that a new

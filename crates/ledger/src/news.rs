@@ -55,6 +55,41 @@ impl Ledger {
         }
     }
 
+    /// Whether nodes should be sent `entry`, the next one, at once. Its proposers get it with their
+    /// answers in any case.
+    pub fn is_pressing(&self, entry: &Entry) -> bool {
+        let command_can_wait = |command: &Command| {
+            matches!(
+                command,
+                Command::Sync
+                    | Command::Pin { .. }
+                    | Command::Replay(..)
+                    | Command::Release(..)
+                    | Command::Declare { .. }
+                    | Command::Load { .. }
+                    | Command::Record(_)
+                    | Command::Archive(..)
+                    | Command::CloseUploads(..)
+                    | Command::Claim(..)
+            )
+        };
+        let decision_can_wait = |decision: &Decision| match decision {
+            Decision::Unpin(..) | Decision::Checksum(_) => true,
+            // Nodes need these no sooner than the next start, which is pressing and brings them.
+            Decision::Commit(run, _) | Decision::Open { run, .. } => {
+                self.awaits_start(*run) && self.news_in(entry) == News::Routine
+            }
+            _ => false,
+        };
+        !(entry.commands.iter().all(command_can_wait)
+            && entry.decisions.iter().all(decision_can_wait))
+    }
+
+    /// Whether a run has an open iteration that has not started.
+    fn awaits_start(&self, id: RunId) -> bool {
+        self.runs.get(&id).is_some_and(|run| run.opened() > self.simulations[&run.sim].started)
+    }
+
     /// Whether a run's next `count` commits are all new, and will all be superseded.
     fn only_passes(&self, id: RunId, count: u64) -> bool {
         self.runs.get(&id).is_some_and(|run| {

@@ -254,6 +254,7 @@ impl Coordinator {
             let checksum = checksums.poll(self.log.borrow().ledger(), cx.rt.now());
             let decisions = checksum.into_iter().chain(decisions).collect();
             let entry = Entry { mark: (self.term, serial), basis, decisions, commands };
+            let is_pressing = self.log.borrow().ledger().is_pressing(&entry);
             self.in_flight.replace(Some((serial, waiting)));
             cx.rt.emit(Effect::Propose { term: self.term, entry: encode(&entry) });
             let applied = self.grown.until(|| self.in_flight.borrow().is_none().then_some(()));
@@ -261,7 +262,7 @@ impl Coordinator {
             cx.rt.within(ENTRY_PATIENCE, applied).await;
             self.entry_times.update(|[_, last]| [last, cx.rt.now() - proposed_at]);
             self.in_flight.take();
-            if entry.is_pressing() {
+            if is_pressing {
                 self.press();
             }
         }

@@ -10,7 +10,7 @@ use stratus_kernel::Failure;
 use stratus_planner::{Measurement, NodeId, Plan};
 
 use crate::Ledger;
-use crate::ledger::{Commit, Holders, Placement, Summary, Witness};
+use crate::ledger::{Commit, Definition, Holders, Placement, Summary, Witness};
 use crate::message::BlockResult;
 
 #[derive(Default)]
@@ -103,6 +103,16 @@ impl Tally {
     /// The nodes whose receipts for `block` stand, one from each machine.
     pub fn holders(&self, ledger: &Ledger, block: Block) -> Holders {
         self.receipts.get(&block).map(|(_, witnesses)| ledger.vouch(witnesses)).unwrap_or_default()
+    }
+
+    /// Whether all the state that some block reads in the next iteration has been computed.
+    pub fn has_inputs_of_a_block(&self, plan: &Plan, definition: &Definition) -> bool {
+        let (grid, assignments) = (&definition.grid, &plan.assignments);
+        self.receipts.keys().any(|&block| {
+            let halo = grid.surroundings(&grid.region(block), definition.model.reach.halo());
+            let mut parts = halo.iter().flat_map(|it| grid.overlaps(assignments, |a| a.block, it));
+            parts.all(|(position, _)| self.receipts.contains_key(&assignments[position].block))
+        })
     }
 
     /// The processor time that the busiest node spent on the iteration.

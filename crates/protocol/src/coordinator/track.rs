@@ -104,12 +104,22 @@ impl Track {
     fn last_to_start(&self, view: &View, done: Iteration) -> Iteration {
         let awaited = self.tallies.iter().rev().find(|(_, tally)| tally.is_awaited);
         let ready = awaited.map_or(0, |(&iteration, _)| iteration).max(done + 1);
+        let ready = ready.max(self.ready_when_opened(view).unwrap_or(0));
         let round_trip = view.coordinator.round_trip(view.ledger);
         let Some((cost, rows)) = self.last_cost.filter(|&(cost, _)| cost < round_trip) else {
             return ready;
         };
         let growth = (view.live_rows(view.sim().started + 1) + 1) as f64 / (rows + 1) as f64;
         ready.saturating_add((round_trip.div_duration_f64(cost) / growth.max(1.0)) as u64)
+    }
+
+    /// The iteration that is being opened, if receipts show that a block is ready for it already.
+    /// Otherwise every node that waits for it would report so, and need a second entry to start.
+    fn ready_when_opened(&self, view: &View) -> Option<Iteration> {
+        let newest = view.run.opened();
+        (view.sim().started == newest).then_some(())?;
+        let (tally, plan) = (self.tallies.get(&newest)?, &view.run.placement(newest)?.plan);
+        tally.has_inputs_of_a_block(plan, &view.sim().definition).then_some(newest + 1)
     }
 
     /// Plans and opens what follows `done`. Returns how many iterations it opens.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use stratus_protocol::Request;
+use stratus_protocol::ledger::{Decision, Entry};
+use stratus_protocol::{Request, Term};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -11,6 +12,14 @@ fn slow_scene(seed: u64) -> Scene {
     let mut scene = Scene::new(seed, 3, |it| it.model.reach.neighbours = [0, 12, 23]);
     scene.world.set_times(Duration::from_millis(1), Duration::from_millis(2));
     scene
+}
+
+/// Whether nodes would be sent an entry at once if it only opened an iteration.
+fn opening_is_pressing(scene: &Scene) -> bool {
+    let ledger = scene.world.ledger();
+    let open = Decision::Open { run: ledger.head(scene.sim).unwrap().0, chain_blocks: 0 };
+    let (decisions, commands) = (vec![open], Vec::new());
+    ledger.is_pressing(&Entry { mark: (Term(1), 0), basis: ledger.index, decisions, commands })
 }
 
 #[test]
@@ -50,5 +59,33 @@ fn iterations_that_cost_less_than_a_log_entry_start_together() {
         scene.start_running(20);
         assert_eq!(scene.simulation().started, scene.head().opened());
         assert!(scene.head().open.len() > 1);
+        assert!(opening_is_pressing(&scene));
+    });
+}
+
+#[test]
+fn an_opening_waits_for_the_next_start_while_nodes_know_of_an_unstarted_iteration() {
+    each_seed(|seed| {
+        let mut scene = slow_scene(seed);
+        scene.start_running(20);
+        assert!(!opening_is_pressing(&scene));
+    });
+}
+
+#[test]
+fn an_iteration_that_nodes_wait_for_is_started_by_the_entry_that_opens_it() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.set_times(Duration::from_millis(1), Duration::from_micros(100));
+        scene.world.run(scene.sim, 3).unwrap();
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.set_disk_hung(host, true);
+        scene.start_running(20);
+        let opened = scene.head().opened();
+        scene.world.until("all have started", |it| it.ledger().simulations[&sim].started == opened);
+        scene.world.pass(SECOND / 2);
+        scene.world.set_disk_hung(host, false);
+        scene.world.until("it opens more", |it| it.ledger().head(sim).unwrap().1.opened() > opened);
+        assert!(scene.simulation().started > opened);
     });
 }
