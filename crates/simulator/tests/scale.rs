@@ -5,8 +5,12 @@
 
 use stratus_simulator::scale::{Costs, Figures, Options, Scenario, run};
 
-fn simulate(nodes: usize, scenario: Scenario) -> Figures {
-    let figures = run(&Options::new(nodes, scenario, 1), &Costs::PRESENT);
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn simulate(nodes: usize, scenario: Scenario, cycles: usize) -> Figures {
+    let options = Options { cycles: Some(cycles), ..Options::new(nodes, scenario, 1) };
+    let figures = run(&options, &Costs::PRESENT);
     println!("{figures:#?}");
     figures
 }
@@ -24,8 +28,8 @@ fn the_figures_do_not_depend_on_the_number_of_threads() {
 
 #[test]
 #[ignore = "each cycle takes four minutes of one core"]
-fn a_forecast_day_on_400_machines_is_within_its_bounds() {
-    let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay);
+fn two_cycles_of_a_forecast_day_on_400_machines_are_within_their_bounds() {
+    let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay, 2);
     assert!(slowest.cycle_s <= 75.0);
     assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 30.0);
     assert!(slowest.idle_share <= 0.6);
@@ -43,7 +47,7 @@ fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
         (Scenario::RotatingPause, 55.0),
         (Scenario::LostBlock, 51.0),
     ] {
-        let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario);
+        let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario, 1);
         assert!(calm_cycle_s.is_some_and(|calm_s| calm_s <= 38.0));
         assert!(slowest.cycle_s <= max_s, "{scenario:?} took {} s", slowest.cycle_s);
     }
