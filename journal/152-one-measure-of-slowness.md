@@ -40,10 +40,29 @@ with only this code changed. The new column's calm cycles are 1 to 6% shorter as
 | a link at 60 Mbit/s | 177, 113% | 102, 84% |
 | the busiest node paused for 60 s | 13, 11% | 13, 5% |
 
-After the change for loading, below, the slow disk cost 16 and 23%: it is found later during ingest. Nearly all of the
-slow link's cost is ingest, which took 30 s, because those simulated senders did not hedge.
+The final code (5c9d148), with senders that hedge, cost 17 and 18% for the slow disk and 70 and 87% for the slow link.
+So both miss the aim of 15% in their first cycle. The disk's second cycles cost 1 and 11%, and the link's 70 and 63%.
 
-REAL
+**A slow link is still found late,** after stalls of about 20 s. A node times only the answers that it receives, once
+they are whole. Our guess is that the others were waiting for what that node had to send, which nobody charges to it.
+
+On 16 one-core VMs: `python -m bench --hosts ... --size real-load --scenario slow-node`, or `long-pause`. Each row is
+one run of a calm cycle and then one with the fault, and its single iterations passed their checks.
+
+| code | fault | calm, s | with the fault, s | mean node waits in the calm cycle, s |
+|---|---|---|---|---|
+| eight detectors (557741a) | slow node | 38.1 | 38.6 | 11.7 |
+| eight detectors (557741a) | long pause | 37.8 | 36.0 | 10.9 |
+| one measure (557741a and its first fixes) | slow node | 32.4 | 33.5 | 6.2 |
+| one measure (e7933e9, an earlier tree) | slow node | 39.0 | 38.7 | 8.1 |
+| one measure (e7933e9, an earlier tree) | long pause | 38.3 | 35.9 | 9.8 |
+
+The slow node cost 3%, and the pause made one iteration of 1.75 s, where the median is 0.58 s. But a second cycle is
+usually the faster one, so these comparisons understate the faults. No healthy node was declared late. A slow disk and
+a slow link were not run on separate machines.
+
+**How well the simulator predicted this.** For the calm cycle it gave 32 to 33 s before and 30 to 33 s after, against
+38 s and 32 s. For the slow node it gave 11 to 16% with either design, against 1 and 3%.
 
 ## What went wrong on the way
 

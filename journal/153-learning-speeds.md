@@ -36,7 +36,11 @@ With the faster kernel and codec, and no false stragglers:
 
 The slowest cycle is the first, in which the speeds are still being learned.
 
-BIG
+**Missed: a quarter of the time idle on 400 nodes.** The first cycle of a simulated forecast day (5c9d148, seed 1) took
+61 s, with cores idle for 51% of the later iterations. Speeds were still falling at iteration 25, when a node was
+killed. Later cycles were not simulated. In an earlier run no plan followed the new speeds for 14 s
+([journal 141](141-what-limits-400-nodes.md)); this run did not repeat that, and we did not find its cause. The planner
+itself leaves the busiest of 400 nodes 9% above the mean.
 
 **Wrong guesses.**
 
