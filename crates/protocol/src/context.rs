@@ -15,7 +15,7 @@ use crate::meter::Meter;
 use crate::recompute::Allowances;
 use crate::runtime::{Runtime, Signal};
 use crate::shelf::Shelf;
-use crate::worker::{Kernels, Observations};
+use crate::worker::{Backups, Kernels, Observations, Probes};
 use crate::{Config, Ledger, Priority};
 
 pub(crate) type Cx = Rc<Context>;
@@ -28,7 +28,7 @@ pub(crate) struct Context {
     pub has_diverged: Cell<bool>,
     /// Notified when the ledger has moved on, and when this node has joined.
     pub changed: Signal,
-    /// Notified when that was more than routine.
+    /// Notified when that was more than routine, and when a node is suspected.
     pub shaken: Signal,
     /// Who this node last joined as. Until it has, its ledger may be older than its disk.
     pub me: Cell<Option<Witness>>,
@@ -42,6 +42,8 @@ pub(crate) struct Context {
     pub allowances: Allowances,
     pub kernels: Kernels,
     pub observations: Observations,
+    pub backups: Backups,
+    pub probes: Probes,
     pub doubts: Doubts,
     pub shelf: Shelf,
     pub meter: Meter,
@@ -66,6 +68,8 @@ impl Context {
             allowances: Allowances::default(),
             kernels: Kernels::default(),
             observations: Observations::default(),
+            backups: Backups::default(),
+            probes: Probes::default(),
             doubts: Doubts::default(),
             shelf: Shelf::default(),
             meter: Meter::default(),

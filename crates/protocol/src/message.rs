@@ -31,6 +31,10 @@ pub(crate) enum Question {
     Lead(Term, SocketAddr),
     /// Is left unanswered for a long time, to show that the process lives.
     Vigil,
+    /// Is answered at once. A node that has nothing to compute names itself, to be offered a step.
+    Probe(Option<NodeId>),
+    /// This node has not answered a probe in time.
+    Suspect(NodeId),
     /// Before it says that it lacks the value, the node catches up to this index.
     For(Index, Want),
 }
@@ -153,6 +157,8 @@ pub(crate) enum Answer {
     Recomputed(Vec<Vec<i128>>),
     Rebuilt,
     Kept(Witness),
+    /// A step that the asker may take, if there is one.
+    Offer(Option<BlockId>),
     /// The model failed when computing the value.
     Failed(Failure),
     /// The value is not here, and is not on its way.
@@ -207,6 +213,7 @@ impl Question {
     pub fn lane(&self) -> Lane {
         match self {
             Question::ToLeader(_) | Question::Lead(..) | Question::Vigil => Lane::Control,
+            Question::Probe(_) | Question::Suspect(_) => Lane::Control,
             Question::For(_, Want::Copy(..) | Want::Keep(..)) => Lane::Bulk,
             Question::For(..) => Lane::Halo,
         }

@@ -55,6 +55,8 @@ pub enum Activity {
 pub struct Counters {
     /// Steps taken, repeated ones included.
     pub steps: u64,
+    /// Those of them that it took as a block's second holder, and ended before the runner did.
+    pub backup_steps: u64,
     /// Cells in those steps.
     pub cells: u64,
     /// Observations triggered, those beyond a block's border included.
@@ -92,6 +94,8 @@ pub struct Counters {
     pub flushed_bytes: u64,
     /// Payloads on the disk now.
     pub stored_bytes: u64,
+    /// Times that it suspected another node, for not answering a probe in time.
+    pub suspicions: u64,
     /// Times that its ledger differed from the leader's, and was replaced. Any is an alarm.
     pub ledger_mismatches: u64,
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use stratus_protocol::ledger::Crash;
 use stratus_protocol::ledger::Presence;
 use stratus_protocol::{
-    ArchiveConfig, Config, DiskId, Effect, Event, Found, Node, Quit, SimId, inspect,
+    ArchiveConfig, Config, Counters, DiskId, Effect, Event, Found, Node, Quit, SimId, inspect,
 };
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
@@ -112,6 +112,11 @@ impl World {
     /// Whether a host's own ledger has every entry of the log.
     pub fn is_up_to_date(&self, host: HostId) -> bool {
         self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
+    }
+
+    /// What the node on `host` has done since it started.
+    pub fn counters(&self, host: HostId) -> Counters {
+        self[host].process.as_ref().map(|process| process.node.counters()).unwrap_or_default()
     }
 
     /// How many runs of rows the nodes hold, and how many bytes of rows they have fetched.

@@ -14,6 +14,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
     let sweep = sweep(0..200, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
+        "a backup step won",
         "a client was held back",
         "a deposed leader proposed",
         "a model failed",

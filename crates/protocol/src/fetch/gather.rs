@@ -184,10 +184,16 @@ impl Errand for Gather<'_> {
             }
             Purpose::Read(_) => None,
         };
-        match open {
-            Some(placement) => placement.runner(block).into_iter().collect(),
+        let mut holders = match open {
+            Some(open) => open.position(block).into_iter().flat_map(|at| open.acting(at)).collect(),
             None => ledger.holders(Name::Block(self.state.block(block))),
+        };
+        // A step here on this node's own copy decodes it, which costs less than fetching it whole.
+        let me = self.cx.me.get().map(|(node, _)| node).filter(|_| self.wanted[&block].1);
+        if let Some(own) = holders.iter().position(|&holder| Some(holder) == me) {
+            holders[..=own].rotate_right(1);
         }
+        holders
     }
 
     fn bytes(&self, block: &Block) -> usize {

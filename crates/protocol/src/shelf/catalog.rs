@@ -87,6 +87,11 @@ impl Catalog {
         self.entries.keys().copied()
     }
 
+    /// Whether this node computed a record, and no other has been sent it.
+    pub fn is_awaited(&self, name: Name) -> bool {
+        self.entries.get(&name).is_some_and(|entry| entry.awaited)
+    }
+
     /// Says whether another node is yet to ask for a record, which then stays in memory.
     pub fn set_awaited(&mut self, name: Name, awaited: bool) {
         if let Some(entry) = self.entries.get_mut(&name) {
@@ -211,6 +216,13 @@ pub(super) async fn replace(cx: &Cx, name: Name, label: Label, payload: Bytes) -
         cx.rt.emit(Effect::Release(disk_name));
     }
     Some(())
+}
+
+/// Waits until a record is being written, or is flushed.
+pub(crate) async fn arrival(cx: &Cx, name: Name) {
+    while cx.shelf.catalog.borrow().label(name).is_none() {
+        cx.shelf.next(name).await;
+    }
 }
 
 /// Waits for a record that is being written. Gives its label if it is flushed.

@@ -34,7 +34,8 @@ impl Stage {
                 Answer::Failed(failure) => Some(Err(failure)),
                 _ => None,
             };
-            let fetched = fetch_one(cx, runner, want, accept).await;
+            let fetched = unless(shelf::arrival(cx, name), fetch_one(cx, runner, want, accept));
+            let Some(fetched) = fetched.await else { continue };
             drop(waiting);
             match fetched {
                 Ok((label, payload)) => shelf::store(cx, name, label, payload),
@@ -53,18 +54,13 @@ impl Stage {
 
     /// Waits for the record of the iteration before, if it is on its way here. Asking sooner
     /// would get a whole block in place of a difference.
-    async fn await_predecessor(&self, block: Block) {
+    pub(super) async fn await_predecessor(&self, block: Block) {
         let (cx, before) = (&self.cx, self.before.0);
         let name = Name::Block(before.block(block));
         let is_coming = |ledger: &Ledger| {
             let (placement, (me, _)) = (self.placement(ledger, before.iteration)?, cx.me.get()?);
             placement.acting(placement.position(block)?).find(|&node| node == me)
         };
-        let arrival = async {
-            while cx.shelf.catalog.borrow().label(name).is_none() {
-                cx.shelf.next(name).await;
-            }
-        };
-        unless(cx.when(|ledger| is_coming(ledger).is_none()), arrival).await;
+        unless(cx.when(|ledger| is_coming(ledger).is_none()), shelf::arrival(cx, name)).await;
     }
 }

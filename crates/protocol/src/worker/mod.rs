@@ -4,9 +4,11 @@
 //! iterations' placements, and starts those that it has not started. Each then waits for its own
 //! inputs, so the only order among them is the order in which values arrive.
 
+mod backup;
 mod copy;
 mod kernels;
 mod observations;
+mod probe;
 mod step;
 
 use std::cell::Cell;
@@ -18,8 +20,10 @@ use futures_util::future::{join, join_all};
 use stratus_grid::Block;
 use stratus_planner::{Assignment, NodeId, Plan};
 
+pub(crate) use backup::Backups;
 pub(crate) use kernels::Kernels;
 pub(crate) use observations::Observations;
+pub(crate) use probe::{Probes, check_suspicion};
 
 use crate::attribution::attribute;
 use crate::context::Cx;
@@ -70,11 +74,14 @@ struct Shift {
 /// Works as `me` until it is cancelled.
 pub(crate) async fn work(cx: &Cx, me: NodeId) {
     let mut shifts = BTreeMap::<(RunId, Iteration), Shift>::new();
-    loop {
-        let changed = cx.changed.next();
-        review(cx, &cx.ledger(), me, &mut shifts);
-        changed.await;
-    }
+    let reviewing = async {
+        loop {
+            let changed = cx.changed.next();
+            review(cx, &cx.ledger(), me, &mut shifts);
+            changed.await;
+        }
+    };
+    beside(probe::probe_when_idle(cx, me), reviewing).await;
 }
 
 fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, Iteration), Shift>) {
@@ -176,11 +183,15 @@ impl Stage {
             std::future::pending().await
         };
         let copies = duties.iter().filter_map(|&duty| match duty {
-            Duty::Copy(block) => Some(self.copy(block)),
+            Duty::Copy(block) => Some(block),
             _ => None,
         });
-        beside(busy, join(self.compute(duties), join_all(copies))).await;
-        self.cx.outbox.hurry();
+        let required = async {
+            let copying = join_all(copies.clone().map(|block| self.copy(block)));
+            beside(busy, join(self.compute(duties), copying)).await;
+            self.cx.outbox.hurry();
+        };
+        join(required, join_all(copies.clone().map(|block| self.back_up(block)))).await;
     }
 
     fn id(&self, block: Block) -> BlockId {

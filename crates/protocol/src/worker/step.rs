@@ -8,11 +8,12 @@ use futures_util::future::{join, join_all, try_join_all};
 use stratus_grid::{Block, Cells, Digest};
 use stratus_kernel::{Failure, Input, Kernel, Observations, Spent, Totals};
 
+use super::backup::Offer;
 use super::{Duty, Stage};
 use crate::fetch::{Gather, Purpose, fetch_one};
 use crate::ledger::{Definition, Summary};
 use crate::message::{Answer, Area, BlockResult, Share, Want};
-use crate::runtime::beside;
+use crate::runtime::{beside, unless};
 use crate::shelf::{self, History};
 use crate::{Account, Ledger, Name, Priority};
 
@@ -26,6 +27,7 @@ struct Inputs {
     state: Vec<Cells>,
     observations: Vec<Observations>,
     interior: bool,
+    offer: Option<Offer>,
 }
 
 impl Stage {
@@ -73,7 +75,13 @@ impl Stage {
         let tries = duties.iter().zip(&sources).map(async |(&duty, sources)| {
             self.opened().await;
             if let Some(sources) = sources {
-                self.run_kernel(duty, &gather, sources).await;
+                // The block's other holder may compute it first.
+                let record = shelf::arrival(&self.cx, Name::Block(self.id(duty.block())));
+                let running = self.run_kernel(duty, &gather, sources);
+                match duty {
+                    Duty::Step(..) => _ = unless(record, running).await,
+                    _ => running.await,
+                }
             }
             self.conclude(duty).await
         });
@@ -118,7 +126,9 @@ impl Stage {
             let state = gather.parts(sources).await;
             self.await_start().await;
             let observations = self.cx.observations.rows(self, duty.area()).await;
-            Ok(Inputs { kernel, state, observations, interior })
+            let rows = observations.iter().map(Observations::count).sum();
+            let offer = self.offer(id.block, rows).filter(|_| matches!(duty, Duty::Step(..)));
+            Ok(Inputs { kernel, state, observations, interior, offer })
         };
         match duty {
             Duty::Shard(Area { block, share }) => {
@@ -200,7 +210,7 @@ impl Stage {
         work: impl FnOnce(&dyn Kernel, &Input, &Definition) -> T + Send + 'static,
     ) -> T {
         let (cx, definition, iteration) = (&self.cx, self.definition.clone(), self.state.iteration);
-        let Inputs { kernel, state, observations, interior } = inputs;
+        let Inputs { kernel, state, observations, interior, offer } = inputs;
         let rows: usize = observations.iter().map(Observations::count).sum();
         let _busy = cx.meter.steps.enter();
         let job = move || {
@@ -215,6 +225,7 @@ impl Stage {
             interior,
             account: Account::of(&self.definition, Some(self.state.sim)),
         };
+        let _queued = cx.backups.enqueue(priority, offer);
         let timed = cx.rt.compute(priority, job).await;
         cx.meter.usage.borrow_mut().stepping_s +=
             timed.wall.as_secs_f64() / cx.config.threads as f64;
@@ -241,7 +252,7 @@ impl Duty {
     }
 
     /// The observations that it triggers.
-    fn area(self) -> Option<Area> {
+    pub(super) fn area(self) -> Option<Area> {
         match self {
             Duty::Step(block, 0 | 1) => Some(Area { block, share: Share::ALL }),
             Duty::Shard(area) => Some(area),

@@ -41,11 +41,13 @@ impl World {
         let calls = self.network.calls_from(id);
         let has_tampered = self.network.has_tampered;
         let Some(process) = self.process(id) else { return };
-        let is_same = has_tampered || process.node.counters().ledger_mismatches == 0;
+        let counters = process.node.counters();
+        let is_same = has_tampered || counters.ledger_mismatches == 0;
         Promise::CaughtUp.require(is_same, format_args!("the ledger of {id} has diverged"));
         let (jobs, writes) = (process.processor.queue.len(), process.disk_queue.len());
         let how = format_args!("{id} has queued {calls} calls, {jobs} jobs and {writes} writes");
         Promise::Bounds.require(calls.max(jobs).max(writes) <= MOST_QUEUED, how);
+        self.marks.extend((counters.backup_steps > 0).then_some("a backup step won"));
     }
 
     /// Requires that nothing is left of simulations, once all have been deleted for a while.

@@ -5,6 +5,7 @@
 
 mod age;
 mod archive;
+mod backups;
 mod cones;
 mod differences;
 mod faults;
