@@ -15,7 +15,7 @@ use crate::meter::Meter;
 use crate::recompute::Allowances;
 use crate::runtime::{Runtime, Signal};
 use crate::shelf::Shelf;
-use crate::worker::{Backups, Kernels, Observations, Probes};
+use crate::worker::{Backups, Kernels, Observations};
 use crate::{Config, Ledger, Priority};
 
 pub(crate) type Cx = Rc<Context>;
@@ -28,7 +28,7 @@ pub(crate) struct Context {
     pub has_diverged: Cell<bool>,
     /// Notified when the ledger has moved on, and when this node has joined.
     pub changed: Signal,
-    /// Notified when that was more than routine, and when a node is suspected.
+    /// Notified when that was more than routine.
     pub shaken: Signal,
     /// Who this node last joined as. Until it has, its ledger may be older than its disk.
     pub me: Cell<Option<Witness>>,
@@ -43,7 +43,6 @@ pub(crate) struct Context {
     pub kernels: Kernels,
     pub observations: Observations,
     pub backups: Backups,
-    pub probes: Probes,
     pub doubts: Doubts,
     pub shelf: Shelf,
     pub meter: Meter,
@@ -69,7 +68,6 @@ impl Context {
             kernels: Kernels::default(),
             observations: Observations::default(),
             backups: Backups::default(),
-            probes: Probes::default(),
             doubts: Doubts::default(),
             shelf: Shelf::default(),
             meter: Meter::default(),

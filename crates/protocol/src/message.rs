@@ -31,10 +31,8 @@ pub(crate) enum Question {
     Lead(Term, SocketAddr),
     /// Is left unanswered for a long time, to show that the process lives.
     Vigil,
-    /// Is answered at once. A node that has nothing to compute names itself, to be offered a step.
-    Probe(Option<NodeId>),
-    /// This node has not answered a probe in time.
-    Suspect(NodeId),
+    /// This node has nothing to compute, and would take a backup step.
+    Idle(NodeId),
     /// Before it says that it lacks the value, the node catches up to this index.
     For(Index, Want),
 }
@@ -213,7 +211,7 @@ impl Question {
     pub fn lane(&self) -> Lane {
         match self {
             Question::ToLeader(_) | Question::Lead(..) | Question::Vigil => Lane::Control,
-            Question::Probe(_) | Question::Suspect(_) => Lane::Control,
+            Question::Idle(_) => Lane::Control,
             Question::For(_, Want::Copy(..) | Want::Keep(..)) => Lane::Bulk,
             Question::For(..) => Lane::Halo,
         }

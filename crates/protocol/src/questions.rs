@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::context::Cx;
 use crate::message::{self, Answer, Question, Reply};
-use crate::{LinkError, fetch, worker};
+use crate::{LinkError, fetch};
 
 /// How long the leader's standing question is held before it is sent back.
 const VIGIL: Duration = Duration::from_secs(30);
@@ -44,13 +44,8 @@ pub(crate) async fn answer(cx: &Cx, question: Question, body: Bytes) -> (Reply, 
             cx.leadership.announce(term, address);
             (Answer::Noted(term), Vec::new())
         }
-        Question::Probe(helper) => {
-            let offer = helper.and_then(|helper| cx.backups.offer(helper, cx.config.threads));
-            (Answer::Offer(offer), Vec::new())
-        }
-        Question::Suspect(node) => {
-            worker::check_suspicion(cx, node);
-            (Answer::Offer(None), Vec::new())
+        Question::Idle(helper) => {
+            (Answer::Offer(cx.backups.offer(helper, cx.config.threads)), Vec::new())
         }
         Question::Vigil => {
             cx.rt.sleep(VIGIL).await;

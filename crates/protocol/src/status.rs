@@ -94,8 +94,6 @@ pub struct Counters {
     pub flushed_bytes: u64,
     /// Payloads on the disk now.
     pub stored_bytes: u64,
-    /// Times that it suspected another node, for not answering a probe in time.
-    pub suspicions: u64,
     /// Times that its ledger differed from the leader's, and was replaced. Any is an alarm.
     pub ledger_mismatches: u64,
 }

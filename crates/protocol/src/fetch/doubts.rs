@@ -1,7 +1,7 @@
 //! The nodes that this one has lately failed to reach.
 
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratus_planner::NodeId;
@@ -14,26 +14,13 @@ const MEMORY: Duration = Duration::from_secs(10);
 const PERSISTENT: Duration = Duration::from_millis(500);
 const FRESH: Duration = Duration::from_secs(2);
 
+/// For each doubted node, when the first and the last of its unbroken failures happened.
 #[derive(Default)]
-pub(crate) struct Doubts {
-    /// For each doubted node, when the first and the last of its unbroken failures happened.
-    failing: RefCell<BTreeMap<NodeId, (Time, Time)>>,
-    /// The nodes whose answer to a probe is overdue.
-    suspected: RefCell<BTreeSet<NodeId>>,
-}
+pub(crate) struct Doubts(RefCell<BTreeMap<NodeId, (Time, Time)>>);
 
 impl Doubts {
-    pub fn suspects(&self, node: NodeId) -> bool {
-        self.suspected.borrow().contains(&node)
-    }
-
-    pub fn set_suspected(&self, node: NodeId, is_suspected: bool) {
-        let mut suspected = self.suspected.borrow_mut();
-        _ = if is_suspected { suspected.insert(node) } else { suspected.remove(&node) };
-    }
-
     pub fn note(&self, node: NodeId, error: Option<LinkError>, now: Time) {
-        let mut doubts = self.failing.borrow_mut();
+        let mut doubts = self.0.borrow_mut();
         let Some(error) = error else {
             doubts.remove(&node);
             return;
@@ -46,12 +33,12 @@ impl Doubts {
     }
 
     pub fn has(&self, node: NodeId, now: Time) -> bool {
-        self.failing.borrow().get(&node).is_some_and(|&(_, last)| now < last + MEMORY)
+        self.0.borrow().get(&node).is_some_and(|&(_, last)| now < last + MEMORY)
     }
 
     /// The nodes to complain of, and for how long each has been failing.
     pub fn complaints(&self, now: Time) -> Vec<(NodeId, Duration)> {
-        let mut doubts = self.failing.borrow_mut();
+        let mut doubts = self.0.borrow_mut();
         doubts.retain(|_, &mut (_, last)| now < last + MEMORY);
         let serious =
             |&(first, last): &(Time, Time)| last >= first + PERSISTENT && now < last + FRESH;

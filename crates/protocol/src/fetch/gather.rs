@@ -193,6 +193,8 @@ impl Errand for Gather<'_> {
         if let Some(own) = holders.iter().position(|&holder| Some(holder) == me) {
             holders[..=own].rotate_right(1);
         }
+        // The second holder of an open iteration would have to decode its copy.
+        holders.truncate(if open.is_some() { 1 } else { holders.len() });
         holders
     }
 

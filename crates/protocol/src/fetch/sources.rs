@@ -47,7 +47,7 @@ pub(crate) async fn fetch_all<E: Errand>(cx: &Cx, errand: &E, mut items: Vec<E::
             let failed = source.and_then(|source| failures.get(&source)).copied().unwrap_or(0);
             attempts.push(async move {
                 let done = attempt(cx, errand, source, failed, &items).await;
-                (done != Some(true)).then_some((done.and(source), items))
+                done.is_none().then_some((source, items))
             });
         }
         items = loop {
@@ -114,7 +114,6 @@ pub(crate) async fn call(
         let result = questions::ask(cx, address, question, body.clone()).await;
         cx.doubts.note(node, result.as_ref().err().copied(), cx.rt.now());
         let (reply, body) = result.ok()?;
-        cx.probes.note_answer(node);
         if address != cx.config.address {
             let took = (cx.rt.now() - asked_at).saturating_sub(reply.held);
             let bytes = body.len() + reply.omitted_bytes;
@@ -135,10 +134,6 @@ pub(crate) async fn call(
     }
 }
 
-fn responds(cx: &Cx, ledger: &Ledger, node: NodeId) -> bool {
-    ledger.member(node).responds() && !cx.doubts.suspects(node)
-}
-
 /// Groups items by their best source, if they have one.
 fn assign<E: Errand>(
     cx: &Cx,
@@ -149,12 +144,7 @@ fn assign<E: Errand>(
     let (ledger, now) = (cx.ledger(), cx.rt.now());
     let merit = |&node: &NodeId| {
         let member = ledger.member(node);
-        (
-            !responds(cx, &ledger, node),
-            failures.get(&node),
-            cx.doubts.has(node, now),
-            member.presence,
-        )
+        (!member.responds(), failures.get(&node), cx.doubts.has(node, now), member.presence)
     };
     let (mut full, mut filling) = (Vec::new(), BTreeMap::<_, (usize, Vec<_>)>::new());
     for item in items {
@@ -172,21 +162,20 @@ fn assign<E: Errand>(
 }
 
 /// Asks one source, but gives up as soon as the ledger shows that it is the wrong one.
-/// Says whether it gave the items, or gives `None` if it was not waited for.
 async fn attempt<E: Errand>(
     cx: &Cx,
     errand: &E,
     source: Option<NodeId>,
     failures: u32,
     items: &[E::Item],
-) -> Option<bool> {
+) -> Option<()> {
     let Some(source) = source else {
         cx.when(|ledger| items.iter().any(|item| !errand.sources(ledger, item).is_empty())).await;
         return None;
     };
     let is_wrong = |item| {
         let ledger = cx.ledger();
-        let (sources, responds) = (errand.sources(&ledger, item), |&n| responds(cx, &ledger, n));
+        let (sources, responds) = (errand.sources(&ledger, item), |&n| ledger.member(n).responds());
         !sources.contains(&source) || !responds(&source) && sources.iter().any(responds)
     };
     let wrong = cx.shaken.until(|| items.iter().any(is_wrong).then_some(()));
@@ -196,5 +185,5 @@ async fn attempt<E: Errand>(
         }
         errand.attempt(source, items).await
     };
-    unless(wrong, asking).await.map(|done| done.is_some())
+    unless(wrong, asking).await?
 }

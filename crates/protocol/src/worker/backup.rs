@@ -1,27 +1,37 @@
-//! Backup steps: a block's second holder computes it too, when its runner is behind or silent.
+//! Backup steps: an idle node computes blocks whose copies it holds, when their runner is behind.
 //!
-//! The runner is never relieved of a step. The two holders race, the winner sends its record, and
-//! the other drops its job. So nothing has to be agreed, and the receipts are the usual two.
-//! [`super::probe`] decides when a backup step is worthwhile.
+//! It asks the runners whose records it waits for, and each may offer one of its queued steps. The
+//! runner is never relieved of that step. The two holders race, the winner sends its record, and
+//! the other drops its job. So nothing has to be agreed, the receipts are the usual two, and
+//! neighbours still ask the runner for halos.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use futures_util::future::join;
+use bytes::Bytes;
+use futures_util::future::{join, join_all};
 use stratus_grid::Block;
 use stratus_planner::NodeId;
 
 use super::{Duty, Stage};
+use crate::context::Cx;
 use crate::fetch::call;
-use crate::message::Want;
+use crate::message::{Answer, Question, Want};
 use crate::runtime::{OnDrop, Signal, unless};
-use crate::{BlockId, Name, Priority, shelf};
+use crate::{BlockId, Iteration, Name, Priority, questions, shelf};
 
 /// A step is only offered if it has an observation for this many cells. With fewer, decoding the
 /// block at both holders and fetching its halo cost more than the step.
 const MAX_CELLS_PER_OBSERVATION: usize = 2;
 /// Each thread will end this many steps before a second holder could, so those are not offered.
 const RESERVED_STEPS: usize = 2;
+/// A node makes offers once it has had no idle moment for this many iterations. Others have a
+/// queue too whenever their halos arrive, but nobody waits for them.
+const BUSY_ITERATIONS: Iteration = 2;
+/// The least and the most time for which a node is idle before it asks for a step. It grows while
+/// it gets none, so that a long wait costs few messages.
+const IDLE: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(1)];
 
 #[derive(Default)]
 pub(crate) struct Backups {
@@ -29,10 +39,12 @@ pub(crate) struct Backups {
     queue: RefCell<BTreeMap<(Priority, u64), Option<Offer>>>,
     /// How many steps it has ever queued.
     steps: Cell<u64>,
+    /// The iteration of the step that last ended an idle time.
+    busy_since: Cell<Iteration>,
     /// The copies that this node waits for, and could compute.
     awaited: RefCell<BTreeMap<BlockId, Awaited>>,
-    /// Notified when any of those changes, and when a node is suspected.
-    pub(super) changed: Signal,
+    /// Notified when any of those changes.
+    changed: Signal,
 }
 
 /// A step that the block's second holder may take.
@@ -51,6 +63,11 @@ impl Backups {
     /// Lists a step until the guard is dropped.
     pub(super) fn enqueue(&self, priority: Priority, offer: Option<Offer>) -> impl Drop {
         let key = (priority, self.steps.replace(self.steps.get() + 1));
+        if let (Priority::Step { iteration, .. }, true) = (priority, self.queue.borrow().is_empty())
+        {
+            self.busy_since.set(iteration);
+        }
+        let offer = offer.filter(|it| it.id.iteration >= self.busy_since.get() + BUSY_ITERATIONS);
         self.queue.borrow_mut().insert(key, offer);
         self.changed.notify();
         OnDrop(move || {
@@ -65,26 +82,33 @@ impl Backups {
         let mut last_first = queue.values_mut().skip(threads * RESERVED_STEPS).rev();
         last_first.find_map(|offer| offer.take_if(|it| it.second_holder == helper)).map(|it| it.id)
     }
+}
 
-    pub(super) fn accept(&self, id: BlockId) {
-        self.awaited.borrow_mut().entry(id).and_modify(|awaited| awaited.is_offered = true);
-        self.changed.notify();
+/// Asks for steps whenever this node has nothing to compute, until it is cancelled.
+pub(super) async fn ask_when_idle(cx: &Cx, me: NodeId) {
+    let Backups { queue, steps, awaited, changed, .. } = &cx.backups;
+    let mut idle = IDLE[0];
+    loop {
+        let is_idle = || queue.borrow().is_empty() && !awaited.borrow().is_empty();
+        let before = changed.until(|| is_idle().then(|| steps.get())).await;
+        let asking = async {
+            cx.rt.sleep(idle).await;
+            let runners = BTreeSet::from_iter(awaited.borrow().values().map(|it| it.runner));
+            let answers = join_all(runners.into_iter().map(|runner| ask(cx, me, runner)));
+            cx.rt.within(idle, answers).await;
+        };
+        let busy = changed.until(|| (steps.get() > before).then_some(()));
+        idle = unless(busy, asking).await.map_or(IDLE[0], |()| (idle * 3 / 2).min(IDLE[1]));
     }
+}
 
-    /// Waits until this node has nothing to compute and lacks a copy. Gives its number of steps.
-    pub(super) async fn idle(&self) -> u64 {
-        let is_idle = || self.queue.borrow().is_empty() && !self.awaited.borrow().is_empty();
-        self.changed.until(|| is_idle().then(|| self.steps.get())).await
-    }
-
-    /// Waits until this node has queued more than so many steps.
-    pub(super) async fn step_after(&self, steps: u64) {
-        self.changed.until(|| (self.steps.get() > steps).then_some(())).await;
-    }
-
-    pub(super) fn awaited_runners(&self) -> BTreeSet<NodeId> {
-        self.awaited.borrow().values().map(|awaited| awaited.runner).collect()
-    }
+async fn ask(cx: &Cx, me: NodeId, runner: NodeId) -> Option<()> {
+    let address = cx.ledger().members.get(runner)?.address;
+    let (reply, _) = questions::ask(cx, address, Question::Idle(me), Bytes::new()).await.ok()?;
+    let Answer::Offer(offer) = reply.answer else { return None };
+    cx.backups.awaited.borrow_mut().get_mut(&offer?)?.is_offered = true;
+    cx.backups.changed.notify();
+    Some(())
 }
 
 impl Stage {
@@ -97,7 +121,7 @@ impl Stage {
             .then_some(Offer { id: self.id(block), second_holder })
     }
 
-    /// Computes a block whose copy this node holds, if that becomes worthwhile before it arrives.
+    /// Computes a block whose copy this node holds, if it is offered before the copy arrives.
     pub(super) async fn back_up(&self, block: Block) -> Option<()> {
         let (cx, id) = (&self.cx, self.id(block));
         // Where shares are thin, a step costs less than the messages that would move it.
@@ -108,11 +132,8 @@ impl Stage {
         cx.shelf.catalog.borrow().label(Name::Block(self.before.0.block(block)))?;
         let (me, _) = cx.me.get()?;
         let (runner, _) = self.holders(block).filter(|&(_, second)| second == me)?;
-        let need = unless(shelf::arrival(cx, Name::Block(id)), self.await_need(id, runner));
-        if need.await.is_none() {
-            return self.keep_decoded(block).await;
-        }
-        let step = [self.step_of(block)?];
+        unless(shelf::arrival(cx, Name::Block(id)), self.await_offer(id, runner)).await?;
+        let step = [Duty::Step(block, 0)];
         // Boxed, since every copy has this future and few take the step.
         Box::pin(join(self.compute(&step), self.send_back(id, runner))).await.1
     }
@@ -125,18 +146,13 @@ impl Stage {
         acting.next().zip(acting.next())
     }
 
-    fn step_of(&self, block: Block) -> Option<Duty> {
-        let position = self.placement(&self.cx.ledger(), self.state.iteration)?.position(block)?;
-        Some(Duty::Step(block, self.plan.assignments.get(position)?.shards.len() as u32))
-    }
-
-    async fn await_need(&self, id: BlockId, runner: NodeId) {
-        let (backups, doubts) = (&self.cx.backups, &self.cx.doubts);
+    async fn await_offer(&self, id: BlockId, runner: NodeId) {
+        let backups = &self.cx.backups;
         backups.awaited.borrow_mut().insert(id, Awaited { runner, is_offered: false });
         let _unlist = OnDrop(|| _ = backups.awaited.borrow_mut().remove(&id));
         backups.changed.notify();
         let is_offered = || backups.awaited.borrow().get(&id).is_some_and(|it| it.is_offered);
-        backups.changed.until(|| (is_offered() || doubts.suspects(runner)).then_some(())).await;
+        backups.changed.until(|| is_offered().then_some(())).await;
     }
 
     /// Sends the runner the record, if this node wins the race. If it is lost, the runner computes.
@@ -147,17 +163,5 @@ impl Stage {
         cx.meter.count(|counters| counters.backup_steps += 1);
         let (label, payload) = shelf::copy(cx, name, u8::MAX).await?;
         call(cx, runner, Want::Keep(name, label), payload).await.map(drop)
-    }
-
-    /// While runners keep falling silent, decodes each copy as it arrives, so that a backup step
-    /// need not decode a whole chain. It does not start on a chain that is already long.
-    async fn keep_decoded(&self, block: Block) -> Option<()> {
-        let (cx, id) = (&self.cx, self.id(block));
-        cx.probes.expects_silences(cx.rt.now()).then_some(())?;
-        let history = cx.shelf.catalog.borrow().label(Name::Block(id))?.history;
-        let follows = cx.shelf.memory.borrow().cells(id.earlier(1)?).is_some();
-        (follows || usize::from(history) < stratus_codec::HISTORY).then_some(())?;
-        cx.observations.request(self, self.step_of(block)?.area().as_slice());
-        shelf::cells(cx, id).await.map(drop)
     }
 }

@@ -8,7 +8,6 @@ mod backup;
 mod copy;
 mod kernels;
 mod observations;
-mod probe;
 mod step;
 
 use std::cell::Cell;
@@ -23,7 +22,6 @@ use stratus_planner::{Assignment, NodeId, Plan};
 pub(crate) use backup::Backups;
 pub(crate) use kernels::Kernels;
 pub(crate) use observations::Observations;
-pub(crate) use probe::{Probes, check_suspicion};
 
 use crate::attribution::attribute;
 use crate::context::Cx;
@@ -81,7 +79,7 @@ pub(crate) async fn work(cx: &Cx, me: NodeId) {
             changed.await;
         }
     };
-    beside(probe::probe_when_idle(cx, me), reviewing).await;
+    beside(backup::ask_when_idle(cx, me), reviewing).await;
 }
 
 fn review(cx: &Cx, ledger: &Ledger, me: NodeId, shifts: &mut BTreeMap<(RunId, Iteration), Shift>) {

@@ -252,7 +252,7 @@ impl Duty {
     }
 
     /// The observations that it triggers.
-    pub(super) fn area(self) -> Option<Area> {
+    fn area(self) -> Option<Area> {
         match self {
             Duty::Step(block, 0 | 1) => Some(Area { block, share: Share::ALL }),
             Duty::Shard(area) => Some(area),

@@ -1,10 +1,9 @@
 //! Steps that a block's second holder takes, with no verdict from the leader.
 
-use stratus_protocol::ledger::Presence;
-use stratus_protocol::{Counters, Request};
+use stratus_protocol::Counters;
 use stratus_simulator::{HostId, Slowness};
 
-use crate::scene::{SECOND, Scene, each_seed};
+use crate::scene::{SECOND, Scene};
 
 fn total(scene: &Scene, count: impl Fn(Counters) -> u64) -> u64 {
     scene.world.hosts().into_iter().map(|host| count(scene.world.counters(host))).sum()
@@ -13,29 +12,6 @@ fn total(scene: &Scene, count: impl Fn(Counters) -> u64) -> u64 {
 fn non_voter(scene: &Scene) -> HostId {
     let is_voter = |host: &HostId| scene.world.ledger().voters.contains(&host.address());
     scene.world.hosts().into_iter().rfind(|host| !is_voter(host)).unwrap()
-}
-
-#[test]
-fn every_open_iteration_is_computed_while_a_runner_is_paused() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 7, |_| {});
-        let (sim, host) = (scene.sim, non_voter(&scene));
-        // The leader waits for about as long as an iteration has lately taken.
-        scene.world.set_times(2 * SECOND, SECOND / 1_000_000);
-        scene.world.run(sim, 1).unwrap();
-        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
-        scene.world.set_paused(host, true);
-        let cells = total(&scene, |it| it.cells) + 3 * 24 * 24;
-        let leader = scene.world.leader().unwrap();
-        scene.world.call_and_forget(leader, Request::Run { sim, until: 4 }, SECOND);
-        while total(&scene, |it| it.cells) < cells {
-            assert_eq!(scene.member(host).presence, Presence::Up);
-            scene.world.pass(SECOND / 100);
-        }
-        scene.world.set_paused(host, false);
-        scene.world.run(sim, 4).unwrap();
-        assert!(total(&scene, |it| it.backup_steps) > 0);
-    });
 }
 
 /// The backup steps in a few iterations with so many observations, while one node is slower.
