@@ -16,7 +16,7 @@ faulted in twice. Shares of all samples, of which a third were idle:
 | and the node's sorting and selecting | 1.2% | |
 
 Afterwards the client's line was 1.6%, reading had left the profile, and all the decoder's system time was 1%.
-Sending 96 MB to a local cluster now takes a client 0.1 s of processor time.
+Sending 96 MB to a local cluster, without TLS, now takes a client 0.1 s of processor time.
 
 **Eight batches in flight, not four.** A batch spends most of its time being decoded, sorted and copied, while
 the client's link is idle. In the simulator at full size, eight take 14.2 s where four take 16.3
@@ -28,6 +28,7 @@ another, so one slow node stopped the client. It now runs ahead by up to four ba
 - **A radix sort.** On a busy 32-core Xeon VM, `radsort` took 27 ns a row for a batch of 250,000, against the
   standard library's 28. For a block's 40,000 rows it took 11 ns against 23. That would save 0.05 s of processor
   time in a stand-in cycle, so we kept the standard sort.
-- **The check of ids against the archive** runs beside the upload. It is not among the profile's first 30 lines.
+- **The check of ids against the archive** runs beside the upload. We did not time it alone, but second
+  and third cycles, which have an archive, ingest faster than the first, which has none.
 - **The cross-check** keeps rows from a new model's first batches, and runs once for each model, in the first
   `run`. The benchmark's clients open the simulation by name, so they do not run it.
