@@ -3,7 +3,7 @@
 **Problem.** On 357 one-core machines, ingest took 12.5 s and the first iteration 11 to 16 s more. Nothing
 moved towards its block until `run` was called. Then the leader planned, blocks migrated, and every node
 asked a third of the cluster for rows. The target for both parts together was 13 s. **It is not met:** the
-simulator gives 18 to 21 s.
+simulator gives 16 to 21 s.
 
 ## The design
 
@@ -21,7 +21,7 @@ prefetching there is one round, as before.
 | what if the first batches are not typical? | the planner looks again at each 25% of growth, and usually keeps its plan |
 | what bounds memory? | a quarter of the cluster's for all simulations, by priority; and a quarter of each node's for rows |
 | a simulation that is never run? | prefetching stops after 60 s without a batch, and resumes only at twice the rows |
-| small batches? | a round waits until its answers would be 16 KB each; plans are 25% of growth and 0.5 s apart |
+| small batches? | no prefetching unless the mean parcel has 256 KB; a round waits for answers of 16 KB |
 
 We did not open the iteration early, though an open iteration already gathers halos. Too much reads "open"
 as "due": the failure detector, the disk reservation and the status.
@@ -39,6 +39,8 @@ named constant changed. Seconds of ingest + first iteration:
 | expecting four times as many rows | 13.5 + 6.6 | |
 | expecting a quarter as many | 15.5 + 6.8 | |
 | four batches in flight, not eight | 16.3 + 6.0 | |
+
+On 0721f58, with faster steps and copies, the slower of two cycles on seed 4 took 12.9 + 3.4 s.
 
 The guess at the number of rows matters little, since a plan shares out the calm and the storm separately.
 Connecting to holders gradually is within the noise here. We keep it because real tunnels were slow to open
@@ -68,6 +70,9 @@ With 16 machines every core is busy with traffic during ingest, so there is litt
 - **That a threshold on each answer's size was enough.** A node with few blocks, or one block from a later
   plan, never reached it, and fetched everything at the start: up to 4.5 s late. Such a node now fetches at
   each 25% of growth.
+- **That small batches would not mind.** With `--size stand-in --scenario small-batches` on the 16 VMs, 0721f58
+  took 56.1 + 1.3 s and 0d2d0f4 took 47.3 + 2.8, in one run each. Other changes lie between the two, so
+  prefetching may not be the cause; but it can gain little there, and such streams are no longer prefetched.
 - **That the outlines were dense enough.** An eighth of them gave 76 samples a node, and the plan was made
   again several times. They now have four times the keys.
 

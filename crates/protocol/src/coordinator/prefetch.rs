@@ -16,8 +16,9 @@ use crate::{Iteration, Ledger, RunId, Time};
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// It begins when one part in this many of the expected rows is in, which is enough of a sample.
 const SAMPLE_DIVISOR: u64 = 8;
-/// It also waits until each node has this many answers' worth of rows to fetch.
-const MIN_ANSWERS_PER_NODE: u64 = 16;
+/// The rows must also fill this many answers for each node, and for each parcel. A stream of small
+/// batches is limited by the nodes' time for each request, which prefetching would take from it.
+const MIN_ANSWERS: u64 = 16;
 /// With no earlier cycle to go by, one row is expected for this many cells. The observations then
 /// cost about as much as the cells, and a plan that balances both also suits other mixes.
 const CELLS_PER_EXPECTED_ROW: u64 = 8;
@@ -104,7 +105,8 @@ impl Prefetch {
 
     fn is_wanted(&self, view: &View) -> bool {
         let (sim, (first, rows)) = (view.sim(), self.seen);
-        let answers = MIN_ANSWERS_PER_NODE * view.ledger.members.alive() as u64;
+        let parcels = sim.cohorts.get(&first).map_or(0, Vec::len);
+        let answers = MIN_ANSWERS * view.ledger.members.alive().max(parcels) as u64;
         let is_worth_starting = || {
             rows >= (self.expected_rows(sim) / SAMPLE_DIVISOR).max(2 * self.stopped_at_rows)
                 && rows * row_bytes(sim) >= answers * view.cx.config.min_prefetch_bytes

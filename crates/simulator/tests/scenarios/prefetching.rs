@@ -83,3 +83,14 @@ fn each_row_counts_once_though_nodes_and_plans_change_while_batches_arrive() {
         scene.world.run(scene.sim, 3).unwrap();
     });
 }
+
+#[test]
+fn a_stream_of_small_batches_is_not_prefetched() {
+    let mut scene = Scene::new(0, 6, |_| {});
+    for id in 0..40 {
+        let row = scene.rows(1);
+        scene.world.observe(scene.sim, &id.to_string(), row).unwrap();
+        scene.world.pass(SECOND / 10);
+        assert!(!scene.head().is_prefetching);
+    }
+}
