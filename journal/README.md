@@ -34,6 +34,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [31](31-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
 - [4](04-when-to-take-over.md) When to take over, and when to wait
 - [76](76-what-to-believe.md) Most of what the leader saw on shared machines was noise
+- [165](165-backup-steps.md) Let either holder run a block: it pays for a busy node, and not for a paused one
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
 
