@@ -31,7 +31,7 @@ impl Ledger {
             | Decision::Plan(..)
             | Decision::Prefetch(..)
             | Decision::Unpin(..) => true,
-            Decision::Checksum(_) => true,
+            Decision::Checksum(_) | Decision::Speed(..) => true,
             Decision::Commit(run, commit) => {
                 commit.exceptions.is_empty() && self.only_passes(*run, commits(*run))
             }
@@ -74,7 +74,9 @@ impl Ledger {
             )
         };
         let decision_can_wait = |decision: &Decision| match decision {
-            Decision::Unpin(..) | Decision::Checksum(_) => true,
+            Decision::Unpin(..) | Decision::Checksum(_) | Decision::Speed(..) => true,
+            // No node uses it before an iteration is opened, unless it prefetches.
+            Decision::Plan(run, _) => self.runs.get(run).is_some_and(|run| !run.is_prefetching),
             // Nodes need these no sooner than the next start, which is pressing and brings them.
             Decision::Commit(run, _) | Decision::Open { run, .. } => {
                 self.awaits_start(*run) && self.news_in(entry) == News::Routine

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use stratus_planner::PlanDelta;
 use stratus_protocol::ledger::{Decision, Entry};
-use stratus_protocol::{Request, Term};
+use stratus_protocol::{NodeId, Request, RunId, Term};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -14,12 +15,15 @@ fn slow_scene(seed: u64) -> Scene {
     scene
 }
 
-/// Whether nodes would be sent an entry at once if it only opened an iteration.
-fn opening_is_pressing(scene: &Scene) -> bool {
+/// Whether nodes would be sent an entry at once if it had only this decision about the head.
+fn is_pressing(scene: &Scene, decision: impl Fn(RunId) -> Decision) -> bool {
     let ledger = scene.world.ledger();
-    let open = Decision::Open { run: ledger.head(scene.sim).unwrap().0, chain_blocks: 0 };
-    let (decisions, commands) = (vec![open], Vec::new());
+    let (decisions, commands) = (vec![decision(ledger.head(scene.sim).unwrap().0)], Vec::new());
     ledger.is_pressing(&Entry { mark: (Term(1), 0), basis: ledger.index, decisions, commands })
+}
+
+fn opening(run: RunId) -> Decision {
+    Decision::Open { run, chain_blocks: 0 }
 }
 
 #[test]
@@ -59,7 +63,7 @@ fn iterations_that_cost_less_than_a_log_entry_start_together() {
         scene.start_running(20);
         assert_eq!(scene.simulation().started, scene.head().opened());
         assert!(scene.head().open.len() > 1);
-        assert!(opening_is_pressing(&scene));
+        assert!(is_pressing(&scene, opening));
     });
 }
 
@@ -68,7 +72,7 @@ fn an_opening_waits_for_the_next_start_while_nodes_know_of_an_unstarted_iteratio
     each_seed(|seed| {
         let mut scene = slow_scene(seed);
         scene.start_running(20);
-        assert!(!opening_is_pressing(&scene));
+        assert!(!is_pressing(&scene, opening));
     });
 }
 
@@ -87,5 +91,16 @@ fn an_iteration_that_nodes_wait_for_is_started_by_the_entry_that_opens_it() {
         scene.world.set_disk_hung(host, false);
         scene.world.until("it opens more", |it| it.ledger().head(sim).unwrap().1.opened() > opened);
         assert!(scene.simulation().started > opened);
+    });
+}
+
+#[test]
+fn speeds_and_plans_wait_for_a_later_entry() {
+    each_seed(|seed| {
+        let mut scene = slow_scene(seed);
+        scene.start_running(20);
+        let plan = &scene.head().open[0].plan;
+        assert!(!is_pressing(&scene, |run| Decision::Plan(run, PlanDelta::between(None, plan))));
+        assert!(!is_pressing(&scene, |_| Decision::Speed(NodeId(1), 50)));
     });
 }
