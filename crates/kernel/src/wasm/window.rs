@@ -6,10 +6,14 @@ use std::ops::Range;
 
 use stratus_grid::{Cells, Grid, Margin, Region};
 
+use super::prefetch::prefetch;
 use crate::{Failure, Input, Model};
 
 /// Each image of a cell is copied, and each image of an observation is triggered.
 const MOST_IMAGES: u64 = 1 << 12;
+/// How far ahead the old state is prefetched. The processor's own prefetcher stops at each page,
+/// and does not follow the short rows that are cut from a neighbouring block.
+const PREFETCH_ROWS: usize = 4;
 
 /// Refuses a halo that winds round a periodic grid absurdly often, whatever the layout.
 pub(super) fn check_laps(model: &Model, grid: &Grid) -> Result<(), Failure> {
@@ -114,7 +118,9 @@ impl<'a> Window<'a> {
             (region.low[0], region.high[0]) = (source as u32, source as u32 + 1);
             let [y, x] = [1, 2].map(|axis| i64::from(region.low[axis]) + offset[axis]);
             let first = (origin + y * row_bytes as i64 + x * self.cell_bytes as i64) as usize;
+            let ahead_bytes = PREFETCH_ROWS * cells.region().extent()[2] as usize * self.cell_bytes;
             for (row, (_, run)) in cells.runs(region).enumerate() {
+                prefetch(run.as_ptr().wrapping_add(ahead_bytes), run.len());
                 memory[first + row * row_bytes..][..run.len()].copy_from_slice(run);
             }
         }
