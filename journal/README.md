@@ -77,6 +77,9 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [148](148-copies-and-prefetching.md) Copies, prefetching and page faults in a step
 - [149](149-native-kernels.md) Native kernels would save 7% of a step, so models stay in WebAssembly
 - [150](150-separable-loops.md) Compile separable loops to spreads, and warn about slow lines
+- [181](181-the-profile-after-the-fold.md) The profile of a whole cycle, and prefetching the old state by rows
+- [182](182-huge-pages-again.md) Huge pages speed up a step, and slow down the first cycle
+- [183](183-larger-blocks.md) Larger blocks would save under 1%, so the sizes stay
 - [129](129-compiling-in-a-child-process.md) Compile models in a child process, with limits
 - [130](130-preempting-steps.md) Pause, share and cancel running steps
 - [131](131-simulations-that-crash-nodes.md) Mark a simulation failed when its work keeps crashing nodes
