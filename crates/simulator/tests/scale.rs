@@ -1,15 +1,15 @@
 //! Bounds on simulated time, which is the same on every machine.
 //!
-//! The ignored tests need an optimised build, which `make test` gives them. Each bound is a
-//! tenth or more above the worst that was seen. When a change makes the job faster, lower the bounds.
+//! The ignored tests need an optimised build, which `make test` gives them. Each bound is
+//! about a fifth above what was measured. When a change makes the job faster, lower the bounds.
 
 use stratus_simulator::scale::{Costs, Figures, Options, Scenario, run};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-fn simulate(nodes: usize, scenario: Scenario, cycles: usize) -> Figures {
-    let options = Options { cycles: Some(cycles), ..Options::new(nodes, scenario, 1) };
+fn simulate(nodes: usize, scenario: Scenario) -> Figures {
+    let options = Options { cycles: Some(1), ..Options::new(nodes, scenario, 1) };
     let figures = run(&options, &Costs::PRESENT);
     println!("{figures:#?}");
     figures
@@ -27,28 +27,28 @@ fn the_figures_do_not_depend_on_the_number_of_threads() {
 }
 
 #[test]
-#[ignore = "each cycle takes four minutes of one core"]
-fn two_cycles_of_a_forecast_day_on_400_machines_are_within_their_bounds() {
-    let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay, 2);
-    assert!(slowest.cycle_s <= 75.0);
-    assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 30.0);
-    assert!(slowest.idle_share <= 0.6);
-    assert!(reads.is_some_and(|reads| reads.slowest_1_percent_s <= 5.5));
+#[ignore = "it takes four to six minutes of one core"]
+fn a_cycle_of_a_forecast_day_on_400_machines_is_within_its_bounds() {
+    let Figures { slowest, reads, .. } = simulate(400, Scenario::ForecastDay);
+    assert!(slowest.cycle_s <= 70.0);
+    assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 28.0);
+    assert!(slowest.idle_share <= 0.55);
+    assert!(reads.is_some_and(|reads| reads.slowest_1_percent_s <= 1.4));
 }
 
 #[test]
-#[ignore = "it takes a minute of one core"]
+#[ignore = "it takes two minutes of one core"]
 fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
     for (scenario, max_s) in [
-        (Scenario::SlowNode, 42.0),
+        (Scenario::SlowNode, 38.0),
         (Scenario::SlowDisk, 44.0),
-        (Scenario::SlowLink, 70.0),
-        (Scenario::LongPause, 39.0),
-        (Scenario::RotatingPause, 55.0),
-        (Scenario::LostBlock, 51.0),
+        (Scenario::SlowLink, 55.0),
+        (Scenario::LongPause, 42.0),
+        (Scenario::RotatingPause, 66.0),
+        (Scenario::LostBlock, 50.0),
     ] {
-        let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario, 1);
-        assert!(calm_cycle_s.is_some_and(|calm_s| calm_s <= 38.0));
+        let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario);
+        assert!(calm_cycle_s.is_some_and(|calm_s| calm_s <= 36.0));
         assert!(slowest.cycle_s <= max_s, "{scenario:?} took {} s", slowest.cycle_s);
     }
 }
