@@ -143,6 +143,11 @@ impl Ledger {
         anchor.filter(|_| self.check_space(0).is_err()).map_or(last, |anchor| anchor - 1)
     }
 
+    /// Whether `run` has iterations to go, and is not paused for lack of space.
+    pub fn can_advance(&self, run: &Run) -> bool {
+        run.done < self.goal(run) && self.last_with_space(run, run.done + 1) > run.done
+    }
+
     /// An error if the next iteration of `sim` is an anchor for which there is no space.
     pub fn check_space_to_run(&self, sim: &Simulation) -> Result<(), Error> {
         match sim.next_added_anchor() {

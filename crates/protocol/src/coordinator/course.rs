@@ -153,7 +153,7 @@ impl Course {
         let head_done = head.done;
         // Where there is no room for both, the head goes before readers; but not before those who
         // keep an old anchor, since serving them frees it.
-        let is_head_first = head_done < ledger.goal(head) && ledger.is_cramped();
+        let is_head_first = ledger.can_advance(head) && ledger.is_cramped();
         // A commit past its retention is replayed unasked, so that its anchor can expire.
         let asked =
             sim.pins.iter().filter(|&(&k, lease)| lease.wants_replay || k < sim.oldest_due());

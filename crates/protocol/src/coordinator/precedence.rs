@@ -34,9 +34,7 @@ pub(super) struct Allowance {
 
 impl Precedence {
     pub fn of(ledger: &Ledger) -> Precedence {
-        let due =
-            ledger.active_runs().map(|(_, run)| run).filter(|run| run.done < ledger.goal(run));
-        let due = due.filter(|run| ledger.last_with_space(run, run.done + 1) > run.done);
+        let due = ledger.active_runs().map(|(_, run)| run).filter(|run| ledger.can_advance(run));
         let mut priorities: Vec<i32> = due.map(|run| priority(ledger, run)).collect();
         priorities.sort_unstable_by(|a, b| b.cmp(a));
         let working_nodes = ledger.members.iter().filter(|member| member.works()).count();

@@ -148,6 +148,20 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
 }
 
 #[test]
+fn a_run_that_is_paused_for_space_does_not_go_before_readers() {
+    let mut scene = small_disks(0, FOR_EVER);
+    let sim = scene.sim;
+    scene.start_running(100_000);
+    await_pause(&mut scene);
+    for &host in &scene.world.hosts()[..2] {
+        scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
+    }
+    scene.world.read(sim, 3).unwrap();
+    assert!(scene.world.ledger().is_cramped());
+    scene.world.read(sim, 53).unwrap();
+}
+
+#[test]
 fn batches_are_refused_before_they_take_the_space_of_a_replay() {
     let mut scene = small_disks(0, 100);
     let sim = scene.sim;
