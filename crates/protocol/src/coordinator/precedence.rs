@@ -11,8 +11,9 @@ use super::track::Track;
 use crate::ledger::Run;
 use crate::{Ledger, RunId};
 
-/// The runs that make way get one iteration between them in this time, for each working node.
-const GAP_PER_NODE: Duration = Duration::from_millis(1000);
+/// The runs that make way get one iteration between them in this time. Their cost falls mostly on
+/// the leader, so it does not depend on the number of nodes.
+const GAP: Duration = Duration::from_millis(500);
 /// Runs divide this many open iterations. Each one that is open has tasks that look at every new
 /// entry, and a crowd of runs needs no windows to keep the nodes busy.
 const SHARED_WINDOW: usize = WIDEST_WINDOW as usize;
@@ -20,7 +21,8 @@ const SHARED_WINDOW: usize = WIDEST_WINDOW as usize;
 /// The priorities of the runs that have iterations to go, highest first.
 pub(super) struct Precedence {
     priorities: Vec<i32>,
-    working_nodes: usize,
+    /// The highest priority among those, and among the forecasts that are taking in a cycle.
+    foremost: Option<i32>,
 }
 
 /// What the other runs leave to one.
@@ -37,20 +39,21 @@ impl Precedence {
         let due = ledger.active_runs().map(|(_, run)| run).filter(|run| ledger.can_advance(run));
         let mut priorities: Vec<i32> = due.map(|run| priority(ledger, run)).collect();
         priorities.sort_unstable_by(|a, b| b.cmp(a));
-        let working_nodes = ledger.members.iter().filter(|member| member.works()).count();
-        Precedence { priorities, working_nodes }
+        let ingesting = ledger.active_runs().filter(|(_, run)| run.is_prefetching);
+        let forecasts = ingesting.map(|(_, run)| priority(ledger, run)).filter(|&it| it > 0);
+        Precedence { foremost: forecasts.chain(priorities.first().copied()).max(), priorities }
     }
 
     pub fn allowance(&self, ledger: &Ledger, run: &Run) -> Allowance {
         let at_least = |least: i32| self.priorities.partition_point(|&other| other >= least);
         let own = priority(ledger, run);
-        let yielding = match self.priorities.first() {
-            Some(&foremost) if foremost > own => self.priorities.len() - at_least(foremost),
+        let yielding = match self.foremost {
+            Some(foremost) if foremost > own => self.priorities.len() - at_least(foremost),
             _ => 0,
         };
         Allowance {
             window: (SHARED_WINDOW / at_least(own).max(1)).max(1) as u64,
-            rest: GAP_PER_NODE * yielding as u32 / self.working_nodes.max(1) as u32,
+            rest: GAP * yielding as u32,
         }
     }
 }

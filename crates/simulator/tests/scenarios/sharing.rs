@@ -20,8 +20,8 @@ fn experiments_make_way_for_the_forecast_and_never_stop() {
         }
         let before = opened(&scene);
         scene.world.pass(2 * SECOND);
-        // One a second for each of three nodes, and a last window of two for each experiment.
-        assert!(opened(&scene) - before <= 2 * 3 + 2 * 4);
+        // Two a second, and a last window of two for each experiment.
+        assert!(opened(&scene) - before <= 2 * 2 + 2 * 4);
 
         for &sim in &sims {
             let iteration = scene.world.ledger().head(sim).unwrap().1.done + 1;
