@@ -9,6 +9,8 @@ use crate::World;
 use crate::check::Circumstances;
 use crate::ids::{HostId, ProcessId};
 
+const AMPLE_DISK_BYTES: u64 = 1 << 34;
+
 /// What came of a request: `None` if no reply did.
 pub type Reply = Option<Result<Response, Error>>;
 
@@ -23,6 +25,8 @@ pub(crate) struct Clients {
     pub active: bool,
     /// A host that clients have learned to avoid.
     pub shunned: Option<HostId>,
+    /// Whether an operator enlarges the disks as soon as a request is refused for lack of space.
+    pub has_operator: bool,
     /// Numbers the names of simulations, batches and tags.
     pub last_name: u64,
 }
@@ -102,7 +106,7 @@ impl World {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else {
             return self.after(self.pace.message, |world| then(world, None));
         };
-        let (ticket, circumstances) = (self.network.new_ticket(), self.witness(&request));
+        let (ticket, circumstances) = (self.network.new_ticket(), self.witness(node, &request));
         self.tell(node, Event::Requested { ticket, request: request.clone() });
         self.clients.waiting.insert(ticket, Waiting { node, request, circumstances, then });
         self.after(patience, move |world| world.give_up(ticket));
@@ -120,6 +124,12 @@ impl World {
         self.check_reply(waiting.node, (&waiting.request, &waiting.circumstances), &result);
         self.marks
             .extend(matches!(result, Err(Error::Busy(_))).then_some("a client was held back"));
+        if matches!(&result, Err(Error::Unavailable(why)) if why.contains("the disks are full")) {
+            self.marks.insert("new work was refused for lack of space");
+            if self.clients.has_operator {
+                self.pace.disk_bytes = AMPLE_DISK_BYTES;
+            }
+        }
         let is_lost = self.clients.active && self.one_in(15);
         let delay = self.about(self.pace.message);
         self.after(delay, move |world| (waiting.then)(world, (!is_lost).then_some(result)));

@@ -223,7 +223,8 @@ impl World {
     pub fn crash(&mut self, host: HostId, sim: SimId) {
         let machine = format!("m{}", self[host].machine);
         self[host].last_crash = Some(Crash { sim, process: self.rng.u64(..), machine });
-        self.oracle.crashing.insert(sim);
+        let machine = self[host].machine;
+        self.oracle.crashes.entry(sim).or_default().push(machine);
         self.kill(host);
     }
 

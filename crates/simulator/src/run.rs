@@ -86,7 +86,7 @@ impl World {
     /// that stays broken, and that nothing is left once everything is deleted.
     pub fn recover(&mut self) {
         self.trace(format_args!("healing"));
-        self.clients.active = false;
+        (self.clients.active, self.clients.has_operator) = (false, true);
         self.heal();
         while staying_machines(self, &[]) < 2 {
             self.add_host(self.hosts.len() + 20);
@@ -96,14 +96,14 @@ impl World {
             world.hosts().into_iter().all(|host| world.is_ready(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
-        // A drain, too, waits for a third copy while destroyed machines count.
-        self.remove_destroyed_machines();
-        self.enlarge_disks();
+        // Two machines cannot make a third copy, which batches and drains wait for.
+        self.remove_destroyed_machines(3);
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
         self.exercise_all();
         self.await_repair();
+        self.remove_destroyed_machines(5);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
         self.hear_from_every_node();
         if staying_machines(self, &[]) >= 3 {
@@ -126,29 +126,19 @@ impl World {
         }
     }
 
-    /// Machines count until they are removed, so a cluster that has lost all but a few of its
-    /// machines for good needs its operator before it makes do with fewer voters or copies.
-    fn remove_destroyed_machines(&mut self) {
+    /// Machines count until they are removed, so a cluster with fewer than `needed` left needs its
+    /// operator before it makes do with fewer voters or copies.
+    fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
             let mut members = world.ledger().members.iter().filter(|it| it.is_enrolled());
             members.find(|it| world[crate::HostId::at(it.address)].retired).map(|it| it.id)
         };
-        while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < 5) {
+        while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {
                 destroyed(world) != Some(node) || !world.ledger().member(node).responds()
             });
             drop(self.call(Request::Remove { node }));
         }
-    }
-
-    /// A cluster whose disks are too small rightly refuses new work until its operator acts.
-    fn enlarge_disks(&mut self) {
-        const AMPLE_BYTES: u64 = 1 << 34;
-        let ledger = self.ledger();
-        if ledger.simulations.values().any(|sim| ledger.check_space_for_rows(sim, 1).is_err()) {
-            self.marks.insert("new work was refused for lack of space");
-        }
-        self.pace.disk_bytes = AMPLE_BYTES;
     }
 
     /// Waits until what cannot be recomputed has all its copies again.

@@ -11,7 +11,7 @@ fn cores() -> usize {
 
 #[test]
 fn every_promise_is_kept_and_the_rare_paths_are_reached() {
-    let sweep = sweep(0..200, cores(), 1);
+    let sweep = sweep(0..260, cores(), 1);
     assert_eq!(sweep.violations, []);
     let rare = [
         "a backup step won",

@@ -26,7 +26,7 @@ fn setting(name: &str, default: u64) -> u64 {
 
 fn seeds() -> Range<u64> {
     let first = setting("STRATUS_FIRST_SEED", 0);
-    first..first + setting("STRATUS_SEEDS", 96)
+    first..first + setting("STRATUS_SEEDS", 106)
 }
 
 fn assert_each_seed_passes(test: fn(u64)) {

@@ -1,5 +1,7 @@
 //! What a page of a simulation's history must list.
 
+use std::ops::Range;
+
 use stratus_grid::Digest;
 use stratus_protocol::ledger::{Ack, CommitRecord, Simulation};
 use stratus_protocol::{Iteration, Page};
@@ -7,28 +9,31 @@ use stratus_protocol::{Iteration, Page};
 use crate::World;
 
 impl World {
-    /// Whether `page` has every batch from the sequence `from` to its end, and no other. A last
-    /// page may lack the newest batches, which its node may not have heard of.
+    /// Whether `page` has every batch from the first of `known` to its end, and no other. A last
+    /// page may lack only those after `known`, which its node had not heard of.
     pub(super) fn lists_batches(
         &self,
         sim: &Simulation,
-        from: u64,
+        known: Range<u64>,
         page: &Page<(String, Ack)>,
     ) -> bool {
         let mut all = Vec::from_iter(self.oracle.batches(sim.id).clone());
-        all.retain(|(_, ack)| (from..page.next.unwrap_or(u64::MAX)).contains(&ack.sequence));
+        all.retain(|(_, ack)| (known.start..page.next.unwrap_or(u64::MAX)).contains(&ack.sequence));
         all.sort_by_key(|(_, ack)| ack.sequence);
-        all.starts_with(&page.items) && (page.next.is_none() || all.len() == page.items.len())
+        let is_excused =
+            |(_, ack): &(String, Ack)| page.next.is_none() && ack.sequence >= known.end;
+        all.strip_prefix(&page.items[..]).is_some_and(|unlisted| unlisted.iter().all(is_excused))
     }
 
-    /// Whether `page` has consecutive commits from `from` on, with the reference's digests.
+    /// Whether `page` has consecutive commits from the first of `known` on, with the reference's
+    /// digests. A last page has all of `known`.
     pub(super) fn lists_commits(
         &self,
         sim: &Simulation,
-        from: Iteration,
+        known: Range<Iteration>,
         page: &Page<(Iteration, CommitRecord)>,
     ) -> bool {
-        let first = from.max(sim.base.iteration);
+        let first = known.start.max(sim.base.iteration);
         let is_right = |((iteration, commit), expected): (&(Iteration, CommitRecord), u64)| {
             let cells = &self.oracle.states[&sim.state(expected)];
             let takes_part = |ack: &&Ack| {
@@ -40,7 +45,8 @@ impl World {
                 && commit.summary.digest == Digest::of(&sim.definition.grid, cells)
                 && inputs.all(|ack| commit.sequences.contains(&ack.sequence))
         };
+        let end = first + page.items.len() as u64;
         page.items.iter().zip(first..).all(is_right)
-            && page.next.is_none_or(|next| next == first + page.items.len() as u64)
+            && page.next.map_or(end >= known.end, |next| next == end)
     }
 }

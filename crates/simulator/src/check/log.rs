@@ -133,7 +133,9 @@ impl World {
         }
         if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
             self.marks.insert("a model failed");
-            let is_right = self.oracle.crashing.contains(&sim.id)
+            let crashes = self.oracle.crashes.get(&sim.id).map_or(&[][..], Vec::as_slice);
+            let keeps_crashing = crashes.len() >= 3 && crashes.iter().any(|it| *it != crashes[0]);
+            let is_right = keeps_crashing && halt.iteration <= newest + 1
                 || halt.iteration == newest + 1
                     && self.reference(sim, batches, newest + 1).is_none();
             Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));

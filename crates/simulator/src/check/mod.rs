@@ -15,7 +15,7 @@ mod log;
 mod reference;
 mod replies;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::fmt;
 
 use bytes::Bytes;
@@ -60,8 +60,8 @@ pub(crate) struct Oracle {
     asked_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
     doomed: Vec<SimId>,
-    /// The simulations whose work has crashed a node, which may therefore be marked failed.
-    pub crashing: BTreeSet<SimId>,
+    /// For each simulation, the machine of each crash that its work has caused.
+    pub crashes: BTreeMap<SimId, Vec<usize>>,
     /// The forks that clients have asked for, by name.
     pub forks: BTreeMap<String, Fork>,
     /// The members that the entry being checked has added.

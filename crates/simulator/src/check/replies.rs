@@ -13,6 +13,8 @@ pub(crate) struct Circumstances {
     index: Index,
     committed: Option<Iteration>,
     tags: Vec<(String, Iteration)>,
+    /// The next sequence and the next commit, by the ledger of the node that was asked.
+    known_ends: (u64, Iteration),
 }
 
 /// The simulation that a request is about, and the commit if it names one.
@@ -39,7 +41,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
 
 impl World {
     /// Takes note of a request that is about to be sent.
-    pub(crate) fn witness(&mut self, request: &Request) -> Circumstances {
+    pub(crate) fn witness(&mut self, node: ProcessId, request: &Request) -> Circumstances {
         let oracle = &mut self.oracle;
         match request {
             Request::Observe { id, rows, .. } => _ = oracle.rows.insert(id.clone(), rows.clone()),
@@ -55,8 +57,15 @@ impl World {
             }
             _ => {}
         }
-        let sim = subject(request).0.and_then(|sim| self.ledger().simulations.get(&sim));
+        let id = subject(request).0;
+        let known_ends = self.process(node).and_then(|process| {
+            let ledger = process.node.ledger();
+            let sim = ledger.simulations.get(&id?)?;
+            Some((sim.next_sequence, sim.committed.map_or(0, |newest| newest + 1)))
+        });
+        let sim = id.and_then(|sim| self.ledger().simulations.get(&sim));
         Circumstances {
+            known_ends: known_ends.unwrap_or_default(),
             index: self.ledger().index,
             committed: sim.and_then(|sim| sim.committed),
             tags: sim.map_or(Vec::new(), |sim| sim.tags.clone().into_iter().collect()),
@@ -99,10 +108,12 @@ impl World {
                 now.is_none_or(|sim| self.oracle.batches(sim.id).get(id) == Some(ack)),
             ),
             (&Request::Batches { from, .. }, Response::Batches(page)) => {
-                (Promise::Acknowledged, now.is_none_or(|sim| self.lists_batches(sim, from, page)))
+                let keys = from..then.known_ends.0;
+                (Promise::Acknowledged, now.is_none_or(|sim| self.lists_batches(sim, keys, page)))
             }
             (&Request::Commits { from, .. }, Response::Commits(page)) => {
-                (Promise::Durable, now.is_none_or(|sim| self.lists_commits(sim, from, page)))
+                let keys = from..then.known_ends.1;
+                (Promise::Durable, now.is_none_or(|sim| self.lists_commits(sim, keys, page)))
             }
             (&Request::Wait { iteration, .. }, &Response::Iteration(got)) => {
                 (Promise::Durable, iteration <= got && Some(got) <= newest)

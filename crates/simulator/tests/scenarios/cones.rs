@@ -10,14 +10,23 @@ use crate::scene::{Scene, each_seed};
 
 /// Its batches begin and end between the anchor and the commits that are recomputed.
 fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
+    // Rows that are drawn one at a time are scattered.
+    scene_with(seed, machines, newest, |scene| (0..200).flat_map(|_| scene.rows(1)).collect())
+}
+
+fn scene_with(
+    seed: u64,
+    machines: usize,
+    newest: Iteration,
+    draw: fn(&mut Scene) -> Vec<u8>,
+) -> Scene {
     let mut scene = Scene::new(seed, machines, |it| {
         it.grid = Grid::new([1, 64, 64], [false, true, false]).unwrap();
         (it.retention, it.model.lifetime) = (60, Some(4));
     });
     scene.world.set_times(Duration::from_millis(1), Duration::from_micros(500));
     for (id, until) in [("first", 2), ("second", newest)] {
-        // Rows that are drawn together are crowded, and a crowded block sets a replay's pace too.
-        let rows = Vec::from_iter((0..200).flat_map(|_| scene.rows(1)));
+        let rows = draw(&mut scene);
         scene.world.observe(scene.sim, id, rows).unwrap();
         scene.world.run(scene.sim, until).unwrap();
     }
@@ -86,6 +95,16 @@ fn goes_back_after_losing_a_block(mut scene: Scene) -> bool {
 #[test]
 fn blocks_that_lose_both_copies_are_rebuilt_and_the_run_does_not_go_back() {
     each_seed(|seed| assert!(!goes_back_after_losing_a_block(scene_at(seed, 8, 3))));
+}
+
+#[test]
+fn crowded_observations_do_not_prevent_a_small_read_or_a_rebuild() {
+    each_seed(|seed| {
+        let mut scene = scene_with(seed, 8, 3, |scene| scene.rows(200));
+        read(&mut scene, 2, [30, 30], 2);
+        assert!(!is_stored(&scene, 2));
+        assert!(!goes_back_after_losing_a_block(scene));
+    });
 }
 
 #[test]
