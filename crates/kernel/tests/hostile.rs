@@ -107,6 +107,8 @@ fn a_nan_never_reaches_the_state() {
 fn impossible_arguments_to_the_host_are_failures() {
     assert_fails(&module("", "(call $flush (i32.const -1))", ""), true, "malformed");
     assert_fails(&module("", "(return (i32.const 0))", ""), true, "malformed");
+    let past_the_fields = "(drop (call $interpolate (i32.const 3) (i32.const 4)))";
+    assert_fails(&module("", past_the_fields, ""), true, "crashed");
     let fail = "(i64.store (local.get 0) (i64.const -1))
         (call $fail (i32.const 99) (i32.const -1) (i64.const 0) (i64.const 0) (i64.const 0))";
     assert_fails(&module("", fail, ""), true, "failed");

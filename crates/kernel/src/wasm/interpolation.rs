@@ -70,7 +70,7 @@ impl Interpolator {
     pub fn run(&self, memory: &mut [u8], first: usize, count: usize) -> Option<u32> {
         #[multiversion::multiversion(targets("x86_64+avx2"))]
         fn run(this: &Interpolator, memory: &mut [u8], first: usize, count: usize) -> Option<u32> {
-            match (this.fields.get(first)?.0, count) {
+            match (this.fields.get(first..first + count)?.first()?.0, count) {
                 (Dtype::F4, 4) => this.each_item::<4>(memory, first, Dtype::F4),
                 (Dtype::F4, 2) => this.each_item::<2>(memory, first, Dtype::F4),
                 (Dtype::F4, 1) => this.each_item::<1>(memory, first, Dtype::F4),
