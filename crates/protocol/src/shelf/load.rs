@@ -111,7 +111,8 @@ async fn read(cx: &Cx, name: Name) -> Option<(Entry, Bytes)> {
 async fn decode(cx: &Cx, id: BlockId, definition: Arc<Definition>) -> Option<Value> {
     let (mut chain, mut oldest) = (vec![Name::Block(id)], id);
     let recent = loop {
-        let history = u64::from(cx.shelf.catalog.borrow().label(Name::Block(oldest))?.history);
+        let history = cx.shelf.catalog.borrow().label(Name::Block(oldest)).map(|it| it.history);
+        let history = u64::from(history.expect("the catalog has the whole chain of each record"));
         let known = (1..=history).map(|back| cx.shelf.memory.borrow().cells(oldest.earlier(back)?));
         match known.collect::<Option<Vec<Cells>>>() {
             Some(known) => break known,
