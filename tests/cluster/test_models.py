@@ -6,6 +6,7 @@ import pytest
 import stratus
 from cluster.cases import assert_same_bits, eventually
 from model import specimens
+from serving.client import Client
 
 heat = stratus.Model({"t": "f8"}, neighbours=1)
 
@@ -110,3 +111,32 @@ def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
         expected = stratus.reference(model, initial, sent, until=20, periodic=periodic)
         assert_same_bits(simulation.read(20), expected)
     assert len(layouts) > 1, "the crowd must make the plan split some blocks"
+
+
+@pytest.mark.parametrize("specimen", ["ordered", "mixed"])
+def test_a_window_of_a_forks_old_commit_equals_the_reference_without_a_replay(
+    cluster, name, specimen
+):
+    model, shape = specimens.SPECIMENS[specimen].with_parameters(), np.array([4, 400, 410])
+    model.lifetime, periodic = 2, (False, True, True)
+    random = np.random.default_rng(4)
+    initial = {field: random.integers(0, 9, shape) for field in model.state}
+
+    def across_the_corner(simulation):
+        place = random.normal(0, 5, (2000, 3)) % shape
+        batch = dict(zip("zyx", place.clip(0, shape - [1, 0, 0]).T, strict=True))
+        batch |= {"value": random.normal(0, 1, 2000), "kind": np.arange(2000)}
+        return simulation.observe(batch).first_iteration, batch
+
+    parent = cluster.simulation(name, model, initial, periodic=periodic)
+    sent = [across_the_corner(parent)]
+    parent.run(1)
+    fork = parent.fork(f"{name}-fork")
+    sent.append(across_the_corner(fork))
+    fork.run(6)
+    for iteration, window in (2, np.s_[:, :3, :3]), (3, np.s_[1, -2:, :2]), (4, np.s_[0, 0, -1]):
+        expected = stratus.reference(model, initial, sent, until=iteration, periodic=periodic)
+        for field in model.state:
+            assert np.array_equal(fork.read(iteration)[field][window], expected[field][window])
+        path = f"/v1/simulations/{fork.name}/iterations/{iteration}/cells?if_stored=true"
+        assert Client(cluster.url, cluster.token).send("GET", path).status == 409
