@@ -12,7 +12,7 @@ import pyarrow as pa
 import stratus
 
 MAX_FIELDS = 256
-SHAPES = [[1], [8], [10_000], [1, 1], [300, 2], [1, 1, 1], [2, 3, 4], [130, 1, 5], [9, 20, 20]]
+SHAPES = [[1], [8], [70_000], [1, 1], [300, 2], [1, 1, 1], [2, 3, 4], [130, 1, 5], [9, 20, 20]]
 #: Text that a JSON, Zarr or metrics library might give a meaning to.
 KEYS = [
     *("", "a", "z", "\n", "\0", '"', "\\", "\u2028", "😀" * 100, "/", "..", "zarr.json"),

@@ -1,7 +1,7 @@
 """Makes extreme but well-formed simulations, runs them, reads them back and restarts the nodes.
 
 Mutation seldom yields a definition that is accepted and is also near a limit, so these are drawn
-whole. Each must be refused, or else work, and read the same after a restart.
+whole. Each must be refused for its size, or else work, and read the same after a restart.
 """
 
 import math
@@ -22,10 +22,10 @@ DEFINITIONS_PER_MODEL = 4
 
 
 def run(client, rng, form, name):
-    """Returns the simulation's path, or `None` if it was refused."""
+    """Returns the simulation's path, or `None` if it was too large."""
     asked = extremes.definition(rng, form)
     made = client.send("PUT", f"/v1/simulations/{name}", asked)
-    if made.status in (400, 413, 507):
+    if made.status in (413, 507):
         return None
     assert made.status == 200, made.body
     assert made.json["metadata"] == asked["metadata"]
@@ -62,6 +62,8 @@ def test_no_definition_that_is_accepted_stops_a_node():
     counts = Counter()
     with live_cluster() as (cluster, seed):
         rng, token = random.Random(seed), cluster.create_token("mallory")
+        # The longest axis with the most fields would pass the default quota.
+        cluster.set_limits("mallory", disk_bytes=1 << 40)
         clients = [Client(node.url, token) for node in cluster.nodes]
         end = time.monotonic() + SECONDS
         while time.monotonic() < end:
