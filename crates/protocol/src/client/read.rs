@@ -51,15 +51,16 @@ pub(super) async fn read(
         return Err(Error::Invalid(format!("the state has no such field, or no cells {region}")));
     };
     let _room = cx.intake.admit(cx, region.volume() * cell_bytes, None)?;
-    let is_stored = stored(&cx.ledger(), sim, iteration, region).is_some();
-    if !is_stored
-        && !if_stored
-        && let Some(cells) = from_cone(cx, sim, iteration, region).await?
-    {
-        let cut = move || fetch::cut(&cells, region, &definition, field);
-        return Ok(Response::Cells(cx.urgently(cut).await.bytes().clone()));
-    }
     let parts = loop {
+        // A commit can also be superseded while it is being gathered.
+        let is_stored = stored(&cx.ledger(), sim, iteration, region).is_some();
+        if !is_stored
+            && !if_stored
+            && let Some(cells) = from_cone(cx, sim, iteration, region).await?
+        {
+            let cut = move || fetch::cut(&cells, region, &definition, field);
+            return Ok(Response::Cells(cx.urgently(cut).await.bytes().clone()));
+        }
         let (state, plan) = match if_stored {
             true => stored(&cx.ledger(), sim, iteration, region).ok_or_else(not_stored)?,
             false => await_stored(cx, sim, iteration, region).await?,
