@@ -322,6 +322,29 @@ fn two_machines_of_five_take_no_batch_until_the_others_are_removed() {
     });
 }
 
+/// Unlike two of five, these have a quorum. So only the rule on copies can refuse the batch.
+#[test]
+fn two_machines_of_four_take_no_batch_until_another_is_removed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (sim, leader) = (scene.sim, scene.world.leader());
+        let mut others = scene.world.hosts();
+        others.retain(|&host| Some(host) != leader);
+        let nodes = [others[0], others[1]].map(|host| scene.member(host).id);
+        for (&host, node) in others.iter().zip(nodes) {
+            scene.world.cut_power(host);
+            scene.world.pass(16 * SECOND);
+            assert_eq!(scene.world.ledger().member(node).presence, Presence::Down);
+        }
+        let request = Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into() };
+        let reply = scene.world.call_once(others[2], request, 30 * SECOND);
+        assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
+
+        scene.world.call(Request::Remove { node: nodes[0] }).unwrap();
+        scene.observe("b");
+    });
+}
+
 #[test]
 fn folders_that_are_emptied_under_running_nodes_one_at_a_time_lose_nothing() {
     each_seed(|seed| {
