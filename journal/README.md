@@ -144,3 +144,4 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
 - [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
 - [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
+- [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed

@@ -9,8 +9,6 @@ use crate::World;
 use crate::check::Circumstances;
 use crate::ids::{HostId, ProcessId};
 
-const AMPLE_DISK_BYTES: u64 = 1 << 34;
-
 /// What came of a request: `None` if no reply did.
 pub type Reply = Option<Result<Response, Error>>;
 
@@ -25,7 +23,7 @@ pub(crate) struct Clients {
     pub active: bool,
     /// A host that clients have learned to avoid.
     pub shunned: Option<HostId>,
-    /// Whether an operator enlarges the disks as soon as a request is refused for lack of space.
+    /// Whether an operator enlarges the disks as soon as work is refused for lack of space.
     pub has_operator: bool,
     /// Numbers the names of simulations, batches and tags.
     pub last_name: u64,
@@ -46,6 +44,14 @@ impl Clients {
 
 fn is_final(reply: &Reply) -> bool {
     !matches!(reply, None | Some(Err(Error::Busy(_) | Error::Unavailable(_))))
+}
+
+fn is_for_lack_of_space(error: &Error) -> bool {
+    match error {
+        Error::Unavailable(why) => why.contains("the disks are full"),
+        Error::TooLarge(why) => why.contains("GB of disk"),
+        _ => false,
+    }
 }
 
 impl World {
@@ -124,11 +130,8 @@ impl World {
         self.check_reply(waiting.node, (&waiting.request, &waiting.circumstances), &result);
         self.marks
             .extend(matches!(result, Err(Error::Busy(_))).then_some("a client was held back"));
-        if matches!(&result, Err(Error::Unavailable(why)) if why.contains("the disks are full")) {
-            self.marks.insert("new work was refused for lack of space");
-            if self.clients.has_operator {
-                self.pace.disk_bytes = AMPLE_DISK_BYTES;
-            }
+        if result.as_ref().is_err_and(is_for_lack_of_space) {
+            self.lacks_space();
         }
         let is_lost = self.clients.active && self.one_in(15);
         let delay = self.about(self.pace.message);

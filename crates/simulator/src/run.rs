@@ -87,6 +87,7 @@ impl World {
     pub fn recover(&mut self) {
         self.trace(format_args!("healing"));
         (self.clients.active, self.clients.has_operator) = (false, true);
+        self.every(Duration::from_secs(1), World::notice_paused_runs);
         self.heal();
         while staying_machines(self, &[]) < 2 {
             self.add_host(self.hosts.len() + 20);
@@ -138,6 +139,24 @@ impl World {
                 destroyed(world) != Some(node) || !world.ledger().member(node).responds()
             });
             drop(self.call(Request::Remove { node }));
+        }
+    }
+
+    /// A cluster whose disks are too small rightly refuses new work until its operator acts.
+    pub(crate) fn lacks_space(&mut self) {
+        const AMPLE_BYTES: u64 = 1 << 34;
+        self.marks.insert("new work was refused for lack of space");
+        if self.clients.has_operator {
+            self.pace.disk_bytes = AMPLE_BYTES;
+        }
+    }
+
+    /// A run that was accepted can still pause before an anchor, which only its status shows.
+    fn notice_paused_runs(&mut self) {
+        let ledger = self.ledger();
+        let mut due = ledger.simulations.values().filter(|sim| sim.committed < Some(sim.until));
+        if due.any(|sim| ledger.check_space_to_run(sim).is_err()) {
+            self.lacks_space();
         }
     }
 

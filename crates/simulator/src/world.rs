@@ -152,7 +152,7 @@ impl World {
         self.agenda.insert((self.now + delay, self.scheduled), Box::new(happening));
     }
 
-    fn every(&mut self, period: Duration, happening: fn(&mut World)) {
+    pub(crate) fn every(&mut self, period: Duration, happening: fn(&mut World)) {
         self.after(period, move |world| {
             happening(world);
             world.every(period, happening);
