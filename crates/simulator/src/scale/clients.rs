@@ -45,7 +45,8 @@ impl Cluster {
             cluster.persist(read, move |cluster, _| {
                 let (from, bytes) =
                     (cluster.any_node(|_| true), (region.volume() * CELL_BYTES) as f64);
-                let body = Transfer { from, to: home, lane: Lane::Halo, flow: Flow::Read, bytes };
+                let (lane, flow) = (Lane::Halo, Flow::Read);
+                let body = Transfer { from, to: home, lane, flow, bytes, call: None };
                 cluster.transfer(body, move |cluster| {
                     latencies.borrow_mut().push(cluster.now - due);
                     cluster.persist(Request::Release { sim, readers: [reader].into() }, |_, _| ());

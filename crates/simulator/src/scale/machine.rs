@@ -24,6 +24,10 @@ impl Queue {
     /// reserved is not delayed, but what it reserves next is.
     pub fn reserve(&mut self, now: Duration, lane: Lane, time: Duration) -> Duration {
         self.free_at[lane as usize..].iter_mut().for_each(|at| *at = now.max(*at) + time);
+        self.free_at(lane)
+    }
+
+    pub fn free_at(&self, lane: Lane) -> Duration {
         self.free_at[lane as usize]
     }
 }

@@ -15,6 +15,10 @@ const SILENCE: Duration = Duration::from_secs(3);
 /// A client then tries another node.
 const CLIENT_TIMEOUT: Duration = Duration::from_secs(30);
 const CLIENT_RETRY: Duration = Duration::from_millis(100);
+/// The traffic that the buffers of a link hold, which can be neither overtaken nor withdrawn.
+const BUFFERED: Duration = Duration::from_millis(250);
+/// The longest message that overtakes others.
+const SHORT_BYTES: f64 = (64 << 10) as f64;
 
 type Reply = Box<dyn FnOnce(&mut Cluster, Result<Response, Error>)>;
 
@@ -48,24 +52,56 @@ pub(super) struct Transfer {
     pub lane: Lane,
     pub flow: Flow,
     pub bytes: f64,
+    /// The call that they are part of, if they pass between nodes.
+    pub call: Option<Ticket>,
+}
+
+#[derive(Clone, Copy)]
+enum End {
+    Sender,
+    Receiver,
 }
 
 impl Cluster {
     /// Sending, the two links and receiving overlap, so the slowest of the four sets the time.
     pub fn transfer(&mut self, transfer: Transfer, arrive: impl FnOnce(&mut Cluster) + 'static) {
-        let Transfer { from, to, lane, flow, bytes } = transfer;
-        let (now, costs, sender) = (self.now, &self.costs, &mut self.machines[from]);
-        *self.flows.entry(flow).or_default() += bytes;
-        let work_ns = costs.transfer_ns(flow, bytes);
-        let time = sender.link_time(bytes);
-        let sent_at = sender.outgoing.reserve(now, lane, time);
-        let sent_at = sent_at.max(sender.serve(now, lane, work_ns, costs));
-        let last_byte_at = sent_at + Duration::from_secs_f64(costs.latency_s);
-        self.at(last_byte_at - time, move |cluster| {
+        let Transfer { from, to, lane, flow, bytes, .. } = transfer;
+        let work_ns = self.costs.transfer_ns(flow, bytes);
+        let receive = move |cluster: &mut Cluster, last_byte_at: Duration| {
             let (now, receiver) = (cluster.now, &mut cluster.machines[to]);
             let received_at = receiver.incoming.reserve(now, lane, receiver.link_time(bytes));
             let received_at = received_at.max(receiver.serve(now, lane, work_ns, &cluster.costs));
             cluster.at(received_at.max(last_byte_at), arrive);
+        };
+        let send = move |cluster: &mut Cluster| {
+            let (now, costs, sender) = (cluster.now, &cluster.costs, &mut cluster.machines[from]);
+            *cluster.flows.entry(flow).or_default() += bytes;
+            let time = sender.link_time(bytes);
+            let sent_at = sender.outgoing.reserve(now, lane, time);
+            let sent_at = sent_at.max(sender.serve(now, lane, work_ns, costs));
+            let last_byte_at = sent_at + Duration::from_secs_f64(costs.latency_s);
+            cluster.at(last_byte_at - time, move |cluster| {
+                cluster.admit(transfer, End::Receiver, move |it| receive(it, last_byte_at));
+            });
+        };
+        self.admit(transfer, End::Sender, send);
+    }
+
+    /// Holds a long message back until the link at one end has room for it. As on a real link, short
+    /// messages overtake it meanwhile, and it is withdrawn if its call ends.
+    fn admit(&mut self, transfer: Transfer, end: End, go: impl FnOnce(&mut Cluster) + 'static) {
+        let queue = match end {
+            End::Sender => &self.machines[transfer.from].outgoing,
+            End::Receiver => &self.machines[transfer.to].incoming,
+        };
+        let room_at = queue.free_at(transfer.lane).saturating_sub(BUFFERED);
+        if transfer.bytes <= SHORT_BYTES || room_at <= self.now {
+            return go(self);
+        }
+        self.at(room_at, move |cluster| {
+            if transfer.call.is_none_or(|it| cluster.network.calls.contains_key(&it)) {
+                cluster.admit(transfer, end, go);
+            }
         });
     }
 
@@ -92,7 +128,7 @@ impl Cluster {
         self.network.tickets.insert((from, op), ticket);
         let (message, from) = (join(parts), from.machine);
         let send = move |cluster: &mut Cluster| {
-            let question = Transfer { from, to, lane, flow, bytes };
+            let question = Transfer { from, to, lane, flow, bytes, call: Some(ticket) };
             cluster.transfer(question, move |cluster| cluster.deliver(ticket, message));
         };
         match self.machines[from].connect(self.now, to, &self.costs) {
@@ -119,7 +155,7 @@ impl Cluster {
         let message = join(parts);
         let omitted_bytes = (bytes as usize).saturating_sub(message.len());
         let result = Some(Ok((message, omitted_bytes)));
-        self.transfer(Transfer { from, to, lane, flow, bytes }, move |it| {
+        self.transfer(Transfer { from, to, lane, flow, bytes, call: Some(ticket) }, move |it| {
             it.end_call(ticket, result)
         });
     }

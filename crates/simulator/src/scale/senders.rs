@@ -85,7 +85,7 @@ impl Cluster {
                 cluster.send_next(&shared);
             }
         };
-        let body = Transfer { from, to, lane: Lane::Bulk, flow: Flow::Input, bytes };
+        let body = Transfer { from, to, lane: Lane::Bulk, flow: Flow::Input, bytes, call: None };
         self.transfer(body, move |cluster| cluster.request(to, request, Box::new(reply)));
     }
 }
