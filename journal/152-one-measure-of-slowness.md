@@ -43,8 +43,8 @@ with only this code changed. The new column's calm cycles are 1 to 6% shorter as
 The final code (5c9d148), with senders that hedge, cost 17 and 18% for the slow disk and 70 and 87% for the slow link.
 So both miss the aim of 15% in their first cycle. The disk's second cycles cost 1 and 11%, and the link's 70 and 63%.
 
-**A slow link is still found late,** after stalls of about 20 s. A node times only the answers that it receives, once
-they are whole. Our guess is that the others were waiting for what that node had to send, which nobody charges to it.
+A slow link stalled the run for about 20 s. We guessed that nobody was charged for what that node had to send. That was
+a third of the truth: see [below](#why-slow-links-and-disks-were-found-late).
 
 On 16 one-core VMs: `python -m bench --hosts ... --size real-load --scenario slow-node`, or `long-pause`. Each row is
 one run of a calm cycle and then one with the fault, and its single iterations passed their checks.
@@ -79,8 +79,46 @@ a slow link were not run on separate machines.
 - **A slow link was tried again too soon.** Each try stalled the run for 6 s to gain a twentieth of a share, so the
   backoff is fourfold, not double.
 
+## Why slow links and disks were found late
+
+The slow machine's trace (`--trace`), and its load in each interval, showed three causes.
+
+1. **The simulated link was one queue.** A request of 100 bytes waited behind parcels, and answers whose calls had been
+   cancelled were still carried: one request arrived 27 s after it was sent. The real link lets short messages overtake
+   and withdraws cancelled ones. Now the simulated one does too, beyond 250 ms of buffers. This corrects the model, and
+   gains nothing on real machines.
+2. **Any busy resource on the other nodes excused a slow one.** A disk that was always busy was not found until the
+   others had run out of work, 9 s after it could have been. Each resource is now compared with the same resource, as
+   being stopped already was.
+3. **Uploads were not measured.** A node that forwarded a client's batches over a slow link looked idle, so it was found
+   late and came back with its link still full. An upload that is overdue, and that no peer has answered, now counts as
+   time on the sender's link.
+
+The cost of the first cycle with the fault, in percent, for seeds 1 to 6 of `stratus-scale --nodes 16 --scenario ...`:
+
+| | slow link | slow disk |
+|---|---|---|
+| before (9c910f1) | 55, 80, 64 | 24, 21, 1 |
+| the corrected link | 34, 42, 43, 49, 57, 51 | 21, 22, 5, 4, -2, 16 |
+| and each resource against itself | 38, 51, 37 | 7, 6, -7 |
+| **and late uploads** | 35, 14, -3, 24, -3, 3 | 7, 6, -7, 5, -5, 5 |
+| or else all the time in which uploads to two peers are open | 12, 14, -1 | |
+| that, and a link's cost that rises at once | 26, 17, -2 | |
+
+A cost below zero means that the calm cycle, which is the first, was still learning speeds. The fifth row did better on
+one seed, but a node that takes a stream of small batches would always look busy, so we did not keep it. A cost that
+rises at once also raises the median node's, which then excuses the slow one. **The slow link still misses 15% on two
+seeds of six.** A slow node costs 9, 2 and 0% (before: 5, 5, -4), and a long pause 15, 11 and 0% (17, 8, -1). None of
+this was run on separate machines. The answers that a node sends are still not timed, so a link that is slow only
+outwards is found only by its uploads.
+
+**The price is more verdicts on a calm cluster.** In four cycles on 64 recorded machines (seeds 1 and 2) there were six,
+where there had been one. Four fell on the node that joined last. Two of those came while the state was loaded, when its
+disk was always busy with work that the median node did in a tenth of the time, so they may be deserved. We did not
+explain the others. The corrected link alone gave two in two cycles, both on that node. The mean cycle was 36.9 s,
+against 37.2 s. The first cycle of the 400-node day took 57 s, and one node besides the throttled one was found slow.
+
 ## Tests
 
-Each `tests/planted/health-*.patch` turns off one rule, and a unit test catches it. Three rules have no test of their
-own: no speeds are learned where shares are thin, a period starts only at a commit, and a silent node keeps its place
-in the plan for three timeouts.
+Each `tests/planted/health-*.patch` turns off one rule, and a unit test catches it. Late uploads are tested at full size,
+in `crates/simulator/tests/scale.rs`.

@@ -23,7 +23,7 @@ const NAMED_IN_ACTIVITY: usize = 8;
 pub(crate) struct Usage {
     /// The wall time of steps, divided by the number that can run at once.
     pub stepping_s: f64,
-    /// The time that its link needed for the answers that it received.
+    /// The time that its link needed for the answers that it received, or spent on late uploads.
     pub link_s: f64,
     /// The time by which its timers were late while it was neither running nor waiting for a core.
     pub stopped_s: f64,
@@ -44,6 +44,8 @@ pub(crate) struct Meter {
     pub awaited_copies: Gauge,
     pub steps: Gauge,
     pub writes: Gauge,
+    /// Uploads that are overdue at every peer, which points to this node's own link.
+    pub late_uploads: Gauge,
     /// How long this node's thread has run or waited for a core.
     pub occupied: Cell<Duration>,
     asking: RefCell<BTreeMap<NodeId, usize>>,
@@ -86,6 +88,7 @@ impl Meter {
     pub fn pass(&self, elapsed: Duration) {
         let during = |busy: bool| if busy { elapsed.as_secs_f64() } else { 0.0 };
         let (steps, writes) = (self.steps.is_busy(), self.writes.is_busy());
+        self.usage.borrow_mut().link_s += during(self.late_uploads.is_busy());
         self.count(|counters| {
             counters.flush_s += during(writes);
             *match () {

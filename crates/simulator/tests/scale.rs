@@ -41,8 +41,8 @@ fn a_cycle_of_a_forecast_day_on_400_machines_is_within_its_bounds() {
 fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
     for (scenario, max_s) in [
         (Scenario::SlowNode, 38.0),
-        (Scenario::SlowDisk, 44.0),
-        (Scenario::SlowLink, 55.0),
+        (Scenario::SlowDisk, 35.0),
+        (Scenario::SlowLink, 44.0),
         (Scenario::LongPause, 42.0),
         (Scenario::RotatingPause, 66.0),
         (Scenario::LostBlock, 50.0),
@@ -51,4 +51,13 @@ fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
         assert!(calm_cycle_s.is_some_and(|calm_s| calm_s <= 36.0));
         assert!(slowest.cycle_s <= max_s, "{scenario:?} took {} s", slowest.cycle_s);
     }
+}
+
+/// The mean is 35 s, and 43 s if a node's late uploads are not charged to its link.
+#[test]
+#[ignore = "it takes half a minute of one core"]
+fn a_slow_link_is_found_by_its_late_uploads() {
+    let cycle_s =
+        |seed| run(&Options::new(16, Scenario::SlowLink, seed), &Costs::PRESENT).slowest.cycle_s;
+    assert!((1..=3).map(cycle_s).sum::<f64>() / 3.0 <= 39.0);
 }

@@ -44,6 +44,7 @@ pub(crate) async fn upload(
     let (mut keeps, mut hedges) = (FuturesUnordered::new(), 0);
     // A disk that is nearly full comes and goes in the ledger, so a last look may miss it.
     let mut troubled = troubled_disk(&cx.ledger());
+    let is_peer = |node| cx.me.get().is_some_and(|(me, _)| me != node);
     while hedges < MOST_HEDGES {
         {
             let ledger = cx.ledger();
@@ -62,6 +63,8 @@ pub(crate) async fn upload(
                 keeps.push(keep(cx, node, Want::Keep(name, label.clone()), payload.clone()));
             }
         }
+        let is_late = hedges > 0 && !kept.iter().any(|&(node, _)| is_peer(node));
+        let _late = is_late.then(|| cx.meter.late_uploads.enter());
         match cx.rt.within(next_patience, keeps.next()).await {
             None => (hedges, next_patience) = (hedges + 1, patience),
             Some(None) => break,
@@ -70,7 +73,7 @@ pub(crate) async fn upload(
                 match outcome {
                     Outcome::Kept(witness) => {
                         kept.push(witness);
-                        if hedges == 0 && cx.me.get().is_some_and(|(me, _)| me != node) {
+                        if hedges == 0 && is_peer(node) {
                             let like_that = (cx.rt.now() - began) * HEDGE_IN_ANSWERS;
                             next_patience = like_that.clamp(HEDGE, patience);
                         }

@@ -8,10 +8,10 @@ use crate::Time;
 use crate::message::Report;
 
 /// The processor, the disk, the link, and the time for which the process was stopped.
-const RESOURCES: usize = 4;
+pub const RESOURCES: usize = 4;
 pub const PROCESSOR: usize = 0;
 const LINK: usize = 2;
-const STOPPED: usize = 3;
+pub const STOPPED: usize = 3;
 
 /// What a node did: since it started, or between two of its reports.
 #[derive(Clone, Copy, Default)]
@@ -54,9 +54,11 @@ impl Load {
         self.share_of_time(self.busy_s.into_iter())
     }
 
-    /// The share of the time for which its process was stopped.
-    pub fn stopped(&self) -> f64 {
-        self.share_of_time([self.busy_s[STOPPED]].into_iter())
+    /// The part of the load that fell on one resource.
+    pub fn on(&self, resource: usize) -> Load {
+        let mut part = Load { elapsed_s: self.elapsed_s, ..Load::default() };
+        (part.busy_s[resource], part.work[resource]) = (self.busy_s[resource], self.work[resource]);
+        part
     }
 
     /// Whether it did more than relay a client's read.

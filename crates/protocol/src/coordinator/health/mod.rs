@@ -130,7 +130,7 @@ impl HealthMonitor {
     ) -> Vec<Decision> {
         self.iteration = iteration.unwrap_or(self.iteration);
         self.follow(ledger, now);
-        let mut speeds = self.learn_speeds(ledger, now);
+        let mut speeds = self.learn_speeds(ledger, ledger.is_under_way(), now);
         let suspect = self.worst_suspect(ledger, now);
         if is_running(ledger) {
             let is_slow = |&(&id, node): &(&NodeId, &Node)| {
@@ -261,10 +261,10 @@ impl HealthMonitor {
 
     /// A period runs from one commit to another, so it leaves out the start of a cycle, in which
     /// every node fetches from every other. Where messages cost more than bytes, a node's time says
-    /// little about its share.
-    fn learn_speeds(&mut self, ledger: &Ledger, now: Time) -> Vec<(NodeId, f64)> {
+    /// little about its share. `is_open` says whether any iteration is.
+    fn learn_speeds(&mut self, ledger: &Ledger, is_open: bool, now: Time) -> Vec<(NodeId, f64)> {
         let has_committed = std::mem::replace(&mut self.commits, ledger.commits) != ledger.commits;
-        if !ledger.is_under_way() || ledger.is_spread_thin() {
+        if !is_open || ledger.is_spread_thin() {
             self.period_start = None;
             return Vec::new();
         }

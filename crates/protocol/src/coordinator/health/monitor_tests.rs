@@ -1,10 +1,10 @@
-//! The rules that concern several nodes, on a ledger of 16 with nothing running.
+//! The rules that concern several nodes, on a ledger with nothing running.
 
 use std::net::SocketAddr;
 use std::time::Duration;
 
 use super::HealthMonitor;
-use super::settings::DOWN_TIMEOUT;
+use super::settings::{DOWN_TIMEOUT, SPEED_PERIOD};
 use crate::ledger::{Cause, Command, Decision, Entry, Holdings, Join, Presence};
 use crate::message::{Report, encode};
 use crate::{Activity, DiskId, Log, NodeId, Term, Time};
@@ -16,6 +16,10 @@ struct Cluster(Log, HealthMonitor, Time);
 
 impl Cluster {
     fn new() -> Cluster {
+        Cluster::of(16)
+    }
+
+    fn of(nodes: u16) -> Cluster {
         let address = |port| SocketAddr::from(([127, 0, 0, 1], port));
         let mut it = Cluster(Log::default(), HealthMonitor::new(address(0), Time::ZERO), STEP);
         let join = |n: u16| Join {
@@ -31,7 +35,7 @@ impl Cluster {
             threads: 1,
             holdings: Holdings::default(),
         };
-        it.apply(Vec::new(), (0..16).map(|n| Command::Join(join(n).into())).collect());
+        it.apply(Vec::new(), (0..nodes).map(|n| Command::Join(join(n).into())).collect());
         it.pass(DOWN_TIMEOUT, |_, _| true);
         it
     }
@@ -117,10 +121,71 @@ fn outside_a_run_a_stalled_disk_is_given_longer() {
 }
 
 #[test]
+fn a_stalled_disk_is_found_among_nodes_whose_processors_are_busy() {
+    let late = Cluster::new().pass(8 * SECOND, |report, time| {
+        let time_s = time.as_secs_f64();
+        (report.usage.stepping_s, report.counters.step_s) = (0.8 * time_s, 0.8 * time_s);
+        report.counters.flush_s = if report.from.0.0 == 3 { time_s } else { 0.0 };
+        true
+    });
+    assert_eq!(late, [3]);
+}
+
+#[test]
 fn a_new_leader_quarantines_the_nodes_that_it_finds_late_but_not_itself() {
     let mut cluster = Cluster::new();
     let late = |node| Decision::Presence(NodeId(node), Presence::Late(Cause::Slow));
     cluster.apply(vec![late(0), late(1)], Vec::new());
     cluster.1 = HealthMonitor::new(cluster.0.ledger().member(NodeId(0)).address, cluster.2);
     assert_eq!(cluster.pass(SECOND, |_, _| true), [1]);
+}
+
+/// Whose speeds change over two periods in which node 3 steps at half the others' speed. Iterations
+/// are open throughout, and `commits` have been made by the start of each period and by the end.
+fn changed_speeds(nodes: u16, commits: [u64; 3]) -> Vec<u32> {
+    let (mut cluster, mut changes) = (Cluster::of(nodes), Vec::new());
+    let mut ledger = cluster.0.ledger().clone();
+    for (period, commits) in (0..).zip(commits) {
+        let time = SPEED_PERIOD * period;
+        for node in cluster.1.nodes.values_mut() {
+            let (report, at) = node.report.as_mut().expect("every node has reported");
+            let slowness = if report.from.0.0 == 3 { 2.0 } else { 1.0 };
+            report.counters.step_s = 0.4 * time.as_secs_f64();
+            report.usage.stepping_s = slowness * report.counters.step_s;
+            *at = cluster.2 + time;
+        }
+        ledger.commits = commits;
+        changes.extend(cluster.1.learn_speeds(&ledger, true, cluster.2 + time));
+    }
+    changes.into_iter().map(|(node, _)| node.0).collect()
+}
+
+#[test]
+fn a_period_for_speeds_starts_and_ends_at_a_commit() {
+    assert_eq!(changed_speeds(16, [0, 1, 2]), [3]);
+    assert!(changed_speeds(16, [0, 0, 1]).is_empty());
+    assert!(changed_speeds(16, [1, 1, 1]).is_empty());
+}
+
+#[test]
+fn no_speeds_are_learned_where_shares_are_thin() {
+    assert_eq!(changed_speeds(99, [0, 1, 2]), [3]);
+    assert!(changed_speeds(100, [0, 1, 2]).is_empty());
+}
+
+#[test]
+fn a_silent_node_keeps_its_place_in_the_plan_for_three_timeouts_unless_its_process_has_ended() {
+    let keeps_place = |timeouts: u32, has_ended: bool| {
+        let mut cluster = Cluster::new();
+        if has_ended {
+            cluster.1.connection_closed(NodeId(5));
+        }
+        let timeout = cluster.1.timeout();
+        assert_eq!(cluster.pass(timeout * timeouts, |report, _| report.from.0.0 != 5), [5]);
+        cluster.1.may_be_back_soon(cluster.0.ledger().member(NodeId(5)), cluster.2)
+    };
+    // It is declared late after the first timeout.
+    assert!(keeps_place(4, false));
+    assert!(!keeps_place(5, false));
+    assert!(!keeps_place(2, true));
 }

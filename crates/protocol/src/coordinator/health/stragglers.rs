@@ -1,13 +1,14 @@
 //! Finds the nodes that are so slow that their open work should be taken over.
 //!
-//! This is a cumulative sum (CUSUM) test. A node's lag grows while it is busy far longer than both
-//! its work and the other nodes explain, and shrinks otherwise. When everything is slow, no node
-//! stands out. Steps are counted in processor seconds, so a costly model is not a slow node.
+//! This is a cumulative sum (CUSUM) test. A node's lag grows while one of its resources is busy
+//! far longer than both its work and that resource on other nodes explain, and shrinks otherwise.
+//! When everything is slow, no node stands out. Steps are counted in processor seconds, so a costly
+//! model is not a slow node.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::load::{Load, UnitCosts, median};
+use super::load::{Load, RESOURCES, STOPPED, UnitCosts, median};
 use super::settings::{DOWN_TIMEOUT, MIN_TIMEOUT, STRAGGLER_RATIO};
 use crate::{NodeId, Time};
 
@@ -60,19 +61,25 @@ impl StragglerDetector {
         let loads: Vec<_> =
             self.nodes.iter().filter(|(node, _)| works(**node)).map(|(_, it)| it.latest).collect();
         self.costs.update(loads.iter());
-        let typical = typical_utilization(&loads);
-        let typical_stopped = median(loads.iter().map(Load::stopped).collect());
+        let typical: [f64; RESOURCES] = std::array::from_fn(|it| typical_utilization(&loads, it));
+        let lost = |load: &Load, resource: usize| {
+            let load = &load.on(resource);
+            let busy = excess(load.utilization(), self.costs.expected(load).max(typical[resource]));
+            match resource {
+                // Being stopped delays every message that others wait for.
+                STOPPED => STRAGGLER_RATIO * busy,
+                _ if is_running => busy,
+                _ => busy.min(busy / STRAGGLER_RATIO),
+            }
+        };
         for (&node, intervals) in &mut self.nodes {
             let is_forgiven = intervals.forgiven_until.is_some_and(|until| now < until);
             let (load, is_new) = (&intervals.latest, std::mem::take(&mut intervals.is_new));
             if !works(node) {
                 intervals.lag_s = 0.0;
             } else if is_new && !is_forgiven {
-                let busy = excess(load.utilization(), self.costs.expected(load).max(typical));
-                let busy = if is_running { busy } else { busy.min(busy / STRAGGLER_RATIO) };
-                // No work explains being stopped, and it delays every message that others wait for.
-                let stopped = STRAGGLER_RATIO * excess(load.stopped(), typical_stopped);
-                let excess_s = busy.max(stopped) * load.elapsed_s;
+                let worst = (0..RESOURCES).map(|it| lost(load, it)).fold(f64::MIN, f64::max);
+                let excess_s = worst * load.elapsed_s;
                 intervals.lag_s = (intervals.lag_s + excess_s).max(0.0);
             }
         }
@@ -96,7 +103,8 @@ fn excess(own: f64, explained: f64) -> f64 {
 
 /// The median among the nodes that are in use, since a small simulation leaves most nodes idle. A
 /// few idle nodes count too, for the case that all the others are waiting for the stragglers.
-fn typical_utilization(loads: &[Load]) -> f64 {
-    let (used, idle): (Vec<_>, Vec<_>) = loads.iter().partition(|load| load.is_in_use());
-    median(used.into_iter().chain(idle.into_iter().take(3)).map(Load::utilization).collect())
+fn typical_utilization(loads: &[Load], resource: usize) -> f64 {
+    let (used, idle): (Vec<&Load>, Vec<_>) = loads.iter().partition(|load| load.is_in_use());
+    let counted = used.into_iter().chain(idle.into_iter().take(3));
+    median(counted.map(|load| load.on(resource).utilization()).collect())
 }
