@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::{Definition, Holders, Ledger, Member, Simulation};
-use crate::{Name, StateId};
+use crate::space::MAX_COPIES;
+use crate::{DiskId, Name, StateId};
 
 /// A value that has too few copies.
 pub struct Need {
@@ -39,6 +40,15 @@ impl Ledger {
             Name::Page(id, _) => Some(self.files.get(&id)?.holders.clone()),
         };
         holders().unwrap_or_default()
+    }
+
+    /// Whether a value has all the copies that it can need on nodes that respond, and none of them
+    /// is counted on `disk`.
+    pub fn is_surplus_on(&self, disk: DiskId, name: Name) -> bool {
+        let mut holders = self.holders(name);
+        let is_listed = holders.iter().any(|&node| self.member(node).disk == disk);
+        holders.retain(|&mut node| self.member(node).responds());
+        !is_listed && self.lasting(&holders).len() as u64 >= MAX_COPIES
     }
 
     /// The grid and fields of a state, whose own simulation may survive only in its forks.

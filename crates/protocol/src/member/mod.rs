@@ -69,7 +69,9 @@ async fn join(cx: &Cx, attempts: &mut u64) -> Option<Witness> {
     loop {
         await_disk(cx).await;
         // The holdings are those that the newest ledger keeps, and they replace its word exactly.
-        propose(cx, Command::Sync).await.ok();
+        if propose(cx, Command::Sync).await.is_ok() {
+            shelf::release_surplus(cx);
+        }
         *attempts += 1;
         cx.shelf.broken_promise.set(false);
         let join = {

@@ -110,10 +110,15 @@ impl Catalog {
 
     /// Whether a record is a flushed difference that no other record was coded against.
     pub(super) fn ends_chain(&self, name: Name) -> bool {
+        self.entry(name).is_some_and(|entry| entry.flushed && entry.label.history > 0)
+            && !self.is_base(name)
+    }
+
+    /// Whether another record was coded against this one.
+    fn is_base(&self, name: Name) -> bool {
         let Name::Block(id) = name else { return false };
         let next = self.label(Name::Block(BlockId { iteration: id.iteration + 1, ..id }));
-        self.entry(name).is_some_and(|entry| entry.flushed && entry.label.history > 0)
-            && next.is_none_or(|next| next.history == 0)
+        next.is_some_and(|next| next.history > 0)
     }
 
     /// Whether all that a record was coded against is here.
@@ -262,6 +267,21 @@ pub(super) fn lose(cx: &Cx, mut name: Name, serial: u64) {
         id.iteration += 1;
         if catalog.label(name).is_none_or(|next| next.history == 0) {
             return;
+        }
+    }
+}
+
+/// Releases the copies that were made again elsewhere while this node was down. Nothing reserves
+/// room for them, and each absence would add more.
+pub(crate) fn release_surplus(cx: &Cx) {
+    let (ledger, mut catalog) = (cx.ledger(), cx.shelf.catalog.borrow_mut());
+    let names = Vec::from_iter(catalog.names());
+    for name in names.into_iter().rev() {
+        if catalog.is_flushed(name)
+            && !catalog.is_base(name)
+            && ledger.is_surplus_on(cx.config.disk, name)
+        {
+            catalog.release(cx, name);
         }
     }
 }

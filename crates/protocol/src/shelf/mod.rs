@@ -16,7 +16,9 @@ use bytes::Bytes;
 use stratus_kernel::{Failure, Totals};
 
 use catalog::Catalog;
-pub(crate) use catalog::{arrival, flushed, release_unwanted, restock, rotted, store};
+pub(crate) use catalog::{
+    arrival, flushed, release_surplus, release_unwanted, restock, rotted, store,
+};
 pub(crate) use halos::{Direction, Halos, Stream};
 pub(crate) use load::{cells, copy, parcel, records};
 use memory::Memory;

@@ -162,6 +162,26 @@ fn a_run_that_is_paused_for_space_does_not_go_before_readers() {
 }
 
 #[test]
+fn a_node_that_was_down_drops_the_copies_that_were_made_again_without_it() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        scene.observe("a");
+        let (host, initial) = (scene.follower(), scene.simulation().base);
+        let node = scene.member(host).id;
+        scene.world.set_paused(host, true);
+        scene.world.until("its copies are made again", |world| {
+            !world.ledger().member(node).is_alive() && world.ledger().lacking_copies() == 0
+        });
+        scene.world.pass(5 * SECOND);
+        scene.world.set_paused(host, false);
+        scene.world.until("it is back", |world| world.ledger().member(node).works());
+        let ledger = scene.world.ledger();
+        assert!(ledger.checkpoints[&initial].all_holders().all(|it| !it.contains(&node)));
+        assert!(ledger.parcels.values().all(|parcel| !parcel.holders.contains(&node)));
+    });
+}
+
+#[test]
 fn batches_are_refused_before_they_take_the_space_of_a_replay() {
     let mut scene = small_disks(0, 100);
     let sim = scene.sim;
