@@ -26,7 +26,8 @@ def script(cluster):
 def test_killing_every_node_in_mid_cycle_loses_nothing(tmp_path):
     model = nudging(lifetime=50)
     with stratus.LocalCluster(5, tmp_path) as cluster:
-        simulation = cluster.simulation("cycle", model, CASE.initial)
+        # The run resumes with the cluster, and must not expire the commit that is read then.
+        simulation = cluster.simulation("cycle", model, CASE.initial, retention=300)
         sent = [observe(simulation, CASE.batch(0, 20_000), "first")]
         simulation.run(until=300, wait=False)
         simulation.wait(10)
