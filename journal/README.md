@@ -124,6 +124,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [38](38-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
 - [109](109-definitions-at-their-limits.md) Two valid definitions that aborted nodes, and a fuzzer for their kind
 - [60](60-audit.md) The audit from outside: each promise, its attack and its record
+- [180](180-auditing-forks-cones-and-full-disks.md) Auditing forks, cones and full disks: two defects of nearly full clusters
 
 ## Measuring
 
