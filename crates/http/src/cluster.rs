@@ -13,8 +13,8 @@ use crate::error::{Error, Kind, Result};
 const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
 /// Just under the five minutes after which common clients give up without a reason.
 const DATA_PATIENCE: Duration = Duration::from_secs(280);
-/// Long enough for a compiler to reach its limit of processor time on a busy machine.
-const COMPILE_TIMEOUT: Duration = Duration::from_secs(60);
+/// While a forecast runs, other users' compilations get only a small share of a core.
+const COMPILE_TIMEOUT: Duration = Duration::from_secs(280);
 
 pub(crate) struct Cluster {
     pub node: Handle,
