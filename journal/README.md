@@ -146,3 +146,4 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
 - [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
 - [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed
+- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
