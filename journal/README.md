@@ -16,7 +16,11 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [6](06-send-or-recompute.md) Send the second copy, or have its holder compute it again?
 - [8](08-gather-or-scatter.md) Copy the observations at a border, or send totals across it?
 - [11](11-the-cost-of-gathering.md) What gathering costs
+- [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
+- [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
+- [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
 - [62](62-sharing-a-cluster.md) Sharing a cluster: running the forecast's steps first was not enough
+- [135](135-the-forecast-beside-forty-users.md) The forecast beside forty users: limit the leader's work, not the nodes'
 
 ## Consensus
 
@@ -116,6 +120,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
 - [126](126-the-ageing-run.md) The ageing run: how to compare a young cluster with an old one
 - [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
+- [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed
 - [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
 - [115](115-model-checking-the-voters.md) Model-checking the rules for old and empty disks
 - [116](116-consensus-seeds-that-replay.md) Consensus seeds that replay, and scenarios in place of kept seeds

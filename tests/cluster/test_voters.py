@@ -18,14 +18,20 @@ def complaint(node):
     return ""
 
 
+def commit_and_cut_power(cluster):
+    """Returns a simulation, and its state at iteration 3."""
+    simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+    simulation.run(3)
+    state = simulation.read(3).load()
+    for node in cluster.nodes:
+        node.kill()
+    return simulation, state
+
+
 def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost():
     with stratus.LocalCluster(3, threads=1) as cluster:
-        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
-        simulation.run(3)
-        before = simulation.read(3).load()
+        simulation, before = commit_and_cut_power(cluster)
         gone, *rest = cluster.nodes
-        for node in cluster.nodes:
-            node.kill()
         for node in rest:
             node.start()
         advice = rf"Start voter (\S+) at {re.escape(gone.address)}\. .* --lost-voter"
@@ -41,12 +47,8 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost():
 
 def test_a_second_founder_is_named_and_costs_no_data():
     with stratus.LocalCluster(3, threads=1) as cluster:
-        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
-        simulation.run(3)
-        before = simulation.read(3).load()
+        simulation, before = commit_and_cut_power(cluster)
         first, *rest = cluster.nodes
-        for node in cluster.nodes:
-            node.kill()
         first.wipe()
         first.spawn(found=True)
         first.wait()
