@@ -19,7 +19,24 @@ forks added 4.7 MB: 8 kB each on a voter. So 900 more live forks would add about
 **miss the 20%**. By default the run therefore deletes its oldest forks, and keeps as many as it had at the
 first tenth. `--keep-forks` keeps them all.
 
-The whole run has not yet been completed: on that machine a tenth took 220 s.
 At `--scale 0.01` it runs to its end and fails: memory went from 6.5 to 12.5 MB, a join from 32 to 52 ms, a
 restart from 0.75 to 0.89 s, and an iteration from 1.8 to 1.7 ms. The likely cause is that the logs, which
 are bounded, are still empty after a first tenth of two cycles. A small scale only tests the run itself.
+
+## Two whole runs
+
+On an idle 8-core EPYC VM, in 17 minutes each. Each cell is the figure after the first tenth, and at the end.
+
+| | e0c033b | with the store verified on several threads |
+|---|---|---|
+| the median node's memory, MB | 24.7, 28.6 | 25.6, 28.4 |
+| the largest node's memory, MB | 32.3, 35.4 | 31.6, 36.9 |
+| an iteration, ms | 1.02, 0.99 | 1.70, 1.70 |
+| a join, ms | 14, 15 | 19, 18 |
+| a restart, s | 0.89, **1.08** | 0.96, **1.20** |
+| the largest of 1,000 nodes that restart together, MB | 81 | 81 |
+
+**The restart misses the 20%, so this run fails, and `make soak` with it.** The growth is in opening the store. With
+19 MB of records a node logged its start after 0.04 s, with 65 MB after 0.12 s, and with 143 MB after 0.2 s. Nearly all
+of that is files of batch ids. Verifying them on several threads gained nothing with five nodes on one disk. The
+remedy is to verify those files after joining, and to claim them then. It is not built.

@@ -54,6 +54,11 @@ A lease no longer starts a replay by itself. A reader asks for one when its cone
 cones of one commit have cost a node its share of a replay within a minute. Reading one value of iteration 49
 on a grid of 2,000 by 2,000 now computes under 1% of the run again, where it replayed 49 whole iterations.
 
+## On real machines
+
+On 16 one-core VMs at real load, four runs of `--scenario lost-block` stopped for 7.5 to 11 s, and cost 7, 13, 17 and 21
+iterations against a target of 12. A gap of 9 s is now 16 iterations, since those have become shorter.
+
 ## Left
 
 A commit can be logged on the receipts of two nodes that have just fallen silent. A rebuild of the commit

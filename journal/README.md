@@ -114,6 +114,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [141](141-what-limits-400-nodes.md) What else limits a cycle on 400 nodes: speeds, the window and the leader
 - [142](142-plans-as-differences.md) Log a plan as its difference from the one before
 - [185](185-one-pressing-entry-an-iteration.md) Send nodes one entry an iteration, not two
+- [187](187-270-machines.md) Forecast days on 270 machines, and what the simulator predicted
 
 ## Testing
 
