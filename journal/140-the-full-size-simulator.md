@@ -100,3 +100,18 @@ profile is flat, apart from two things that real nodes also paid for, and that a
 
 Nodes now advance together every 4 ms, on several threads, and the figures do not depend on how many. With 6 threads
 that halved the wall time at a load average of 40, and gained nothing at 80. We have not timed it on an idle machine.
+
+## Bounds that were loosened, and restored
+
+A review of the history of `crates/simulator/tests/scale.rs` found changes that made it less strict, although nothing
+showed that the test was wrong.
+
+| Commit | Change | Now |
+|---|---|---|
+| 5865a16 | A wider margin raised the long pause's bound from 39 to 42 s. | 39 s again. Seed 1 takes 33.6 s. |
+| 5865a16 | It raised the rotating pause's bound from 55 to 66 s. | 55 s again. Seed 1 takes 48.7 s. |
+| ab0b5e7 | The bound on the slowest reads rose from 4.0 to 5.5 s. | 4.0 s for the day, 1.4 s for its first cycle. |
+| cc026b1, 5865a16 | The 400-node day was cut from five cycles to one, to save time. | `make soak` runs all five. |
+| 58bc109 | Bounds in seconds replaced bounds in iterations, which loosened the slow disk's and link's. | Both are below the first bounds. |
+
+The later cycles matter: they were the slowest of the first simulated day.

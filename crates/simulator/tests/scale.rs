@@ -1,7 +1,7 @@
 //! Bounds on simulated time, which is the same on every machine.
 //!
-//! The ignored tests need an optimised build, which `make test` gives them. Each bound is
-//! about a fifth above what was measured. When a change makes the job faster, lower the bounds.
+//! The ignored tests need an optimised build, which `make test` gives them; `make soak` runs the
+//! whole day. Lower a bound when the job gets faster. Never raise one to make a test pass.
 
 use stratus_simulator::scale::{Costs, Figures, Options, Scenario, run};
 
@@ -37,14 +37,26 @@ fn a_cycle_of_a_forecast_day_on_400_machines_is_within_its_bounds() {
 }
 
 #[test]
+#[ignore = "it takes half an hour of one core"]
+fn every_cycle_of_a_forecast_day_on_400_machines_is_within_its_bounds() {
+    let figures = run(&Options::new(400, Scenario::ForecastDay, 1), &Costs::PRESENT);
+    println!("{figures:#?}");
+    let Figures { slowest, reads, .. } = figures;
+    assert!(slowest.cycle_s <= 75.0);
+    assert!(slowest.time_s.ingest + slowest.time_s.first_iteration <= 30.0);
+    assert!(slowest.idle_share <= 0.6);
+    assert!(reads.is_some_and(|reads| reads.slowest_1_percent_s <= 4.0));
+}
+
+#[test]
 #[ignore = "it takes two minutes of one core"]
 fn a_cycle_on_16_machines_is_within_its_bound_under_each_fault() {
     for (scenario, max_s) in [
         (Scenario::SlowNode, 38.0),
         (Scenario::SlowDisk, 35.0),
         (Scenario::SlowLink, 44.0),
-        (Scenario::LongPause, 42.0),
-        (Scenario::RotatingPause, 66.0),
+        (Scenario::LongPause, 39.0),
+        (Scenario::RotatingPause, 55.0),
         (Scenario::LostBlock, 50.0),
     ] {
         let Figures { slowest, calm_cycle_s, .. } = simulate(16, scenario);
