@@ -17,7 +17,6 @@ help:
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
 	cargo test --workspace --locked
-	cargo test --locked --release -p stratus-simulator --test scale -- --ignored --skip every_cycle
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
 
 ## rustfmt, clippy, ruff and mypy.
@@ -48,7 +47,7 @@ soak: random-models
 	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture
-	cargo test --locked --release -p stratus-simulator --test scale -- --ignored every_cycle
+	cargo test --locked --release -p stratus-perfsim --test bounds -- --ignored
 	$(BIN)/pytest -m soak $(ARGS)
 
 ## Compare random models in Python, in the reference and on a cluster, under each installed Python.

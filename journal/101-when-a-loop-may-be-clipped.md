@@ -1,7 +1,7 @@
 # 101. A loop is clipped only if its turns touch nothing that can change
 
 **Problem.** A block skips the turns of a `nearby` loop whose cells belong to other blocks
-([14](14-the-plain-loop.md)). That was allowed if no turn *assigned* a variable that outlives it, and
+([14](014-the-plain-loop.md)). That was allowed if no turn *assigned* a variable that outlives it, and
 the trigger made no array. Three models passed that test and still differed between a cluster and the
 reference:
 
@@ -24,4 +24,4 @@ reference:
 unnecessary: an array made inside a turn dies with it. Commit c13fbf8 removed that rule, and a flag and
 ten lines with it. But an observation may make only 32 MiB of arrays in all. A loop that makes 35 MiB
 then fails in the reference and succeeds in blocks that each run a part of it, which breaks
-[12](12-failing-the-same-way.md). The rule is back, now with a test.
+[12](012-failing-the-same-way.md). The rule is back, now with a test.

@@ -1,7 +1,7 @@
 # 109. Two valid definitions that aborted nodes, and a fuzzer for their kind
 
 **The problem.** Two requests from a `write` token were accepted, logged, and then aborted nodes at every
-restart. Twenty minutes of mutation fuzzing ([38](38-fuzzing.md)) had found neither. A mutation changes one
+restart. Twenty minutes of mutation fuzzing ([38](038-fuzzing.md)) had found neither. A mutation changes one
 value of a small definition, so it seldom yields one that is both valid and near a limit.
 
 **An attribute that could not be read back.** `serde_json::Value` treats the key

@@ -21,7 +21,7 @@ Two parts of this were choices.
 - **Only seated members count.** Asking for a machine that is down and has no seat could never be
   fulfilled, and would block every drain. Slurm allocations leave such members behind.
 - **Three may still become two.** Three voters and two both survive one lost disk. But three with one
-  down cannot survive a restart of another ([15](15-disks-that-forget.md)), and a pair can. The cost is
+  down cannot survive a restart of another ([15](015-disks-that-forget.md)), and a pair can. The cost is
   that the survivor of a pair needs a node at its partner's address, where `--lost-voter` would do for
   three.
 

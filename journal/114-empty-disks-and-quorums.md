@@ -5,7 +5,7 @@
 A, B and C of five voters commit. All stop. A comes back with an old disk, B with an empty one, and C is
 slow to boot. A, D and E elected a leader without the commits, and no error was ever shown.
 
-[15](15-disks-that-forget.md) let an empty disk count towards the four voters of a wide quorum, as "the
+[15](015-disks-that-forget.md) let an empty disk count towards the four voters of a wide quorum, as "the
 one bad disk". The consensus document promised one old disk or two empty ones; the guarantees promised
 two of which one may be old. The code kept the weaker promise.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The argument on paper for [15](15-disks-that-forget.md) has been wrong three times, and 10,000 random
+The argument on paper for [15](015-disks-that-forget.md) has been wrong three times, and 10,000 random
 seeds found only one of the three. A simulation finds what its fault injector thinks of.
 
 ## Stateright, not TLA+

@@ -2,7 +2,7 @@
 
 ## The problem
 
-About one seed in 250 gave another history on a second run ([16](16-simulating-consensus.md)), because
+About one seed in 250 gave another history on a second run ([16](016-simulating-consensus.md)), because
 tokio wakes the watchers of a channel in random order. So a failure from a soak might not come back, and
 the test of replaying could fail by chance after any change. The eleven kept seeds were no better: a seed
 names a run of one version of the code.

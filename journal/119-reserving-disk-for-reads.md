@@ -21,7 +21,7 @@ up, refuses 10 runs of 10, and reads commit 25.
 each block of a small state takes a whole page. Then archived batch ids filled them. Records are now charged a page
 each, and files are counted.
 
-**What stays.** We hoped to delete the rules of [entry 93](93-out-of-full-disks.md). They stay, because an account
+**What stays.** We hoped to delete the rules of [entry 93](093-out-of-full-disks.md). They stay, because an account
 cannot stop another program from filling a file system, nor machines from being lost. Nodes now report their file
 system's room every 10 s, so slow filling is refused in time.
 

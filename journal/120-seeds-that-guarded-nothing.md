@@ -4,7 +4,7 @@
 event, so a seed soon has another history. With the fixes for seeds 5765 and 102755 undone, every test of the
 simulator still passed. The list was 72 more random runs that looked like regression tests.
 
-**Decision.** The list is gone. Each distinct bug of [entry 22](22-simulating-the-protocol.md) has a test that builds
+**Decision.** The list is gone. Each distinct bug of [entry 22](022-simulating-the-protocol.md) has a test that builds
 its situation by hand, and a patch in `tests/planted` that undoes the fix and names that test. `make planted` shows
 that each is caught. `tests/test_planted.py` fails when a patch no longer applies.
 

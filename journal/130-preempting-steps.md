@@ -32,7 +32,7 @@ iteration of *any* run. It now follows the runs of the highest priority.
 ## Cancel
 
 `cancel` sets the goal to the newest commit, and replaces the head run with an idle one. Closing the open iterations of the
-same run would be unsafe, as [entry 93](93-out-of-full-disks.md) found: the leader would count receipts for blocks that nodes
+same run would be unsafe, as [entry 93](093-out-of-full-disks.md) found: the leader would count receipts for blocks that nodes
 then release. Iterations that had started keep their batches, so the next `run` computes the same bits.
 
 Revoking a token cancels its user's runs only if that was their last token that may write: nobody else but an administrator

@@ -74,8 +74,8 @@ Four parts are well out. Ingest took 14.4 s with seed 1: it depends on the slowe
 halos probably suffer from our queue of connections, in which a read waits behind a hundred requests for rows. So do
 not believe the simulator's slowest reads on a large cluster.
 
-On 16 machines, before the fit (ed19c67, one seed), against [journals 4](04-when-to-take-over.md) and
-[76](76-what-to-believe.md) and a run on 24:
+On 16 machines, before the fit (ed19c67, one seed), against [journals 4](004-when-to-take-over.md) and
+[76](076-what-to-believe.md) and a run on 24:
 
 | | real | simulated |
 |---|---|---|

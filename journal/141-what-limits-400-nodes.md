@@ -23,7 +23,7 @@ The window had 256 MiB a node, and a share at real load is 80 MB or more.
 | forecast day, mean of 3 cycles of 2 seeds, s | 79.9 | 74.5 | | 74.4 | |
 
 Single cycles of a forecast day ranged from 60 to 97 s, so this is weak evidence, and
-[journal 77](77-two-hundred-machines.md) saw no gain on real machines. No window absorbs a machine that is always slow.
+[journal 77](077-two-hundred-machines.md) saw no gain on real machines. No window absorbs a machine that is always slow.
 We chose 448 MiB (5b9bf1b), which is five at real load, for two reasons. Two was the worst in both rows, and was what
 357 machines got. And a node keeps five past states for the codec in any case. Full size on 40 machines keeps its window
 of two. The peak memory of real nodes was not measured with this change.

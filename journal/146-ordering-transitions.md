@@ -12,7 +12,7 @@ Round a short periodic axis, two images of one observation can reach the same ce
 longer than its axis, so each emit lands in it through at most one image, and the number of a
 segment's first transition still orders it.
 
-A loop now fills a box ([14](14-the-plain-loop.md)) for an ordered model too, if it has one `emit` that
+A loop now fills a box ([14](014-the-plain-loop.md)) for an ordered model too, if it has one `emit` that
 every turn reaches. Otherwise an empty cell would be taken for a transition, or two emits would lose
 their order.
 

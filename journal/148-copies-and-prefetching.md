@@ -39,7 +39,7 @@ cycle of 8 nodes, in which each block took the five variants in turn, one an ite
 - **`MADV_POPULATE_WRITE`** for each plane of output, timed alone: a fresh page took 1.6 µs in place of
   2.2, but a page that was already mapped took 1.0 in place of 0.6. Most are mapped.
 - **A pool of output buffers** was not built. jemalloc already keeps freed pages for 30 s
-  ([26](26-allocator.md)).
+  ([26](026-allocator.md)).
 
 All of this was measured on a Xeon with a 260 MB third-level cache. A machine with less memory bandwidth
 may rank the variants differently.

@@ -1,7 +1,7 @@
 # 153. Learn each machine's speed in small steps, and keep it in the ledger
 
 **Problem.** Machines differ by tens of percent in a lasting way, and everybody keeps the pace of the slowest.
-[Journal 76](76-what-to-believe.md) found that following every change of 15% moved two thirds of the state, and so
+[Journal 76](076-what-to-believe.md) found that following every change of 15% moved two thirds of the state, and so
 followed almost none.
 
 **Decision.** Every 3 s a node's load gives two opinions. *By work:* the time that the median node would have needed,
@@ -50,5 +50,5 @@ itself leaves the busiest of 400 nodes 9% above the mean.
   the processors. The estimate now falls at once and rises slowly.
 
 **Kept: every planner mode.** One territory for small shares was worth 40% on 1,000 nodes
-([journal 85](85-one-territory.md)). Speeds could replace the correction for costly regions
-([journal 31](31-noisy-measurements.md)), but would then record a model's costs against a machine. Neither was measured again.
+([journal 85](085-one-territory.md)). Speeds could replace the correction for costly regions
+([journal 31](031-noisy-measurements.md)), but would then record a model's costs against a machine. Neither was measured again.

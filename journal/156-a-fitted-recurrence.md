@@ -2,7 +2,7 @@
 
 **Problem.** On one-core machines each byte on the wire costs about 6 ns at each end, and copies of
 records were the largest part of the 1.2 GB that a node received in a cycle. A prototype in C showed
-that a fitted linear recurrence takes 1.75 bytes a cell where [entry 81](81-a-fifth-fewer-bytes.md)'s
+that a fitted linear recurrence takes 1.75 bytes a cell where [entry 81](081-a-fifth-fewer-bytes.md)'s
 predictor takes 2.45. The new codec had to be no slower, and to give the same bits on every processor.
 
 **Data.** The second cycle of the job on a grid of 50 x 180 x 280: a calm block of 50 x 45 x 70 cells,

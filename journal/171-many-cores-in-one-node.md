@@ -45,7 +45,7 @@ each figure is a share of the steps' processor time in the same run.
 
 - **Writes wait**, for up to 8 ms and never longer than the queue of steps will take. Kept.
 - **Messages wait.** Up to 30% fewer wake-ups saved no time, so the cost is in each message here, unlike
-  among a thousand nodes ([journal 70](70-a-thousand-nodes-again.md)). Commit e333d3a has it.
+  among a thousand nodes ([journal 70](070-a-thousand-nodes-again.md)). Commit e333d3a has it.
 - **Link-time optimisation** (thin, one code unit) was one of each pair above, and made no difference on
   8 or 16 nodes. The build took 271 s instead of 147. On 1,000 nodes, one run took 20.2 s with it and one
   29.8 s without, but they made different plans. Not kept; that case deserves another measurement.

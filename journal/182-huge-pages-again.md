@@ -1,6 +1,6 @@
 # 182. Huge pages speed up a step, and slow down the first cycle
 
-**Problem.** [Entry 26](26-allocator.md) found that huge pages saved nothing. Since then the coder reads
+**Problem.** [Entry 26](026-allocator.md) found that huge pages saved nothing. Since then the coder reads
 five earlier states, so a step streams through seven buffers, and meets a new page in each every 4 KB.
 
 **What was built** (commit 6db6b1e, removed in the next). A wrapper round jemalloc advised huge pages for

@@ -4,7 +4,7 @@
 fewer and larger blocks remove that? Two limits set the size: 0.28 of a node's work, and 4 MiB.
 
 **Modelled**, with the figures of `cargo run --release -p stratus-planner --example compare`
-([30](30-two-layers.md)) and those constants changed. Each is the mean of two cycles, over five seeds of the
+([30](030-two-layers.md)) and those constants changed. Each is the mean of two cycles, over five seeds of the
 stand-in or two of real load. *Takeover* is the largest part of a node's work that one partner inherits.
 
 | | stand-in on 8: core-s an iteration | busiest node | takeover | real load on 64: core-s | busiest node | takeover |

@@ -52,7 +52,7 @@ is used to choose between designs. Its figure for 400 nodes is therefore too hop
 
 ## The voters
 
-Three voters vanished on 188 machines ([journal 77](77-two-hundred-machines.md)), and voters were also the first
+Three voters vanished on 188 machines ([journal 77](077-two-hundred-machines.md)), and voters were also the first
 machines started. Here the order of the hosts was shuffled, apart from the first, with another order for each day.
 No machine vanished in either. That does not explain the three.
 

@@ -6,73 +6,73 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 ## The protocol
 
-- [1](01-pull-by-name.md) Everything is pulled by name: seven reasons to move data, and one mechanism
-- [2](02-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
+- [1](001-pull-by-name.md) Everything is pulled by name: seven reasons to move data, and one mechanism
+- [2](002-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
 - [121](121-departed-members.md) Forget departed members, and never reuse an id
 - [122](122-idle-simulations.md) Idle simulations cost nothing for each entry
 - [123](123-shared-snapshots.md) Stream one shared snapshot to every node that is behind
 - [124](124-ledger-checksums.md) Replicas compare a checksum of the ledger
-- [3](03-async-without-io.md) A protocol with no I/O, written as async functions
-- [6](06-send-or-recompute.md) Send the second copy, or have its holder compute it again?
-- [8](08-gather-or-scatter.md) Copy the observations at a border, or send totals across it?
-- [11](11-the-cost-of-gathering.md) What gathering costs
+- [3](003-async-without-io.md) A protocol with no I/O, written as async functions
+- [6](006-send-or-recompute.md) Send the second copy, or have its holder compute it again?
+- [8](008-gather-or-scatter.md) Copy the observations at a border, or send totals across it?
+- [11](011-the-cost-of-gathering.md) What gathering costs
 - [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
 - [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
 - [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
-- [62](62-sharing-a-cluster.md) Sharing a cluster: running the forecast's steps first was not enough
+- [62](062-sharing-a-cluster.md) Sharing a cluster: running the forecast's steps first was not enough
 - [135](135-the-forecast-beside-forty-users.md) The forecast beside forty users: limit the leader's work, not the nodes'
 
 ## Consensus
 
-- [15](15-disks-that-forget.md) A restarted voter counts only in a wide quorum
+- [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum
 - [114](114-empty-disks-and-quorums.md) An empty disk does not widen a quorum, and a retired voter is not an empty disk
 - [113](113-voters-that-are-down.md) A voter that is down keeps its seat
 - [112](112-one-founding-for-each-folder.md) Bind each folder to one founding of its cluster
-- [17](17-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
+- [17](017-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
 
 ## Plans and slow nodes
 
-- [30](30-two-layers.md) Plan in two layers, starting from the last plan
-- [85](85-one-territory.md) Where shares are small, give each node one territory
+- [30](030-two-layers.md) Plan in two layers, starting from the last plan
+- [85](085-one-territory.md) Where shares are small, give each node one territory
 - [172](172-crowded-cells-and-chunked-files.md) A crowded cell, and an initial state that is compressed by level
-- [31](31-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
-- [4](04-when-to-take-over.md) When to take over, and when to wait
-- [76](76-what-to-believe.md) Most of what the leader saw on shared machines was noise
+- [31](031-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
+- [4](004-when-to-take-over.md) When to take over, and when to wait
+- [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise
 - [165](165-backup-steps.md) Let either holder run a block: it pays for a busy node, and not for a paused one
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
 
 ## Disks and memory
 
-- [21](21-one-file-no-index.md) The store: one file, overwritten in place, with no index
+- [21](021-one-file-no-index.md) The store: one file, overwritten in place, with no index
 - [170](170-direct-writes.md) Direct writes win, if the buffer is in huge pages
-- [7](07-raw-or-differences.md) Raw blocks, or differences?
-- [20](20-predicting-cells.md) Predict each value from its own past
-- [81](81-a-fifth-fewer-bytes.md) A fifth fewer bytes
+- [7](007-raw-or-differences.md) Raw blocks, or differences?
+- [20](020-predicting-cells.md) Predict each value from its own past
+- [81](081-a-fifth-fewer-bytes.md) A fifth fewer bytes
 - [156](156-a-fitted-recurrence.md) A predictor that is fitted to each tile
 - [157](157-the-start-of-a-chain.md) What the start of a chain costs, and coding whole records by planes
 - [158](158-coding-halos.md) Send halos as differences from their own past
 - [159](159-what-stays-decoded.md) What a node keeps decoded, and how deep the history goes when memory is short
-- [71](71-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [71](071-a-lease-that-cost-nothing.md) Leases, replays and full disks
 - [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
-- [93](93-out-of-full-disks.md) Getting a run out of disks that are all full
+- [93](093-out-of-full-disks.md) Getting a run out of disks that are all full
 - [117](117-a-folder-deleted-under-a-running-node.md) Noticing a folder that is deleted under a running node
 - [118](118-the-size-of-a-cluster.md) Machines that are down still count when choosing the number of copies
 - [119](119-reserving-disk-for-reads.md) Reserving the disk that retained commits need to be read
-- [72](72-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
-- [26](26-allocator.md) jemalloc, in one arena, without huge pages
+- [72](072-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
+- [26](026-allocator.md) jemalloc, in one arena, without huge pages
 
 ## Models and kernels
 
-- [13](13-a-compiler-process.md) Numba as a front end, in a process of its own
+- [13](013-a-compiler-process.md) Numba as a front end, in a process of its own
 - [104](104-cross-check.md) Check each new model against plain Python, on a sample of its input
 - [105](105-random-models.md) Random models, in which an error counts only where the generator expected one
-- [10](10-the-host-folds.md) The module computes; the host folds
-- [14](14-the-plain-loop.md) A plain loop fills a box
-- [12](12-failing-the-same-way.md) A model fails in every layout, or in none
+- [10](010-the-host-folds.md) The module computes; the host folds
+- [14](014-the-plain-loop.md) A plain loop fills a box
+- [12](012-failing-the-same-way.md) A model fails in every layout, or in none
 - [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba
 - [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change
-- [80](80-where-a-step-goes.md) Where a step's time goes
+- [80](080-where-a-step-goes.md) Where a step's time goes
 - [143](143-folding-spreads-together.md) Fold the spreads of one cell together
 - [144](144-totals-that-do-not-depend-on-the-state.md) Caching the total weight would save about 2%, so it is not built
 - [145](145-extremes-and-decimal-quanta.md) Vector loops for `Min`, `Max` and decimal quanta
@@ -90,26 +90,26 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 ## Clients
 
-- [41](41-hedging-client.md) The client asks a second node when the first is late
-- [35](35-a-process-for-each-table.md) Each table is decoded in a process of its own
-- [82](82-small-batches.md) Small batches: the nodes were starting processes
+- [41](041-hedging-client.md) The client asks a second node when the first is late
+- [35](035-a-process-for-each-table.md) Each table is decoded in a process of its own
+- [82](082-small-batches.md) Small batches: the nodes were starting processes
 - [161](161-prefetching-a-cycle.md) Plan from the first batches, and prefetch while the rest arrive
 - [162](162-the-cost-of-a-batch.md) A batch's cost was in fresh memory, not in sorting
-- [36](36-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
-- [37](37-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
+- [36](036-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
+- [37](037-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
 - [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
 - [108](108-quotas.md) One table of quotas, with a reserve for the forecast
-- [48](48-radar-files.md) Radar files: one adapter, judged by Py-ART
+- [48](048-radar-files.md) Radar files: one adapter, judged by Py-ART
 
 ## Many nodes, and separate machines
 
-- [25](25-link.md) The link frames its own calls, inside rustls
-- [27](27-a-thousand-nodes.md) What a thousand nodes on one machine pay for
-- [70](70-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
+- [25](025-link.md) The link frames its own calls, inside rustls
+- [27](027-a-thousand-nodes.md) What a thousand nodes on one machine pay for
+- [70](070-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
 - [171](171-many-cores-in-one-node.md) Many cores in one node, and the cost of everything but steps
-- [47](47-first-separate-machines.md) What separate machines showed that one box had hidden
-- [75](75-full-size.md) The first cycle at full size ran every machine out of memory
-- [77](77-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
+- [47](047-first-separate-machines.md) What separate machines showed that one box had hidden
+- [75](075-full-size.md) The first cycle at full size ran every machine out of memory
+- [77](077-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
 - [140](140-the-full-size-simulator.md) Simulate the full-size job with the real protocol and no cell data
 - [141](141-what-limits-400-nodes.md) What else limits a cycle on 400 nodes: speeds, the window and the leader
 - [142](142-plans-as-differences.md) Log a plan as its difference from the one before
@@ -118,36 +118,36 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 
 ## Testing
 
-- [22](22-simulating-the-protocol.md) Simulating the protocol, and what that found
+- [22](022-simulating-the-protocol.md) Simulating the protocol, and what that found
 - [126](126-the-ageing-run.md) The ageing run: how to compare a young cluster with an old one
 - [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
 - [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed
-- [16](16-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
+- [16](016-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
 - [115](115-model-checking-the-voters.md) Model-checking the rules for old and empty disks
 - [116](116-consensus-seeds-that-replay.md) Consensus seeds that replay, and scenarios in place of kept seeds
-- [32](32-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
-- [5](05-power-cuts.md) Power cuts on separate machines
-- [38](38-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
+- [32](032-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
+- [5](005-power-cuts.md) Power cuts on separate machines
+- [38](038-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
 - [109](109-definitions-at-their-limits.md) Two valid definitions that aborted nodes, and a fuzzer for their kind
-- [60](60-audit.md) The audit from outside: each promise, its attack and its record
+- [60](060-audit.md) The audit from outside: each promise, its attack and its record
 - [180](180-auditing-forks-cones-and-full-disks.md) Auditing forks, cones and full disks: two defects of nearly full clusters
 
 ## Measuring
 
-- [45](45-checking-at-any-size.md) A workload made in pieces, and a check that fits any size
-- [46](46-baseline.md) The baseline
-- [86](86-what-the-figures-hid.md) Three figures of balance that misled us
+- [45](045-checking-at-any-size.md) A workload made in pieces, and a check that fits any size
+- [46](046-baseline.md) The baseline
+- [86](086-what-the-figures-hid.md) Three figures of balance that misled us
 - [169](169-the-limit-and-the-rival.md) New yardsticks: the arithmetic in C, and a rival in C and MPI
 
 ## Installing, starting and reading it
 
-- [40](40-one-wheel.md) One wheel, with a Rust program and a Python command
-- [42](42-local-cluster.md) A local cluster: no orphans, and ports that stay put
-- [43](43-what-the-launchers-found.md) Real Slurm and real Ray found two ways to stall the coordinator
-- [61](61-a-first-attempt.md) A first attempt, from the documents alone
-- [90](90-walking-the-house.md) A walk through the whole tree
-- [91](91-the-first-five-minutes.md) The first five minutes
-- [92](92-a-second-walk.md) A second walk: reading the newest code for bugs
+- [40](040-one-wheel.md) One wheel, with a Rust program and a Python command
+- [42](042-local-cluster.md) A local cluster: no orphans, and ports that stay put
+- [43](043-what-the-launchers-found.md) Real Slurm and real Ray found two ways to stall the coordinator
+- [61](061-a-first-attempt.md) A first attempt, from the documents alone
+- [90](090-walking-the-house.md) A walk through the whole tree
+- [91](091-the-first-five-minutes.md) The first five minutes
+- [92](092-a-second-walk.md) A second walk: reading the newest code for bugs
 - [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
 - [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
 - [173](173-dependency-cones.md) Recompute a dependency cone, not the grid

@@ -17,7 +17,7 @@ import pytest
 import stratus
 from bench import costly_models
 from bench.costly_models import SLOW_TURNS, spinning, spinning_state
-from serving.client import Client
+from http_api.client import Client
 
 
 @pytest.fixture(scope="module")

@@ -10,7 +10,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging, observe
-from serving.client import Client
+from http_api.client import Client
 from stratus import Sum, nearby
 from stratus.client import simulation as client
 from stratus.client import state as reading

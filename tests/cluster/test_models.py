@@ -5,8 +5,8 @@ import pytest
 
 import stratus
 from cluster.cases import assert_same_bits, eventually
+from http_api.client import Client
 from model import specimens
-from serving.client import Client
 
 heat = stratus.Model({"t": "f8"}, neighbours=1)
 

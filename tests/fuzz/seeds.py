@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pyarrow as pa
 
-from serving import bombs
-from serving.client import arrow, parquet, table
+from http_api import bombs
+from http_api.client import arrow, parquet, table
 from stratus.model.compiler import abi
 
 ROOT = Path(__file__).parents[2]

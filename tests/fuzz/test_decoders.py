@@ -8,7 +8,7 @@ import pytest
 
 import stratus
 from fuzz import SECONDS, seeds
-from serving.client import Client
+from http_api.client import Client
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 WORK = seeds.ROOT / "target/fuzz"

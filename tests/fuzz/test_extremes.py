@@ -13,7 +13,7 @@ import pytest
 
 import stratus
 from fuzz import SECONDS, extremes, live_cluster
-from serving.client import Client, arrow
+from http_api.client import Client, arrow
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 

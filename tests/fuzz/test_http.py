@@ -18,7 +18,7 @@ from urllib.parse import quote, urlsplit
 import pytest
 
 from fuzz import SECONDS, live_cluster, seeds
-from serving.client import SHAPE, Client, definition, initial
+from http_api.client import SHAPE, Client, definition, initial
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 

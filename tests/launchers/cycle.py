@@ -7,8 +7,8 @@ import psutil
 
 import stratus
 from cluster.cases import assert_same_bits, eventually
+from http_api.client import Client
 from launchers import NETWORK
-from serving.client import Client
 from stratus.synthetic import SyntheticStorm
 
 STORM = SyntheticStorm(shape=(20, 90, 140), observations=60_000, seed=3, batch_rows=20_000)

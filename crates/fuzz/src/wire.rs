@@ -8,7 +8,7 @@ use stratus_protocol::inspect::{describe_entry, describe_event};
 use stratus_protocol::{Config, DiskId, Event, Log, Node, Op, Ticket};
 
 /// The link keeps its frames private, so their source is compiled in here as well.
-#[path = "../../link/src/frame.rs"]
+#[path = "../../rpc/src/frame.rs"]
 #[allow(dead_code, reason = "only the reader is used")]
 mod frame;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rustls::ServerConfig;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use stratus_link::{Authority, IdentityError};
+use stratus_rpc::{Authority, IdentityError};
 use tokio_rustls::TlsAcceptor;
 
 /// A certificate or key that cannot serve HTTPS.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stratus_link::{Lane, Link, LinkError, Payload, Responder};
+use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 
 const FILE_PREFIX: &str = "cluster-";
 /// The id, or zero from a node that has none yet.

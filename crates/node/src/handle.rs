@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use stratus_consensus::{Consensus, Status};
-use stratus_link::{Link, Traffic};
 use stratus_protocol::{Error, Event, Request, Response, Ticket};
+use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::binding::Binding;

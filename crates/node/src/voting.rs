@@ -10,8 +10,8 @@ use std::num::NonZeroU64;
 
 use bytes::Bytes;
 use stratus_consensus::{Config, Consensus, Event as News, Folder, StateMachine, Transport};
-use stratus_link::{Arrival, Desk, Lane, Link};
 use stratus_protocol::{Event, Log, Term};
+use stratus_rpc::{Arrival, Desk, Lane, Link};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 

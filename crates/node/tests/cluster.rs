@@ -8,9 +8,9 @@ use std::path::Path;
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use stratus_link::Authority;
 use stratus_node::{Config, Handle, StartError, View};
 use stratus_protocol::{Request, SimId};
+use stratus_rpc::Authority;
 use tokio::sync::oneshot;
 
 struct Node {

@@ -12,8 +12,6 @@
 //!
 //! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
-//!
-//! [`scale`] is the other mode. It checks no data, and says how long the full-size job would take.
 
 mod check;
 mod client;
@@ -29,7 +27,6 @@ mod nemesis;
 mod network;
 mod processor;
 mod run;
-pub mod scale;
 mod sweep;
 mod workload;
 mod world;

@@ -1,0 +1,76 @@
+//! The cluster folder: the secrets that make a set of nodes and clients one cluster.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use stratus_rpc::Authority;
+
+const CERTIFICATE: &str = "ca.pem";
+const KEY: &str = "ca.key";
+const TOKEN: &str = "token";
+/// An operator replaces a leaked token by hand.
+const SHORTEST_TOKEN: usize = 16;
+
+/// Makes whatever the folder lacks. An identity is never replaced: its nodes would be locked out.
+pub fn init(dir: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(dir)
+        .with_context(|| format!("cannot make {}", dir.display()))?;
+    // The certificate is written after the key, so it marks a whole identity.
+    if !dir.join(CERTIFICATE).exists() {
+        let authority = Authority::generate()?;
+        write(dir, KEY, &authority.key_pem, 0o600)?;
+        write(dir, CERTIFICATE, &authority.certificate_pem, 0o644)?;
+    }
+    if !dir.join(TOKEN).exists() {
+        let mut secret = [0; 32];
+        getrandom::fill(&mut secret).map_err(|error| anyhow!("no randomness: {error}"))?;
+        write(dir, TOKEN, &hex::encode(secret), 0o600)?;
+    }
+    Ok(())
+}
+
+/// The cluster's identity.
+pub fn authority(dir: &Path) -> Result<Authority> {
+    Ok(Authority { certificate_pem: read(dir, CERTIFICATE)?, key_pem: read(dir, KEY)? })
+}
+
+/// The administrator's bearer token.
+pub fn token(dir: &Path) -> Result<String> {
+    let token = read(dir, TOKEN)?.trim().to_owned();
+    ensure!(
+        token.len() >= SHORTEST_TOKEN,
+        "{} is short enough to guess. Give it {SHORTEST_TOKEN} random characters or more, or \
+         delete it and run `stratus-node init` on its folder",
+        dir.join(TOKEN).display()
+    );
+    Ok(token)
+}
+
+fn read(dir: &Path, name: &str) -> Result<String> {
+    fs::read_to_string(dir.join(name)).with_context(|| {
+        format!(
+            "cannot read {}; --cluster takes a folder made by `stratus-node init`, or a copy of it",
+            dir.join(name).display()
+        )
+    })
+}
+
+/// Writes a file whole or not at all.
+fn write(dir: &Path, name: &str, content: &str, mode: u32) -> Result<()> {
+    let draft = dir.join(format!("{name}.new"));
+    let attempt = || {
+        let mut file =
+            OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(content.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(&draft, dir.join(name))?;
+        File::open(dir)?.sync_all()
+    };
+    attempt().with_context(|| format!("cannot write {}", dir.join(name).display()))
+}

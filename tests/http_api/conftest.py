@@ -1,0 +1,16 @@
+import pytest
+
+import stratus
+from http_api.client import Client
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with stratus.LocalCluster(nodes=3) as cluster:
+        yield cluster
+        assert all(node.running for node in cluster.nodes)
+
+
+@pytest.fixture(scope="module")
+def admin(cluster):
+    return Client(cluster.nodes[0].url, cluster.token)

@@ -1,0 +1,59 @@
+"""Beyond loopback a node speaks HTTPS and nothing else."""
+
+import contextlib
+import http.client
+import json
+import ssl
+import subprocess
+import time
+
+import pytest
+import trustme
+
+from http_api.client import Client
+from stratus import binary
+
+
+@contextlib.contextmanager
+def lone_node(folder, *arguments):
+    """Founds a cluster of one node, and gives the URL that it announces."""
+    subprocess.run([binary.path(), "init", folder], check=True)
+    command = [binary.path(), "run", "--found", "--cluster", folder, "--dir", folder / "node"]
+    command += ["--listen", "127.0.0.1:0", "--log-format", "json", *arguments]
+    with subprocess.Popen(command, stderr=subprocess.PIPE) as node:
+        try:
+            yield next(line["url"] for line in map(json.loads, node.stderr) if "url" in line)
+        finally:
+            node.kill()
+
+
+def log_in(url, folder, ca):
+    trust = ssl.create_default_context(cafile=ca)
+    trust.verify_flags |= ssl.VERIFY_X509_STRICT
+    client = Client(url, (folder / "token").read_text().strip(), trust)
+    while client.send("GET", "/v1/health").status != 200:
+        time.sleep(0.05)
+    return client.ok("GET", "/v1/whoami")["name"]
+
+
+def test_a_node_on_every_interface_has_a_certificate_from_its_own_cluster(tmp_path):
+    ours, theirs = tmp_path / "ours", tmp_path / "theirs"
+    subprocess.run([binary.path(), "init", theirs], check=True)
+    with lone_node(ours, "--http", "0.0.0.0:0", "--http-host", "localhost") as url:
+        assert url.startswith("https://localhost:")
+        assert log_in(url, ours, ours / "ca.pem") == "admin"
+        with pytest.raises(ssl.SSLCertVerificationError):
+            log_in(url, ours, theirs / "ca.pem")
+        with pytest.raises((http.client.HTTPException, ConnectionError)):
+            log_in(url.replace("https", "http"), ours, ours / "ca.pem")
+
+
+def test_a_node_shows_the_labs_certificate_if_it_is_given_one(tmp_path):
+    lab = trustme.CA()
+    issued, ca, chain, key = lab.issue_cert("127.0.0.1"), *(tmp_path / n for n in "abc")
+    lab.cert_pem.write_to_path(ca)
+    issued.cert_chain_pems[0].write_to_path(chain)
+    issued.private_key_pem.write_to_path(key)
+    arguments = ["--http", "127.0.0.1:0", "--tls-cert", chain, "--tls-key", key]
+    with lone_node(tmp_path / "cluster", *arguments) as url:
+        assert log_in(url, tmp_path / "cluster", ca) == "admin"

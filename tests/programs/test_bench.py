@@ -1,0 +1,142 @@
+"""The benchmark runs, at a tiny size, and its check notices a wrong answer."""
+
+import json
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import stratus
+from bench import check, cone, job, users, yardsticks
+from bench.crew import Crew
+from bench.job import Box
+from stratus.folder import ClusterFolder
+from stratus.local import ports
+from stratus.synthetic import SyntheticStorm
+
+ROOT = Path(__file__).parents[2]
+ALL = slice(None)
+KEYS = ("cycle_s", "limit_s", "halo_bytes_per_iteration", "input_bytes", "work_max_over_mean")
+
+
+def start(*words):
+    command = [sys.executable, "-m", *map(str, words)]
+    return subprocess.Popen(command, cwd=ROOT, stdout=subprocess.PIPE, text=True)
+
+
+def result_of(process):
+    return json.loads(process.communicate()[0].splitlines()[-1])
+
+
+def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
+    assert result["correct"]
+    assert result["checks"]["yardsticks"]
+    assert min(result["core_s_over_limit"], result["cycle_over_rival"]) > 0
+    assert all(result[key] > 0 for key in KEYS)
+    spent = result["time_s"]["mean_node"]
+    assert spent.keys() >= {"halo_wait", "copy_wait", "flush_wait", "commit_wait"}
+    assert min(spent["trigger"], spent["aggregate"]) > 0
+    assert spent["trigger"] + spent["aggregate"] < spent["step"]
+
+
+def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
+    options = ("--scenario", "forecast-day", "--cycles", 2, "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 5, *options))
+    assert result["correct"]
+    assert result["faults"] == 1
+    assert result["reads"]["failed"] == 0
+
+
+def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
+    options = ("--scenario", "lost-block", "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 6, *options))
+    assert result["correct"]
+    assert result["faults"] == 1
+    assert "cost_in_iterations" in result
+
+
+@pytest.mark.parametrize("instructions", yardsticks.supported())
+def test_the_yardsticks_give_the_right_bits(instructions, tmp_path):
+    storm = job.workload("tiny", 1, seed=5)
+    right, whole = next(check.whole_digests(storm, 1)), Box.whole(storm.shape)
+    with yardsticks.first_cycle(storm, instructions, tmp_path) as programs:
+        programs.limit()
+        assert programs.digest(whole) == right
+        programs.rival(ranks=3)
+        assert programs.digest(whole) == right
+
+
+def test_forty_users_get_right_answers_beside_the_storm(tmp_path):
+    options = ("--scenario", "shared", "--limit", "skip", "--dir", tmp_path)
+    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
+    assert result["correct"]
+    assert result["checks"]["experiments"]
+    assert result["experiments"]["count"] >= 35
+    assert len(result["experiments"]["misuses"]) == 5
+
+
+def test_an_experiment_that_failed_or_got_another_users_answer_is_not_right():
+    digest = next(check.whole_digests(job.workload("tiny", 1, seed=5), 1))
+    right = users.Experiment(seed=5, taken_s=1, timed=True, digest=digest, error=None)
+    assert users.are_right([right])
+    assert not users.are_right([right, right._replace(seed=6)])
+    assert not users.are_right([right, right._replace(digest=None, error="refused")])
+
+
+def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
+    ClusterFolder(tmp_path / "cluster").init()
+    # Each rank takes three ports, on an address that no other test uses.
+    options = ["--hosts", "127.0.9.1,127.0.9.2,127.0.9.3", "--cluster", tmp_path / "cluster"]
+    options += ["--size", "tiny", "--dir", tmp_path, "--port", ports.claim(tmp_path, 3, set())[0]]
+    ranks = [start("bench", *options, "--rank", rank) for rank in range(3)]
+    result = result_of(ranks[0])
+    assert [rank.wait() for rank in ranks] == [0, 0, 0]
+
+    saved = tmp_path / "result.json"
+    saved.write_text(json.dumps(result))
+    assert result_of(start("bench.check", saved))["checks"] == dict.fromkeys(
+        ("batches_on_time", "yardsticks", "single_iterations", "first_cycle_window"), True
+    )
+    result["unchecked"]["digest"] = "0" * 64
+    check.settle(result)
+    assert not result["correct"]
+
+
+@pytest.mark.parametrize("iterations", [1, 4])
+def test_a_cone_gives_the_bits_of_the_whole_reference(iterations):
+    storm = SyntheticStorm((7, 61, 83), 8_000, seed=5)
+    batch, initial = storm.batch(0, 0), storm.initial(ALL, ALL, ALL)
+    whole = stratus.reference(stratus.models.storm, initial, [(1, batch)], until=iterations)
+    for box in [*check.windows(storm, 0).values(), Box(0, 1, 0, 1), Box(29, 30, 41, 44)]:
+        before = storm.initial(ALL, *box.cone(iterations, storm.shape).slices)
+        for name, field in cone.advance(storm, 0, before, box, iterations).items():
+            assert field.tobytes() == np.asarray(whole[name])[(ALL, *box.slices)].tobytes()
+
+
+def test_the_check_notices_one_wrong_bit():
+    storm = job.workload("tiny", 1, seed=5)
+    box = check.windows(storm, 0)["storm"]
+    before = storm.initial(ALL, *box.cone(1, storm.shape).slices)
+    after = cone.advance(storm, 0, before, box, 1)
+    assert check.Step(1, box, before, job.digest(after)).is_right(storm)
+    after["w"][3, 4, 5] = np.nextafter(after["w"][3, 4, 5], np.float32(np.inf))
+    assert not check.Step(1, box, before, job.digest(after)).is_right(storm)
+
+
+def test_a_crew_goes_on_without_a_lost_rank_and_shares_out_its_chores(tmp_path):
+    hosts, port = ["127.0.9.1"] * 4, ports.claim(tmp_path, 1, set())[0]
+
+    def serve(rank):
+        with closing(Crew(hosts, rank, port, "secret")) as crew:
+            if rank == 2:
+                return None
+            crew.barrier()
+            return crew.present, crew.gather(crew.share(3))
+
+    with ThreadPoolExecutor(len(hosts)) as pool:
+        assert next(pool.map(serve, range(len(hosts)))) == ([0, 1, 3], [[2], [1], [0]])
