@@ -1,5 +1,7 @@
 # 1. Everything is pulled by name
 
+Status: current
+
 **Problem.** Data moves between nodes for seven reasons: halos, second copies, takeovers, migration
 under a new plan, repair, observations, and reads. If each had its own messages, each would need its
 own answer to a lost connection, a dead sender, a receiver that is behind, and a plan that changes in

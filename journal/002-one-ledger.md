@@ -1,5 +1,7 @@
 # 2. Every node keeps the ledger, and a restart is a new incarnation
 
+Status: current
+
 **Problem.** A thousand nodes have to know what to compute, whom to ask, and what they may delete. A
 scheduler that tells them is a bottleneck, and a second source of truth.
 

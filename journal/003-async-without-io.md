@@ -1,5 +1,7 @@
 # 3. A protocol with no I/O, written as async functions
 
+Status: current
+
 **Problem.** The simulator must run the real protocol, so the protocol may have no socket, file, clock
 or thread. The usual shape is a hand-written state machine for each activity. Storing a batch alone has
 a dozen states (sort, ask three nodes, hedge, wait for the ledger, propose, find a new leader, retry),

@@ -1,5 +1,7 @@
 # 4. When to take over, and when to wait
 
+Status: replaced by 152
+
 **Problem.** A late node's blocks can be run by the holders of their copies at the cost of one small
 entry in the log. So the first policy was eager: 150 ms of silence, or two windows at under 0.3 of the
 usual speed. On one box that looked fine. On separate machines

@@ -1,5 +1,7 @@
 # 5. Power cuts on separate machines
 
+Status: current
+
 **Why.** Killing a process keeps the page cache, so on one box a missing flush cannot be seen. The
 simulator drops unflushed writes, but that tests our model of a disk, not the system calls.
 

@@ -1,5 +1,7 @@
 # 6. Send the second copy, or have its holder compute it again?
 
+Status: current
+
 **Problem.** A commit needs every block on two disks. On separate machines the copies were 70% of
 all bytes between nodes, and a node's arithmetic took a quarter of the cycle. A step is a pure
 function, so the holder could take it too and be sent nothing. We expected that to win for calm

@@ -1,5 +1,7 @@
 # 7. Raw blocks, or differences?
 
+Status: current
+
 **Problem.** Flushing two raw copies takes longer than the arithmetic. A lossless difference from
 the last iterations is far smaller ([20](020-predicting-cells.md)), but it has two prices. Coding
 takes processor time. And a holder has only a chain of records, which it must decode before it can

@@ -1,5 +1,7 @@
 # 8. Copy the observations at a border, or send totals across it?
 
+Status: current
+
 **Problem.** An observation near a border emits to cells on both sides.
 
 - *Gather*: both blocks get the observation, once a cycle, and each triggers it. Only state crosses

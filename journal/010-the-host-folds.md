@@ -1,5 +1,7 @@
 # 10. The module computes; the host folds
 
+Status: current
+
 **Problem.** The main job adds 375 million transitions an iteration, each of five exactly rounded
 values. WebAssembly makes a user's code safe and gives every processor the same bits, but its vectors
 hold two numbers, and it cannot convert a vector of floats to 64-bit integers.

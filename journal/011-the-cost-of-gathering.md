@@ -1,5 +1,7 @@
 # 11. What gathering costs
 
+Status: current
+
 **Problem.** A block is given every observation that can reach it, so that no totals cross a border.
 An observation near a border is therefore triggered by up to eight blocks, or more if they are thin.
 With a reach of 2, a block of `n` cells a side triggers `((n + 4) / n)^3` times its own observations.

@@ -1,5 +1,7 @@
 # 12. A model fails in every layout, or in none
 
+Status: current
+
 **Problem.** "Bit-identical to the reference" has to cover failure. The obvious check, an error when
 an addition overflows, depends on order: +a +a -a overflows, and +a -a +a does not. A cluster would
 then stop where the reference went on, or only after a rebalancing.

@@ -1,5 +1,7 @@
 # 13. Numba as a front end, in a process of its own
 
+Status: current
+
 **Problem.** Resuming a simulation compares compiled models, so one model must always give the same
 bytes. And Numba must hand over LLVM that has not been optimised for this machine's 64-bit pointers,
 which takes settings that are global, in a process where the user may be using Numba too.

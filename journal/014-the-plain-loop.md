@@ -1,5 +1,7 @@
 # 14. A plain loop fills a box
 
+Status: current
+
 **Problem.** Most triggers will be `for k, j, i in nearby(obs): ... emit(k, j, i, ...)`, and not a
 spread. That cost six times as much, since each transition was given a header and an address, was
 checked against the reach, and was then read back and added alone

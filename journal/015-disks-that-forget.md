@@ -1,5 +1,7 @@
 # 15. A restarted voter counts only in a wide quorum
 
+Status: current, and amended by 114
+
 ## The problem
 
 Promise 6 says that a node back with an old or empty disk catches up before it votes. openraft calls

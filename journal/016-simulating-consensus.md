@@ -1,5 +1,7 @@
 # 16. Simulating consensus with one paused runtime for each node
 
+Status: current, and extended by 116
+
 ## The problem
 
 The guard of [15](015-disks-that-forget.md) changes how Raft counts, around a library whose own fuzzer

@@ -1,5 +1,7 @@
 # 17. Failing over within 3 s on disks that take 300 ms to flush
 
+Status: current
+
 ## The problem
 
 Commits must resume within 3 s of losing the leader. Yet voters share their disks with the state being

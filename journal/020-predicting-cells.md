@@ -1,5 +1,7 @@
 # 20. Fewer bytes to flush: predict each value from its own past
 
+Status: replaced by 156
+
 **Problem.** Flushing two copies of the state takes 0.26 s an iteration at stand-in size, against
 0.04 s of arithmetic spread over 32 cores. Only writing fewer bytes can beat that floor, and on
 one-core machines the coding competes with the arithmetic (17 ns a value), so it has to be cheap.

@@ -1,5 +1,7 @@
 # 21. The store: one file, overwritten in place, with no index
 
+Status: current, but its buffered writes were replaced by 170
+
 **Problem.** Each node flushes a group of records every iteration and releases them a few iterations
 later. Overwriting space that a file already has was measured at 1.5 to 2.2 times the speed of new
 files. A log-structured or copy-on-write store would write the bytes twice, or flush twice.

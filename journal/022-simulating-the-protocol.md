@@ -1,5 +1,7 @@
 # 22. Simulating the protocol, and what that found
 
+Status: current
+
 **Problem.** The promises have to hold under interleavings that real processes meet once in
 thousands of runs, and never twice.
 

@@ -1,5 +1,7 @@
 # 25. The link frames its own calls, inside rustls
 
+Status: current
+
 ## The problem
 
 Every halo, copy, report and vote is a call between two nodes. On one-core machines, or with 1,000

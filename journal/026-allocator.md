@@ -1,5 +1,7 @@
 # 26. jemalloc, in one arena, without huge pages
 
+Status: current
+
 ## The problem
 
 A block is allocated on a step thread, sent by the driver and freed by whichever lets go last, every

@@ -1,5 +1,7 @@
 # 27. What a thousand nodes on one machine pay for
 
+Status: replaced by 70
+
 ## The problem
 
 On 200 nodes the threads that drive the protocol and the links took as much CPU as all the arithmetic

@@ -1,5 +1,7 @@
 # 30. Plan in two layers, starting from the last plan
 
+Status: current
+
 **Problem.** With equal volumes, the node under the storm does 6 to 37 times the mean arithmetic.
 Balancing that alone would give a few nodes nearly all the cells, and flushing is the larger cost.
 Both must be even, and since the storm moves in every cycle, a new plan must move little.

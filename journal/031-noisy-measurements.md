@@ -1,5 +1,7 @@
 # 31. Believe a measurement only where noise cannot explain it
 
+Status: current
+
 **Problem.** The cost model is the storm's. Another model may cost ten times as much an
 observation, or more in one part of the grid than another. Blocks' processor times say so, but a
 busy machine scatters them, and the busiest of many nodes by noise alone always looks overloaded.

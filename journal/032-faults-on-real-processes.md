@@ -1,5 +1,7 @@
 # 32. Check the promises from the clients' side, on real processes
 
+Status: current
+
 **Problem.** The simulator runs the real protocol, but not the real sockets, threads, files, HTTP or
 client. `tests/faults` covers those. It records every call that clients make while a nemesis breaks
 a cluster, and afterwards a checker, which has no cluster to ask, holds the record against each

@@ -1,5 +1,7 @@
 # 35. Each table is decoded in a process of its own
 
+Status: current
+
 **Problem.** Any user with a write token sends Arrow or Parquet to any node, and clients retry a
 broken connection at the next node. So one file that stops a node would stop the whole cluster, one
 node after another. Nodes abort on a panic, on purpose.

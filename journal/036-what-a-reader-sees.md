@@ -1,5 +1,7 @@
 # 36. Reading: URLs that cannot mix, errors that cannot be missed, and two routes
 
+Status: current
+
 **Problem.** A Zarr reader is lazy, does not retry, and takes a 404 for a chunk to mean "all fill
 values". Each habit can turn a fault into a wrong answer that nobody notices.
 

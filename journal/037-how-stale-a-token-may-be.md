@@ -1,5 +1,7 @@
 # 37. How stale may a node's list of tokens be?
 
+Status: current
+
 **Problem.** Tokens are in the ledger, and every node has a replica, which can be behind. Trusting
 the replica lets a node that is cut off honour a revoked token for ever, and refuse a new one. Asking
 the coordinator for every request would put each of a reader's 864 chunks through the log, and would

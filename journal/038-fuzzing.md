@@ -1,5 +1,7 @@
 # 38. What fuzzing found, and a fuzzer that passed by doing nothing
 
+Status: current
+
 `make fuzz` runs nine libFuzzer targets, and a fuzzer that mutates sound requests to three real nodes
 as an ordinary user. Each ran for ten minutes, twice, in one process on a busy 32-core Xeon VM. The second
 run began from the first one's corpora. **Neither crashed a node or a decoder, or changed a commit.**

@@ -1,5 +1,7 @@
 # 40. One wheel, with a Rust program and a Python command
 
+Status: current
+
 **Problem.** Installing is what users of other systems complain of most, so Stratus is one wheel.
 Maturin will put a Rust binary in a wheel, but not beside `[project.scripts]`, and the `stratus`
 command has to be Python: it compiles models and reads radar files.

@@ -1,5 +1,7 @@
 # 41. The client asks a second node when the first is late
 
+Status: current
+
 **Problem.** Any node answers, but a client cannot tell a paused node from a busy one: the kernel
 accepts the connection either way. `observe` is on the main job's clock, and on a forecast day one
 node runs at a tenth of its speed. A fixed timeout short enough for a read would cut off an honest

@@ -1,5 +1,7 @@
 # 42. A local cluster: no orphans, and ports that stay put
 
+Status: current
+
 ## No process is left behind
 
 `atexit` does not run when Python gets SIGKILL, which is how notebooks and test runners often end.

@@ -1,5 +1,7 @@
 # 43. Real Slurm and real Ray found two ways to stall the coordinator
 
+Status: current
+
 The launchers are thin: record the machines, start a supervisor on each, restart what crashes.
 `make launchers` runs them under Debian's Slurm and Ray from PyPI, with a loopback address for each
 machine. The guess was that the tests would find mistakes in srun's options. They found none there,

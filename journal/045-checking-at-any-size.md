@@ -1,5 +1,7 @@
 # 45. A workload that can be made again in pieces, and a check that fits any size
 
+Status: current
+
 **Problem.** Every timed run must check its answer. At full size the state is 32 GB and a cycle's
 observations 9.6 GB, no process may hold either, and the machines cost money while we check.
 

@@ -1,5 +1,7 @@
 # 46. The baseline
 
+Status: current
+
 The tag `baseline` is **550ae3b**, the first commit at which `make bench` ran the whole job. Its plan
 is static: blocks are dealt out by cells, whatever the observations.
 

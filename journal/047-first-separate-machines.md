@@ -1,5 +1,7 @@
 # 47. What separate machines showed that one box had hidden
 
+Status: replaced by 187
+
 **Why.** On one box an idle node lends its cores and a byte moves at the speed of memory. These are the
 first runs at real load on separate machines, before any tuning for them, to see what that hides.
 

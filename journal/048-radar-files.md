@@ -1,5 +1,7 @@
 # 48. Radar files: one adapter, judged by Py-ART
 
+Status: current
+
 **Choice.** xradar reads the formats, and `stratus.radar` only places gates. The tests compare with
 Py-ART's independent reading of a file that it ships. That found three traps, each of which gives a
 plausible picture and no error (xradar 0.12):

@@ -1,5 +1,7 @@
 # 60. The audit from outside
 
+Status: current
+
 The engine's own fault tests were written by people who knew how it works, so they share its blind
 spots. `tests/audit` was written from the documents and `--help` alone, without reading the engine,
 the Python client or those tests. It speaks plain HTTP, and uses the package only to compile the

@@ -1,5 +1,7 @@
 # 61. A first attempt, from the documents alone
 
+Status: current
+
 Someone who had read no code wrote two models from the README, `docs/` and `--help`: smoke blown
 round a periodic 48 x 96 grid (a parameter, a table, `Sum` and `Max`), and a Kalman update along a
 river (`Ordered`, integer fields). They were fed from pandas and from Parquet, drawn, tagged, forked

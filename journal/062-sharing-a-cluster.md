@@ -1,5 +1,7 @@
 # 62. Sharing a cluster
 
+Status: current, and extended by 135
+
 The forecast should take at most 1.25 times its time alone while 40 users run small experiments. A
 node ran the steps of the highest priority first, and we supposed that this was enough. It was not.
 

@@ -1,5 +1,7 @@
 # 70. A thousand nodes, again: the profile was not flat
 
+Status: current
+
 [Journal 27](027-a-thousand-nodes.md) ended with "the cost is in each message", and a cycle of 40 to 60 s.
 That came from a scale model of 125 nodes and a flat list of symbols. Both misled us. The model hid every
 cost that grows with the *size of the cluster*, and the flat list hid that many small symbols had one caller.

@@ -1,5 +1,7 @@
 # 71. One full disk, and every reader's commit was computed again
 
+Status: current
+
 **Problem.** The first `forecast-day` on 1,000 nodes finished its first cycle in 36 s, and then did not
 finish reading its answer in two minutes. The leader's log showed the whole cycle being replayed from its
 anchor, five times.

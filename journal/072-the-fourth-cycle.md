@@ -1,5 +1,7 @@
 # 72. The fourth cycle: what readers kept, and what a disk minds
 
+Status: current
+
 **Problem.** On 16 nodes a forecast day's slowest cycle took 9.2 to 13.1 s, against 5.0 to 5.8 s calm.
 It was always the third or fourth, with seconds of waiting for flushes. A long calm series did the same
 about every fourth cycle. Two days in three also recomputed iterations that nobody had lost.

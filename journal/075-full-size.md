@@ -1,5 +1,7 @@
 # 75. The first cycle at full size ran every machine out of memory
 
+Status: replaced by 187
+
 **Why.** Two billion cells and 300 million observations had never been run. On 40 machines each node
 has ten times the real load, 806 MB of state, in only twice the memory.
 

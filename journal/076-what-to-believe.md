@@ -1,5 +1,7 @@
 # 76. Most of what the leader saw on shared machines was noise
 
+Status: replaced by 152 and 153
+
 **Problem.** At real load a first cycle moved 35 to 67% of the state, and about one healthy node a
 cycle was declared late. Logging each plan showed why: eleven plans a cycle, nearly all for a speed
 that was undone ten seconds later. A VM's speed wanders by a quarter for that long, so twelve samples

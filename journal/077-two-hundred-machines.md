@@ -1,5 +1,7 @@
 # 77. Two hundred machines: the leader's core, and the slowest machine's pace
 
+Status: replaced by 187
+
 **Why.** The aim is a forecast day at full size on 400 one-core machines, with no cycle over 2 minutes. No
 run had had more than 40 machines, or faults at full size. We asked for more machines nine times in an
 hour and got 188, so **400 is still not run**. This is what the 188 showed.

@@ -1,5 +1,7 @@
 # 80. Where a step's time goes
 
+Status: replaced by 181
+
 **Problem.** On 16 nodes the processors set the pace, and steps took three quarters of their time.
 The same cycle's steps cost 78 core-seconds on a busy Xeon and 156 to 173 on a quiet EPYC. We had
 tuned only on the Xeon.

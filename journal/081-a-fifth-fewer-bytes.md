@@ -1,5 +1,7 @@
 # 81. A fifth fewer bytes
 
+Status: replaced by 156
+
 **Problem.** On one-core machines every byte that is copied passes through the core that computes.
 [Entry 20](020-predicting-cells.md) had a converging value at under 5 bits, yet a cycle flushed 7.2 bits
 a value. So we asked where the bits are.

@@ -1,5 +1,7 @@
 # 82. Small batches: the nodes were starting processes
 
+Status: current
+
 **Problem.** Forty senders of 100-row batches got about 600 acknowledgments a second from 16 nodes,
 and the target is 2,000. The suspects were the senders, which are Python, and the log's flushes.
 

@@ -1,5 +1,7 @@
 # 85. Where shares are small, give each node one territory
 
+Status: current
+
 **Problem.** A stand-in cycle took 48 to 53 s on 1,000 nodes, and the cost was in messages
 ([27](027-a-thousand-nodes.md)). [Two layers](030-two-layers.md) give every node a slice of the calm and a
 distant slice of the storm, so 49 neighbours where one cube has at most 26.

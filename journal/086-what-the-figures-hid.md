@@ -1,5 +1,7 @@
 # 86. Three figures of balance that misled us
 
+Status: current
+
 ## Flushed bytes of 2.05 times the mean, on 400 nodes
 
 The plan promised 1.09. The benchmark measured a whole cycle, and the stand-in's 12 parcels have 36 copies

@@ -1,5 +1,7 @@
 # 90. A walk through the whole tree
 
+Status: current
+
 **Problem.** Many hands wrote Stratus at once, and nobody had read it all. A newcomer read the Python
 package, the benchmark, the documents, most of the tests, and most of `crates/{http,consensus,cli,simulator,
 fuzz,grid}`, and searched the whole tree for repeated lines, import circles, unused names and dead links.

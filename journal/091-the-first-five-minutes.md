@@ -1,5 +1,7 @@
 # 91. The first five minutes
 
+Status: current
+
 A fresh clone with empty package caches ran the README's two commands. Its wheel was then installed
 under Python 3.13 with no Rust on the path, and about seventy wrong turns were taken on purpose. All times
 are from a 32-core Xeon VM at a load of 50 to 550, so they are upper bounds, and each is one run.

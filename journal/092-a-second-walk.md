@@ -1,5 +1,7 @@
 # 92. A second walk: reading the newest code for bugs
 
+Status: current
+
 **Problem.** About 1,500 lines of the engine had been read only by their authors, and
 [the first walk](090-walking-the-house.md) had passed over the model compiler and the peers. A sceptical reader
 went through those, and through nearly all of `crates/protocol` around them.

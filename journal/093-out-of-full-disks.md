@@ -1,5 +1,7 @@
 # 93. Getting a run out of disks that are all full
 
+Status: current
+
 **Problem.** [Entry 71](071-a-lease-that-cost-nothing.md) left a stall: on tight disks, with two of six nodes
 down, no commit came for 80 s. It blamed a reader's replay. We made a stall like it, and there **holding
 replays back changed almost nothing**, so that was not kept.

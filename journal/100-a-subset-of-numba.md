@@ -1,5 +1,7 @@
 # 100. The compiler accepts a subset of Numba
 
+Status: current
+
 **Problem.** Numba compiles much more Python than it compiles faithfully. About 25 ordinary
 constructs gave another answer than Python, with no error: `s = [0, 0]; s[0] += 0.75` gave 0, so did
 `2 ** -n`, and `int(nan)` was stored. `stratus.reference` runs the same module, so comparing a cluster

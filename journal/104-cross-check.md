@@ -1,5 +1,7 @@
 # 104. Check each new model against plain Python, on a sample of its input
 
+Status: current
+
 **Problem.** About 25 ordinary constructs compiled to something other than what Python does, and no
 test saw it, because `stratus.reference` runs the same module as a cluster. Fixing those leaves the
 ones that nobody has found. Separately, Barnes weights at gamma 0.25 fell below the default quantum

@@ -1,5 +1,7 @@
 # 105. Random models, in which an error counts only where the generator expected one
 
+Status: current
+
 **Problem.** The compiler's tests were written by people who knew what it did. About 25 constructs
 differed from plain Python, and three made a cluster differ from the reference. The rule is now
 "Python's answer, or a `ModelError` that names the line", and a compiler that refuses everything obeys it.

@@ -1,5 +1,7 @@
 # 107. Read inputs by their labels, units and masks, or refuse them
 
+Status: current
+
 **The problem.** A review fed the client ordinary meteorological data, and eight inputs gave a wrong
 result with no error. With `grid=`, a north-to-south file was flipped and uneven levels were relabelled.
 Dimensions named `level, lat, lon` lost their coordinates. Masked positions and masked tables were used.

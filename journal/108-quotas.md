@@ -1,5 +1,7 @@
 # 108. One table of quotas, with a reserve for the forecast
 
+Status: current
+
 **The problem.** A review gave an ordinary token to a careless script, and stopped the cluster in four
 ways. Thirty forks of a one-cell simulation copied an 8 MB module into every node's ledger thirty times.
 Sixteen requests for empty simulations reserved all the disk, so the administrator could not fork the

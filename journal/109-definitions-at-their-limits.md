@@ -1,5 +1,7 @@
 # 109. Two valid definitions that aborted nodes, and a fuzzer for their kind
 
+Status: current
+
 **The problem.** Two requests from a `write` token were accepted, logged, and then aborted nodes at every
 restart. Twenty minutes of mutation fuzzing ([38](038-fuzzing.md)) had found neither. A mutation changes one
 value of a small definition, so it seldom yields one that is both valid and near a limit.

@@ -1,5 +1,7 @@
 # 112. Bind each folder to one founding of its cluster
 
+Status: current
+
 ## The problem
 
 Twelve nodes lose power, and the first loses its disk. It is started with `--found` by mistake. The

@@ -1,5 +1,7 @@
 # 113. A voter that is down keeps its seat
 
+Status: current
+
 ## The problem
 
 Five machines, and one is off for 20 s. The leader chose voters among the live members, found four, and

@@ -1,5 +1,7 @@
 # 114. An empty disk does not widen a quorum
 
+Status: current
+
 ## The problem
 
 A, B and C of five voters commit. All stop. A comes back with an old disk, B with an empty one, and C is

@@ -1,5 +1,7 @@
 # 115. Model-checking the rules for old and empty disks
 
+Status: current
+
 ## The problem
 
 The argument on paper for [15](015-disks-that-forget.md) has been wrong three times, and 10,000 random

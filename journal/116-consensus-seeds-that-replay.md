@@ -1,5 +1,7 @@
 # 116. Consensus seeds that replay, and scenarios in place of kept seeds
 
+Status: current
+
 ## The problem
 
 About one seed in 250 gave another history on a second run ([16](016-simulating-consensus.md)), because

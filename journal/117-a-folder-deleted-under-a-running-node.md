@@ -1,5 +1,7 @@
 # 117. A folder deleted under a running node
 
+Status: current
+
 **Problem.** Linux accepts writes and flushes to a file that has lost its name. We deleted the files of two
 of three running nodes, 30 s apart, as a scratch purge would. Every commit was still confirmed, every node was
 healthy, and `lacking_copies` was 0. After a restart the cluster had no majority. No fault test had found it,

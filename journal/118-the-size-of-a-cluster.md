@@ -1,5 +1,7 @@
 # 118. Machines that are down still count towards the cluster's size
 
+Status: current
+
 **Problem.** A batch needs three copies, or two "in a cluster of at most three". The size counted only machines
 that were not down. Three of five were switched off, 16 s apart: each was given up before the next, the cluster
 became one of two, and batches were acknowledged on two disks with `lacking_copies` at 0.

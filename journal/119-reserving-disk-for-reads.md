@@ -1,5 +1,7 @@
 # 119. Reserving the disk that retained commits need to be read
 
+Status: current
+
 **Problem.** With a long retention, four disks of 40 MiB filled with anchors. Commit 25 was within its retention
 and could not be read, because reading it is a replay, and a replay writes. The error blamed unreachable machines.
 Runs were accepted or refused as disks came and went. Nothing refused work until a write had already failed.

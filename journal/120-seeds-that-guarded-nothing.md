@@ -1,5 +1,7 @@
 # 120. Replacing old failing seeds with scenarios and planted bugs
 
+Status: current
+
 **Problem.** `tests/seeds.rs` reran 72 seeds that had once failed. Any change to the protocol shifts every later
 event, so a seed soon has another history. With the fixes for seeds 5765 and 102755 undone, every test of the
 simulator still passed. The list was 72 more random runs that looked like regression tests.

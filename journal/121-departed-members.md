@@ -1,5 +1,7 @@
 # 121. Forget departed members, and never reuse an id
 
+Status: current
+
 ## The problem
 
 The ledger kept every node that had ever joined, at the position of its id. A dozen timers grow with the

@@ -1,5 +1,7 @@
 # 122. Idle simulations cost nothing for each entry
 
+Status: current
+
 ## The problem
 
 Forty users with 25 old experiments each leave 1,000 idle simulations. Beside them a tiny iteration took 9.1 ms

@@ -1,5 +1,7 @@
 # 123. Stream one shared snapshot to every node that is behind
 
+Status: current
+
 ## The problem
 
 After a power cut every node needs the whole ledger at once. The leader encoded it once, but then copied it into

@@ -1,5 +1,7 @@
 # 124. Replicas compare a checksum of the ledger
 
+Status: current
+
 ## The problem
 
 Every node applies the log by itself, and releases records on the word of its own replica. A flipped bit, or a

@@ -1,5 +1,7 @@
 # 125. Keep batch ids, old commits and modules on disk, not in the ledger
 
+Status: current
+
 **The problem.** Every batch id stayed in the ledger on every node, at 49 bytes, and each fork copied all
 of them and the model's module. The lab sends 864,000 ids a day. After 26 days the ledger no longer fitted
 in one message, and no node could join. `/history` built every id as JSON, so one call of

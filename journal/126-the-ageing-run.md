@@ -1,5 +1,7 @@
 # 126. The ageing run: how to compare a young cluster with an old one
 
+Status: current
+
 **The aim.** Over 2 million batches, 100,000 iterations, 1,000 forks and 5,000 departed members, a node's
 memory, an iteration, a join and a restart should each grow by under 20% after the first tenth.
 `PYTHONPATH=tests python -m ageing` runs this on five real nodes. The state counts the batches, and old ids

@@ -1,5 +1,7 @@
 # 129. Compile models in a child process, with limits
 
+Status: current
+
 **Problem.** Nodes compiled models in their own process, on the threads that serve reads and batches. Two valid
 modules showed what that costs. One of 486 kB keeps 40,000 locals live across 100,000 blocks, and took every node past
 1.5 GiB, again at each restart. One of 16 kB has 2,000 functions with 1,000 parameters, and blocked the forecast's

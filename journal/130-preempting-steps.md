@@ -1,5 +1,7 @@
 # 130. Pause, share and cancel running steps
 
+Status: current
+
 **Problem.** Priorities ordered only the steps that were waiting. A model that takes 0.2 s for a cell stays far under the
 limit of 5 s, and its step runs for hours. Two such simulations took every thread, and the priority-1 forecast stopped.
 `cancel` let started iterations finish, and `delete` dropped the result without stopping the step.

@@ -1,5 +1,7 @@
 # 131. Mark a simulation failed when its work keeps crashing nodes
 
+Status: current
+
 **Problem.** Nodes derive their work from the ledger. If a simulation's work hits a bug that aborts a node, the node that takes
 over aborts too, and each aborts again when it restarts. Validation removes the cases that we know. This is for the others.
 

@@ -1,5 +1,7 @@
 # 133. Start an iteration only when a block is ready for it
 
+Status: current
+
 **Problem.** An observation must be in the first iteration that starts after its acknowledgment. The leader
 opened up to six iterations at once, and opening an iteration fixed its batches. With iterations of 0.5 s
 on a one-cell grid, a batch that was acknowledged at commit 3 missed several iterations that had not begun.

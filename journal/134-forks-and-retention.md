@@ -1,5 +1,7 @@
 # 134. A fork depends on its commit alone, and a retention can change
 
+Status: current
+
 **Forks.** A fork took every batch that its parent still had, including those for later iterations. Batches
 arrive and expire, so one fork of one tag gave three answers at three times. A fork now takes the batches
 whose first iteration is at most its commit. Those are fixed before the commit exists, and a tag keeps them.

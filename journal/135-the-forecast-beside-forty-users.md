@@ -1,5 +1,7 @@
 # 135. The forecast beside forty users: limit the leader's work, not the nodes'
 
+Status: current
+
 **Problem.** Beside 40 users, five of them careless, the forecast should take at most 1.25 times its time alone.
 With preemption of steps ([journal 130](130-preempting-steps.md)) it took 1.48 times.
 

@@ -1,5 +1,7 @@
 # 141. What else limits a cycle on 400 nodes
 
+Status: current
+
 **Problem.** With the kernel and the codec about to get faster, we wanted to know what would limit the cycle next. All
 figures here are [simulated](140-the-full-size-simulator.md). "Faster costs" were a guess at that gain:
 `--cost trigger_ns=90 --cost cell_ns=16 --cost halo_bytes=3 --cost record_bytes=[16,6,3,1.6,1.4]`.

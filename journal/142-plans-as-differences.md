@@ -1,5 +1,7 @@
 # 142. Log a plan as its difference from the one before
 
+Status: current
+
 **Problem.** In the [simulator](140-the-full-size-simulator.md), 400 equal machines with a faster kernel committed every
 0.33 s, but five times in a cycle stopped for 0.9 to 1.5 s. That cycle had eight plans. A plan of 9,000 blocks is about
 110 kB, and the leader sends it to every node: 44 MB through one core and one link, ahead of the entries that start the

@@ -1,5 +1,7 @@
 # 143. Fold the spreads of one cell together
 
+Status: current
+
 **Problem.** Folding transitions took 20 of the 75 to 85 processor seconds of a stand-in cycle, where
 the whole of the C yardstick takes 14.4. A vector of the ring holds several fields of a cell, so each
 lane computed its own weight. That is 4 vector operations with AVX-512 and 5 with AVX2, plus a load and

@@ -1,5 +1,7 @@
 # 146. Sort observations, not transitions, for `Ordered` fields
 
+Status: current
+
 **Problem.** Each plane's transitions were sorted by comparison, by cell, origin and number, in every
 iteration. An ordered transition cost 20 to 40 times a summed one.
 

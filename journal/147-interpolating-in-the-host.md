@@ -1,5 +1,7 @@
 # 147. The host interpolates the state at each observation
 
+Status: current
+
 **Problem.** The storm's trigger took 13 of the 79 core-seconds that a stand-in cycle's steps cost on 8
 nodes. Its machine code had about 560 instructions for an observation, and over half were
 `state.interpolate(obs)`. Each of its six conversions from float to integer is a branching sequence,

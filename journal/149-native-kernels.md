@@ -1,5 +1,7 @@
 # 149. Native kernels would save 7% of a step, so models stay in WebAssembly
 
+Status: not built
+
 **Problem.** WebAssembly's vectors hold two numbers, and the module was a quarter of a step's time. Would
 another way to run kernels be much faster?
 

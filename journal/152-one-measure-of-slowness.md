@@ -1,5 +1,7 @@
 # 152. One measure of slowness, in place of eight detectors
 
+Status: current
+
 **Problem.** Each slow-node fault had been given a detector of its own: eight files and 1,381 lines. Nine of their rules
 could be turned off together without failing a test. On 357 machines they made 215 speed revisions and 64 plans, and the
 mean node still worked for only 34 s of 102. They followed a change only if it exceeded 35%, and most machines differed

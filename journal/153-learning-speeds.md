@@ -1,5 +1,7 @@
 # 153. Learn each machine's speed in small steps, and keep it in the ledger
 
+Status: current
+
 **Problem.** Machines differ by tens of percent in a lasting way, and everybody keeps the pace of the slowest.
 [Journal 76](076-what-to-believe.md) found that following every change of 15% moved two thirds of the state, and so
 followed almost none.

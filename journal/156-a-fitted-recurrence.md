@@ -1,5 +1,7 @@
 # 156. A predictor that is fitted to each tile
 
+Status: current
+
 **Problem.** On one-core machines each byte on the wire costs about 6 ns at each end, and copies of
 records were the largest part of the 1.2 GB that a node received in a cycle. A prototype in C showed
 that a fitted linear recurrence takes 1.75 bytes a cell where [entry 81](081-a-fifth-fewer-bytes.md)'s

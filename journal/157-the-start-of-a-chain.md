@@ -1,5 +1,7 @@
 # 157. What the start of a chain costs
 
+Status: current
+
 **Problem.** With [a better predictor](156-a-fitted-recurrence.md), the first three records of a calm
 chain of 50 took a third of its bytes. The first is an anchor, which also travels a second time, for its
 third copy.

@@ -1,5 +1,7 @@
 # 158. Halos as differences from their own past
 
+Status: current
+
 **Problem.** Halos travelled raw, and were 31% of the traffic at full size. They are asked for by name,
 and a request can be retried at any holder, so there is no connection in which to keep a coder's state.
 

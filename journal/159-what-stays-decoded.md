@@ -1,5 +1,7 @@
 # 159. What a node keeps decoded
 
+Status: current
+
 **Two problems with one cause.** A node kept decoded cells in two pools: half of its memory for runs
 with open iterations, and a sixteenth for everything else. When a run stopped, the large pool lay empty.
 

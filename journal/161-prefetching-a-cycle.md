@@ -1,5 +1,7 @@
 # 161. Plan from the first batches, and prefetch while the rest arrive
 
+Status: current
+
 **Problem.** On 357 one-core machines, ingest took 12.5 s and the first iteration 11 to 16 s more. Nothing
 moved towards its block until `run` was called. Then the leader planned, blocks migrated, and every node
 asked a third of the cluster for rows. The target for both parts together was 13 s. **It is not met:** the

@@ -1,5 +1,7 @@
 # 162. A batch's cost was in fresh memory, not in sorting
 
+Status: current
+
 **Problem.** On 16 one-core VMs, each client sent 20 to 30 MB/s over a link that carries about 100.
 
 We expected sorting and encryption to lead the profile. `perf record -a` during ingest, on a machine with a

@@ -1,5 +1,7 @@
 # 165. Let either holder run a block
 
+Status: current
+
 **Problem.** Every node keeps the pace of the slowest. On 357 machines the mean node waited for over half
 of a cycle, and on 16 a different node paused in every iteration cost 91%. A takeover by the leader
 costs two or three iterations ([4](004-when-to-take-over.md)), so it cannot help with either. FlexRR (Harlap

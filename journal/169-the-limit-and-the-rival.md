@@ -1,5 +1,7 @@
 # 169. New yardsticks: the arithmetic in C, and a rival in C and MPI
 
+Status: current
+
 **Problem.** A cycle on 16 nodes took 5 s, the commit floor 8 to 9 s, and the best Python peer 15 s. A
 ratio to those no longer showed what was left to gain.
 

@@ -1,5 +1,7 @@
 # 170. Direct writes win, if the buffer is in huge pages
 
+Status: current
+
 **Problem.** On 3 nodes, each node's writer thread used 3 s of processor time in a stand-in cycle, mostly to
 fill the page cache with records that nobody reads. [Journal 21](021-one-file-no-index.md) had rejected
 direct writes as half as fast, and blamed having one request in flight.

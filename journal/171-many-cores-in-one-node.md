@@ -1,5 +1,7 @@
 # 171. Many cores in one node, and the cost of everything but steps
 
+Status: current
+
 **Problem.** On 32 cores, a stand-in cycle took 7.4 s on 3 nodes and 4.4 s on 16.
 
 ## What is serial

@@ -1,5 +1,7 @@
 # 172. A crowded cell, and an initial state that is compressed by level
 
+Status: current
+
 ## A crowded cell
 
 With 750,000 observations in one cell, each was triggered 12 times an iteration. The planner split a costly

@@ -1,5 +1,7 @@
 # 173. Recompute a dependency cone, not the grid
 
+Status: current
+
 **Problem.** Two cases recomputed the whole grid from the last anchor. When both holders of some blocks were
 destroyed at iteration 47, on 24 machines, commits stopped for 73 s. And reading one value of an old commit
 replayed, and flushed, every cell of up to 49 iterations.

@@ -1,5 +1,7 @@
 # 180. Auditing forks, cones and full disks
 
+Status: current
+
 Since [journal 60](060-audit.md), batch ids moved to an archive, lost blocks and small windows are
 computed from cones, `cancel` drops open iterations, the retention can change, and the store writes
 directly. The audit sent no old id to a fork, never ran after a cancel, and had grids too small for a

@@ -1,5 +1,7 @@
 # 181. The profile after entries 143 to 159, and why no single change reaches three times the limit
 
+Status: current
+
 **Problem.** The nodes' processor time for a stand-in cycle on 8 nodes should be at most three times the
 C yardstick's 14.4 s. What is left to remove?
 

@@ -1,5 +1,7 @@
 # 182. Huge pages speed up a step, and slow down the first cycle
 
+Status: not built
+
 **Problem.** [Entry 26](026-allocator.md) found that huge pages saved nothing. Since then the coder reads
 five earlier states, so a step streams through seven buffers, and meets a new page in each every 4 KB.
 

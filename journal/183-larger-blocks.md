@@ -1,5 +1,7 @@
 # 183. Larger blocks would save under 1%, so the sizes stay
 
+Status: not built
+
 **Problem.** On 8 nodes, about 40% of the observations are triggered a second time at a block's border. Would
 fewer and larger blocks remove that? Two limits set the size: 0.28 of a node's work, and 4 MiB.
 

@@ -1,5 +1,7 @@
 # 184. A review of the fault tests that were changed
 
+Status: current
+
 **Problem.** Many fault tests and checkers changed along with the features that they cover. Each change has to leave
 the test as strict as it was, in the judgement of someone who did not make it. This review read every changed
 assertion, limit, workload and seed since 0d2d0f4, and ran the planted bugs that had been refitted or never run.

@@ -1,5 +1,7 @@
 # 185. Send nodes one entry an iteration, not two
 
+Status: current
+
 **Problem.** In the [simulator](141-what-limits-400-nodes.md) the leader of 400 one-core nodes used most of its core
 on calls. We counted them with `make scale ARGS="--nodes 100 --log --trace 0"`. Each iteration had two entries that
 were sent to every node at once: one committed an iteration and opened another, and one started an iteration. Reports

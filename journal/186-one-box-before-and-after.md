@@ -1,5 +1,7 @@
 # 186. One box, before and after: only three nodes got faster
 
+Status: current
+
 **Problem.** The recent work on speed was measured on an overloaded Xeon, mostly in small benchmarks. Did
 a whole cycle gain?
 

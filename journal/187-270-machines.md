@@ -1,5 +1,7 @@
 # 187. Forecast days on 270 machines, and what the simulator predicted
 
+Status: current
+
 400 one-core VMs were asked for, and at most 281 were on offer. Two forecast days ran on 270 of them, on
 a651468: `python -m bench --hosts ... --scenario forecast-day --limit skip`. Every check passed, including the
 window through the first cycle.
