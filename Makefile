@@ -107,7 +107,8 @@ dependencies: $(BIN)/uv
 ## Choose versions for what pyproject.toml asks for.
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile pyproject.toml --quiet --universal --all-extras --group dev \
-		--group browser --group fuzz --no-annotate --custom-compile-command "make lock" -o constraints.txt
+		--group browser --group fuzz --group docs --group wheel --group hooks \
+		--no-annotate --custom-compile-command "make lock" -o constraints.txt
 
 $(BIN)/uv: | tools
 	@$(PYTHON) -m venv .venv

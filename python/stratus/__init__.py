@@ -89,7 +89,7 @@ class _Package(ModuleType):
 
     def __getattr__(self, name: str) -> Any:
         if name == "__version__":
-            return importlib.import_module("importlib.metadata").version("stratus")
+            return importlib.import_module("importlib.metadata").version("stratus-sim")
         if name in _SUBMODULES:
             return importlib.import_module(f"stratus.{name}")
         for home, names in _HOMES.items():

@@ -12,7 +12,7 @@ from stratus.errors import Error
 
 
 @click.group(context_settings={"help_option_names": ["-h", "--help"], "max_content_width": 100})
-@click.version_option(package_name="stratus")
+@click.version_option(package_name="stratus-sim")
 def stratus() -> None:
     """Iterative analysis of observations on a grid, with the same bits on any number of nodes.
 
