@@ -19,8 +19,8 @@ from bench.crew import Crew
 from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.local import LocalNode
+from stratus.process_group import ProcessGroupGuard
 from stratus.status import has_its_voters
-from stratus.warden import Warden
 
 _SEEDS = 7
 _JOIN_TIMEOUT_S = 600
@@ -120,9 +120,9 @@ def on_one_box(args: Namespace) -> Iterator[Site]:
 @contextlib.contextmanager
 def on_this_host(args: Namespace, crew: Crew, ips: Sequence[str]) -> Iterator[Site]:
     with contextlib.ExitStack() as stack:
-        warden = Warden()
-        stack.callback(warden.end)
-        node = HostNode(args, ips, warden.group)
+        guard = ProcessGroupGuard()
+        stack.callback(guard.end)
+        node = HostNode(args, ips, guard.group)
         nodes = {crew.rank: node} if crew.rank < args.nodes else {}
         for turn in (crew.leads, not crew.leads):
             if turn and nodes:

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from stratus.cli import job, nodes, simulations, slurm, tokens
+from stratus.cli import nodes, run, simulations, slurm, tokens
 from stratus.cli.paths import Picture
 from stratus.errors import Error
 
@@ -31,7 +31,7 @@ def demo(nodes: int, seed: int, picture: Path) -> None:
     demo.run(nodes, seed, picture)
 
 
-for command in (*nodes.COMMANDS, job.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
+for command in (*nodes.COMMANDS, run.run, *simulations.COMMANDS, tokens.token, slurm.slurm):
     stratus.add_command(command)
 
 

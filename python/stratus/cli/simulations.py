@@ -80,7 +80,7 @@ def fork(
     later_batches: bool,
 ) -> None:
     """Start a new simulation from a commit of another."""
-    from stratus.cli.job import Job
+    from stratus.cli.run import Job
 
     mended = None if model is None else Job.load(model).model
     forked = cluster.open(name).fork(

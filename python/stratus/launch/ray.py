@@ -56,13 +56,13 @@ class RayCluster(Cluster):
         self.dir = self._deployment.folder.path
         self._scratch, self._port, self._resource = scratch, port, resource
         self._arguments = list(arguments)
-        self._keepers: dict[str, Any] = {}
+        self._actors: dict[str, Any] = {}
         self._closed = threading.Event()
         self._watcher = threading.Thread(target=self._watch, daemon=True)
         try:
             if not (machines := self._populate()):
                 raise LaunchError(f"No machine of this Ray cluster has the resource {resource!r}.")
-            ray.get([keeper.ready.remote() for keeper in self._keepers.values()])
+            ray.get([actor.ready.remote() for actor in self._actors.values()])
             super().__init__(self._deployment.await_joining(machines, lambda: None)._transport)
         except BaseException:
             self.close()
@@ -74,11 +74,11 @@ class RayCluster(Cluster):
         self._closed.set()
         if self._watcher.is_alive():
             self._watcher.join()
-        keepers, self._keepers = list(self._keepers.values()), {}
-        if stopped := [keeper.stop.remote() for keeper in keepers]:
+        actors, self._actors = list(self._actors.values()), {}
+        if stopped := [actor.stop.remote() for actor in actors]:
             ray.wait(stopped, num_returns=len(stopped), timeout=STOP_TIMEOUT_S)
-        for keeper in keepers:
-            ray.kill(keeper)
+        for actor in actors:
+            ray.kill(actor)
         if hasattr(self, "_transport"):
             self._transport.stop("its `RayCluster` has been closed")
 
@@ -93,14 +93,14 @@ class RayCluster(Cluster):
                 logging.getLogger(__name__).exception("Could not look for new Ray machines")
 
     def _populate(self) -> list[str]:
-        """Puts a keeper on each machine that lacks one, and returns those machines."""
+        """Puts an actor on each machine that lacks one, and returns those machines."""
         alive = {
             machine["NodeID"]: machine["NodeManagerAddress"]
             for machine in ray.nodes()
             if machine["Alive"] and self._resource in (None, *machine["Resources"])
         }
-        self._keepers = {id: keeper for id, keeper in self._keepers.items() if id in alive}
-        kept = {alive[id] for id in self._keepers}
+        self._actors = {id: actor for id, actor in self._actors.items() if id in alive}
+        kept = {alive[id] for id in self._actors}
         new = {ip: id for id, ip in alive.items() if ip not in kept}
         if not new:
             return []
@@ -109,14 +109,14 @@ class RayCluster(Cluster):
         for ip, id in new.items():
             arguments = self._deployment.arguments(ip, self._scratch) + self._arguments
             place = NodeAffinitySchedulingStrategy(id, soft=False)
-            keeper = ray.remote(_Keeper).options(
+            actor = ray.remote(_NodeActor).options(
                 num_cpus=0, max_restarts=-1, scheduling_strategy=place
             )
-            self._keepers[id] = keeper.remote(arguments, secrets, ip == founder)
+            self._actors[id] = actor.remote(arguments, secrets, ip == founder)
         return list(new)
 
 
-class _Keeper:
+class _NodeActor:
     """The actor that supervises one machine's node."""
 
     def __init__(self, arguments: list[str], secrets: dict[str, str], found: bool) -> None:

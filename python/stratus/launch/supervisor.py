@@ -7,9 +7,9 @@ import time
 from collections.abc import Sequence
 
 from stratus import binary
-from stratus.warden import Warden
+from stratus.process_group import ProcessGroupGuard
 
-LONGEST_BACKOFF_S = 30.0
+MAX_BACKOFF_S = 30.0
 
 
 class Supervisor:
@@ -17,7 +17,7 @@ class Supervisor:
 
     def __init__(self, arguments: Sequence[str], *, found: bool) -> None:
         self._command = [str(binary.path()), "run", *arguments]
-        self._warden = Warden()
+        self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
         # Never on a restart: a founder that lost its disk would make a second cluster.
@@ -29,11 +29,11 @@ class Supervisor:
         while True:
             started = time.monotonic()
             status = self._process.wait()
-            if time.monotonic() - started > LONGEST_BACKOFF_S:
+            if time.monotonic() - started > MAX_BACKOFF_S:
                 backoff_s = 0.1
             if status in (0, binary.NOT_DRAINED) or self._stopping.wait(backoff_s):
                 return status
-            backoff_s = min(2 * backoff_s, LONGEST_BACKOFF_S)
+            backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
             with self._lock:
                 if not self._stopping.is_set():
                     self._process = self._spawn([])
@@ -46,4 +46,4 @@ class Supervisor:
 
     def _spawn(self, extra: list[str]) -> subprocess.Popen[bytes]:
         command = [*self._command, *extra]
-        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._warden.group)
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, process_group=self._guard.group)

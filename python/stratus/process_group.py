@@ -14,7 +14,7 @@ _SCRIPT = 'trap "" HUP INT TERM; read word; [ "$word" = stay ] || kill -s KILL 0
 _pipes: set[int] = set()
 
 
-class Warden:
+class ProcessGroupGuard:
     """The leader of a process group that cannot outlive this process."""
 
     def __init__(self) -> None:
