@@ -15,8 +15,8 @@ from functools import partial
 
 from . import workload
 from .client import Client
-from .errands import Errands
 from .record import Event
+from .workflows import Workflows
 
 RETENTIONS = (None, None, 100, 10, 0)
 MAX_MEMBERS = 3
@@ -34,14 +34,14 @@ class Member:
 
 class Family:
     def __init__(
-        self, errands: Errands, stop: threading.Event, rng: random.Random, shape: Sequence[int]
+        self, workflows: Workflows, stop: threading.Event, rng: random.Random, shape: Sequence[int]
     ) -> None:
-        self._errands = errands
+        self._workflows = workflows
         self._stop = stop
         self._rng = rng
         self._numbers = itertools.count()
         self._sent: list[tuple[str, int]] = []
-        root = errands.loaded(rng, "family", shape, rng.choice(RETENTIONS))
+        root = workflows.loaded(rng, "family", shape, rng.choice(RETENTIONS))
         self._members = [Member(root, base=0, committed=0)]
 
     def live(self, cycles: int) -> None:
@@ -57,7 +57,7 @@ class Family:
             self._close(member)
 
     def _attempt(self, request: Callable[[str], Event]) -> Event | None:
-        return self._errands.attempt(self._rng, request)
+        return self._workflows.attempt(self._rng, request)
 
     def _cycle(self, member: Member) -> None:
         rng, sim = self._rng, member.client
@@ -120,7 +120,7 @@ class Family:
 
     def _fork(self, parent: Member) -> None:
         rng, ids = self._rng, list(parent.contents)
-        name, base = self._errands.name("family"), self._earlier(parent)
+        name, base = self._workflows.name("family"), self._earlier(parent)
         without = sorted({*rng.sample(ids, min(len(ids), rng.choice([0, 3]))), *ids[-1:]})
         fork = partial(parent.client.fork, name=name, base=base, without=without)
         if made := self._attempt(partial(fork, later_batches=rng.random() < 0.5)):

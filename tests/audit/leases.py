@@ -1,4 +1,4 @@
-"""Checks of the simulations that `Errands.lease` makes: their bits, and how long a lease lasts."""
+"""Checks of the simulations from `Workflows.lease`: their bits, and how long a lease lasts."""
 
 import itertools
 import math

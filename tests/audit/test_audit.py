@@ -1,4 +1,4 @@
-"""A short audit passes, and the checker catches a record doctored against each promise."""
+"""A short audit passes, and the checker catches a record mutated against each promise."""
 
 import copy
 import hashlib
@@ -13,15 +13,15 @@ import pyarrow.parquet
 
 from . import arithmetic, record, runs
 from .client import Client
-from .doctorings import DOCTORINGS
-from .errands import Errands
 from .families import Family
 from .load import Load
+from .mutations import MUTATIONS
 from .nodes import cluster
 from .promises import check
 from .record import Event
 from .scenarios import SCENARIOS
 from .verdict import Promise
+from .workflows import Workflows
 from .workload import LEASED_SHAPE
 
 VECTORS = Path(__file__).parents[1] / "vectors"
@@ -63,20 +63,20 @@ def sound_record(folder: Path) -> list[Event]:
         load.finish()
         hurry = threading.Event()
         hurry.set()
-        errands = Errands(replace(client, timeout_s=60), hurry)
-        errands.fork(rng, base=2, without=[], poison=True)
-        errands.revoke(rng)
-        errands.lease(random.Random(1))
-        Family(errands, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
+        workflows = Workflows(replace(client, timeout_s=60), hurry)
+        workflows.fork(rng, base=2, without=[], poison=True)
+        workflows.revoke(rng)
+        workflows.lease(random.Random(1))
+        Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
     return record.load(folder / runs.RECORD)
 
 
-def test_a_doctored_record_fails(tmp_path: Path) -> None:
+def test_a_mutated_record_fails(tmp_path: Path) -> None:
     events = sound_record(tmp_path)
     assert check(events).violations == {}
-    for doctor, (promise, complaint) in DOCTORINGS.items():
-        doctored = copy.deepcopy(events)
-        doctor(doctored)
-        complaints = check(doctored).violations.get(promise, [])
-        assert any(complaint in each.partition(": {")[0] for each in complaints), doctor.__name__
-    assert {promise for promise, _ in DOCTORINGS.values()} == set(Promise)
+    for mutation, (promise, complaint) in MUTATIONS.items():
+        mutated = copy.deepcopy(events)
+        mutation(mutated)
+        complaints = check(mutated).violations.get(promise, [])
+        assert any(complaint in each.partition(": {")[0] for each in complaints), mutation.__name__
+    assert {promise for promise, _ in MUTATIONS.values()} == set(Promise)

@@ -1,4 +1,4 @@
-"""Errands of several requests, each of which is tried at any node until it is answered."""
+"""Workflows of several requests, each of which is tried at any node until it is answered."""
 
 import itertools
 import json
@@ -15,14 +15,14 @@ from .client import Client
 from .record import Event, brief
 
 # Turns a hang into a violation. It is no claim about speed.
-PATIENCE_S = 180
+PROGRESS_TIMEOUT_S = 180
 
 
 class StuckError(Exception):
     """The cluster made no progress although nothing was wrong with it."""
 
 
-class Errands:
+class Workflows:
     def __init__(self, client: Client, stop: threading.Event) -> None:
         self.client = client
         self._stop = stop
@@ -44,7 +44,7 @@ class Errands:
             if event.status in (400, 404, 409, 410, 422):
                 return None
             if self._stop.is_set():
-                deadline_s = min(deadline_s, time.monotonic() + PATIENCE_S)
+                deadline_s = min(deadline_s, time.monotonic() + PROGRESS_TIMEOUT_S)
             if time.monotonic() > deadline_s:
                 raise StuckError(brief(event))
 
