@@ -1,4 +1,4 @@
-"""One run of the benchmark: the yardsticks, the cycles, the check and the result line."""
+"""One run of the benchmark: the baselines, the cycles, the check and the result line."""
 
 import json
 import os
@@ -10,11 +10,11 @@ from argparse import Namespace
 from contextlib import closing
 from pathlib import Path
 
-from bench import arguments, check, figures, job, site, users, yardsticks
-from bench.crew import Crew
+from bench import arguments, baselines, check, figures, job, site, users
+from bench.baselines import Baselines
 from bench.cycles import Day, Record
+from bench.ranks import Ranks
 from bench.scenarios import SCENARIOS
-from bench.yardsticks import Yardsticks
 from stratus.folder import ClusterFolder
 from stratus.synthetic import SyntheticStorm
 
@@ -28,41 +28,41 @@ _EACH_CYCLE = (
 )
 
 
-def run(args: Namespace, crew: Crew) -> dict | None:
+def run(args: Namespace, ranks: Ranks) -> dict | None:
     """The result, on rank 0."""
-    ips = crew.addresses(args.hosts) if args.hosts else []
-    args.seed = crew.broadcast(args.seed)
+    ips = ranks.addresses(args.hosts) if args.hosts else []
+    args.seed = ranks.broadcast(args.seed)
     storm = job.workload(args.size, args.nodes, args.seed, even=args.even)
     job.say(f"seed {args.seed}: {storm.observations:,} observations a cycle on {storm.shape}")
     result = {name: getattr(args, name) for name in ("size", "scenario", "nodes", "seed")}
-    result |= {"machines": crew.size, "load_average_before": os.getloadavg()[0]}
-    cores = sum(crew.gather(job.cores() * (crew.rank < args.nodes)))
-    compared = yardsticks.measure(args, storm, cores) if crew.leads else Yardsticks()
+    result |= {"machines": ranks.size, "load_average_before": os.getloadavg()[0]}
+    cores = sum(ranks.gather(job.cores() * (ranks.rank < args.nodes)))
+    compared = baselines.measure(args, storm, cores) if ranks.leads else Baselines()
 
-    crew.barrier()
+    ranks.barrier()
     job.say(f"starting {args.nodes} nodes")
     start = time.monotonic()
-    with site.on_this_host(args, crew, ips) if args.hosts else site.on_one_box(args) as nodes:
+    with site.on_this_host(args, ranks, ips) if args.hosts else site.on_one_box(args) as nodes:
         result["ready_s"] = time.monotonic() - start
-        record = Day(args, storm, crew, nodes).run()
-    if not crew.leads:
+        record = Day(args, storm, ranks, nodes).run()
+    if not ranks.leads:
         return None
 
-    result["lost_machines"] = crew.size - len(crew.present)
+    result["lost_machines"] = ranks.size - len(ranks.present)
     result |= record.start_up | _verdict(args, storm, record, compared)
     if not args.hosts:
         check.settle(result)
     return figures.rounded(result | _summary(args, storm, record, compared))
 
 
-def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: Yardsticks) -> dict:
+def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: Baselines) -> dict:
     job.say("checking the answer")
     checks = {"batches_on_time": all(cycle["batches_on_time"] for cycle in record.cycles)}
     if SCENARIOS[args.scenario].users:
         checks["experiments"] = users.are_right(record.experiments)
     if compared.digests:
         ours = record.digests[0] if record.digests else record.first_cycle_window["digest"]
-        checks["yardsticks"] = set(compared.digests) == {ours}
+        checks["baselines"] = set(compared.digests) == {ours}
     if args.check == "whole":
         right = list(check.whole_digests(storm, len(record.cycles)))
         checks["whole_state"] = record.digests == right
@@ -72,7 +72,7 @@ def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: Y
     return {"checks": checks, "correct": all(checks.values()), "unchecked": later}
 
 
-def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: Yardsticks) -> dict:
+def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: Baselines) -> dict:
     """The slowest cycle's figures, and a few of every cycle's."""
     scenario = SCENARIOS[args.scenario]
     cycles = record.cycles[scenario.calm_first :]
@@ -95,10 +95,10 @@ def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: Y
     return summary
 
 
-def _crew(args: Namespace) -> Crew:
+def _ranks(args: Namespace) -> Ranks:
     if not args.hosts:
-        return Crew()
-    return Crew(args.hosts, args.rank, args.port + 2, ClusterFolder(args.cluster).token())
+        return Ranks()
+    return Ranks(args.hosts, args.rank, args.port + 2, ClusterFolder(args.cluster).token())
 
 
 def main() -> None:
@@ -113,8 +113,8 @@ def main() -> None:
         args.dir = Path(scratch).resolve()
         args.logs = args.logs or args.dir / "logs"
         args.logs.mkdir(parents=True, exist_ok=True)
-        with closing(_crew(args)) as crew:
-            result = run(args, crew)
+        with closing(_ranks(args)) as ranks:
+            result = run(args, ranks)
     if result is not None:
         print(json.dumps(result), flush=True)
         sys.exit(not result["correct"])

@@ -14,9 +14,9 @@ import numpy as np
 import stratus
 from bench import check, faults, figures, job
 from bench.counters import Tally
-from bench.crew import Crew
-from bench.faults import Fault, Saboteur
+from bench.faults import Fault, FaultInjector
 from bench.job import Box
+from bench.ranks import Ranks
 from bench.readers import Readers
 from bench.scenarios import SCENARIOS, Scenario
 from bench.senders import Senders
@@ -25,7 +25,7 @@ from bench.users import Experiment, Users
 from stratus.synthetic import SyntheticStorm
 
 _NAME = "storm"
-_MOST_LOADERS = 100
+_MAX_LOADERS = 100
 
 
 @dataclass
@@ -45,9 +45,9 @@ class Record:
 class Day:
     """Cycles that follow each other on one state."""
 
-    def __init__(self, args: Namespace, storm: SyntheticStorm, crew: Crew, site: Site) -> None:
-        self._args, self._storm, self._crew, self._site = args, storm, crew, site
-        self._saboteur = Saboteur(site, crew)
+    def __init__(self, args: Namespace, storm: SyntheticStorm, ranks: Ranks, site: Site) -> None:
+        self._args, self._storm, self._ranks, self._site = args, storm, ranks, site
+        self._injector = FaultInjector(site, ranks)
         self._clocks: list[tuple[float, float]] = []
         self._sampled: list[check.Step] = []
         self._slow_node, self._unlucky_node = map(
@@ -57,12 +57,12 @@ class Day:
 
     def run(self) -> Record:
         scenario = SCENARIOS[self._args.scenario]
-        idle = self._crew.gather_lists(self._site.usage())
+        idle = self._ranks.gather_lists(self._site.usage())
         start = time.monotonic()
         self._sim = self._load()
-        if self._crew.leads:
+        if self._ranks.leads:
             self.record.start_up = figures.start_up(idle, time.monotonic() - start)
-        readers = Readers(self._sim, len(self._crew.share(scenario.readers)))
+        readers = Readers(self._sim, len(self._ranks.share(scenario.readers)))
         try:
             if scenario.calm_first:
                 self._cycle(0, SCENARIOS["calm"])
@@ -70,25 +70,25 @@ class Day:
             users = Users(self._site.cluster, numbers, self._storm.seed + 1)
             for cycle in range(self._args.cycles):
                 self._cycle(scenario.calm_first + cycle, scenario)
-            experiments = self._crew.gather_lists(users.stop(self._clocks))
+            experiments = self._ranks.gather_lists(users.stop(self._clocks))
             self.record.experiments = [Experiment(*each) for each in experiments]
-            self.record.reads = self._crew.gather_lists(readers.stop(self._clocks))
+            self.record.reads = self._ranks.gather_lists(readers.stop(self._clocks))
         finally:
-            self._saboteur.close()
+            self._injector.close()
         return self.record
 
     def _user_numbers(self, count: int) -> list[int]:
         """This machine's users. If some machines have no node, the users are all on those."""
-        crew, spare = self._crew, self._args.spare
-        ours = crew.share(count)
+        ranks, spare = self._ranks, self._args.spare
+        ours = ranks.share(count)
         if spare:
-            ours = [n for n in range(count) if self._args.nodes + n % spare == crew.rank]
+            ours = [n for n in range(count) if self._args.nodes + n % spare == ranks.rank]
         return list(ours)
 
     def _load(self) -> stratus.Simulation:
         job.say("loading the initial state")
-        loaders = min(self._crew.size, _MOST_LOADERS)
-        for part in self._crew.share(loaders):
+        loaders = min(self._ranks.size, _MAX_LOADERS)
+        for part in self._ranks.share(loaders):
             self._site.cluster.simulation(
                 _NAME,
                 stratus.models.storm,
@@ -98,55 +98,55 @@ class Day:
                 priority=1,
                 part=(part, loaders),
             )
-        self._crew.barrier()
+        self._ranks.barrier()
         sim = self._site.cluster.open(_NAME)
         sim.wait(0, timeout_s=self._args.timeout_s)
-        if self._crew.leads:
+        if self._ranks.leads:
             # A first read imports xarray, which would starve this machine's node in mid-cycle.
             check.read(sim.read(0), check.windows(self._storm, 0)["corner"])
         return sim
 
     def _cycle(self, cycle: int, scenario: Scenario) -> None:
-        crew, site = self._crew, self._site
-        senders = Senders(self._sim, self._storm, cycle, crew, scenario.small_batches)
+        ranks, site = self._ranks, self._site
+        senders = Senders(self._sim, self._storm, cycle, ranks, scenario.small_batches)
         # A wiped node returns at the last moment, so that the cycle bears the cost of refilling it.
-        crew.barrier()
-        restarted = self._saboteur.revive()
+        ranks.barrier()
+        restarted = self._injector.revive()
         if scenario.slow_node:
-            self._saboteur.slow(self._slow_node)
-        usage = crew.gather_lists(site.usage())
-        tally = Tally(site, restarted) if crew.leads else None
+            self._injector.slow(self._slow_node)
+        usage = ranks.gather_lists(site.usage())
+        tally = Tally(site, restarted) if ranks.leads else None
 
         job.say(f"starting cycle {cycle + 1}")
-        crew.barrier()
+        ranks.barrier()
         timing = figures.Timing(start=time.monotonic())
-        crew.broadcast()
+        ranks.broadcast()
         self._ingest(senders, scenario, timing)
         if tally is None:
-            self._saboteur.inflict(())
+            self._injector.inflict(())
         else:
             self._iterate(cycle, scenario, tally, timing)
-        crew.broadcast()
+        ranks.broadcast()
         self._clocks.append((timing.start, time.monotonic()))
 
-        self._saboteur.resume()
-        usages = usage, crew.gather_lists(site.usage())
+        self._injector.resume()
+        usages = usage, ranks.gather_lists(site.usage())
         if tally is not None:
             tally.finish()
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
             # A long run that is cut short has then still told something.
             job.say(f"cycle {cycle + 1}: {json.dumps(figures.rounded(self.record.cycles[-1]))}")
             self._keep_answer(cycle)
-        crew.barrier()
+        ranks.barrier()
 
     def _ingest(self, senders: Senders, scenario: Scenario, timing: figures.Timing) -> None:
         senders.go()
         senders.wait_half()
         if scenario.small_batches:
-            self._crew.gather()
+            self._ranks.gather()
             timing.killed_s = timing.elapsed_s()
-            timing.faults += self._saboteur.inflict([Fault([self._unlucky_node])])
-        timing.acks = self._crew.gather_lists(senders.acks(), among=senders.ranks)
+            timing.faults += self._injector.inflict([Fault([self._unlucky_node])])
+        timing.acks = self._ranks.gather_lists(senders.acks(), among=senders.sending_ranks)
         timing.ingested_s = timing.elapsed_s()
 
     def _iterate(
@@ -160,7 +160,7 @@ class Day:
         # Not a `with` block: if the cycle stalls, it would wait for the other threads for ever.
         pool = ThreadPoolExecutor()
         schedule = faults.schedule(scenario, sim, before, tally, calm_s)
-        inflicted = pool.submit(self._saboteur.inflict, schedule)
+        inflicted = pool.submit(self._injector.inflict, schedule)
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
         followed = pool.submit(self._follow, before, timing)

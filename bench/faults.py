@@ -10,7 +10,7 @@ import numpy as np
 
 from bench import job, throttle
 from bench.counters import Tally
-from bench.crew import Crew
+from bench.ranks import Ranks
 from bench.scenarios import FAULT_ITERATION, LONG_PAUSE_S, LOST_BLOCK_ITERATION, Scenario
 from bench.site import Site
 from stratus import Simulation
@@ -45,19 +45,19 @@ def schedule(
         yield Fault([node], LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
 
 
-class Saboteur:
+class FaultInjector:
     """Harms this machine's nodes, and undoes the harm."""
 
-    def __init__(self, site: Site, crew: Crew) -> None:
-        self._nodes, self._crew = site.nodes, crew
+    def __init__(self, site: Site, ranks: Ranks) -> None:
+        self._nodes, self._ranks = site.nodes, ranks
         self._pauses: dict[int, threading.Timer] = {}
         self._throttle: subprocess.Popen | None = None
         self._wiped: set[int] = set()
 
     def inflict(self, faults: Iterable[Fault]) -> list[Fault]:
         """Every rank calls this together, and only rank 0's `faults` count."""
-        source, done = iter(faults if self._crew.leads else ()), []
-        while announced := self._crew.broadcast(next(source, None)):
+        source, done = iter(faults if self._ranks.leads else ()), []
+        while announced := self._ranks.broadcast(next(source, None)):
             done.append(fault := Fault(*announced))
             if fault.pause_s is None:
                 self._wiped.update(fault.nodes)

@@ -8,7 +8,7 @@ that moves a gate by up to 7 cm, and its Cressman weight by up to 1.3 x 7 cm / r
 radius of 4 km. A cell's mean moves by that, times the number of its gates and the spread of their
 values (tens of dBZ), over their total weight: about 1e-3 dBZ. That is unbounded in a cell whose
 only gates lie on the rim of its radius, where weights vanish, so the tolerance is for cells with at
-least `LEAST_WEIGHT`, and the rest are reported apart.
+least `MIN_WEIGHT`, and the rest are reported apart.
 """
 
 import argparse
@@ -25,7 +25,7 @@ from stratus import radar
 
 # Ten times that estimate, and a fiftieth of the step in which NEXRAD records reflectivity.
 TOLERANCE_DBZ = 0.01
-LEAST_WEIGHT = 0.5
+MIN_WEIGHT = 0.5
 
 
 def compare(
@@ -96,7 +96,7 @@ def _with_pyart(volume, grid: stratus.Grid, radius_m: float) -> np.ma.MaskedArra
 def _agreement(dbz: np.ndarray, weight: np.ndarray, theirs: np.ma.MaskedArray) -> dict:
     filled = ~np.ma.getmaskarray(theirs)
     differences = np.abs(dbz - theirs.filled(np.inf))
-    firm = differences[weight >= LEAST_WEIGHT]
+    firm = differences[weight >= MIN_WEIGHT]
     return {
         "cells_filled": int(filled.sum()),
         "cells_filled_by_one_only": int((filled != (weight > 0)).sum()),

@@ -21,7 +21,7 @@ from stratus.client.simulation import Simulation
 from stratus.local.node import LocalNode
 from stratus.models import storm
 
-PATIENCE_S = 120.0
+RECOVERY_TIMEOUT_S = 120.0
 COMMITS_AFTER = 12
 
 
@@ -36,14 +36,14 @@ def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str,
             sim.ingest(batches, progress=False)
             start = sim.committed
             sim.run(start + storm.lifetime, wait=False)
-            sim.wait(start + random.randint(5, 25), timeout_s=PATIENCE_S)
+            sim.wait(start + random.randint(5, 25), timeout_s=RECOVERY_TIMEOUT_S)
             leader = next(n["address"] for n in cluster.status()["nodes"] if n["leader"])
             victims = [n for n in cluster.nodes if (n.address == leader) == (role == "leader")]
             victim = random.choice(victims)
             gaps_s[role].append(_longest_gap_s(sim, victim, start + storm.lifetime))
             job.say(f"try {cycle + 1}: {role}, {gaps_s[role][-1]:.2f} s")
             victim.start()
-            sim.wait(start + storm.lifetime, timeout_s=PATIENCE_S)
+            sim.wait(start + storm.lifetime, timeout_s=RECOVERY_TIMEOUT_S)
             cluster.wait()
     figures: dict[str, Any] = {"nodes": nodes, "tries": tries, "seed": seed}
     for role, gaps in (gaps_s | {"all": [*itertools.chain(*gaps_s.values())]}).items():
@@ -60,7 +60,7 @@ def _longest_gap_s(sim: Simulation, victim: LocalNode, last: int) -> float:
     times_s = [time.monotonic()]
     victim.kill()
     for iteration in range(seen + 1, min(seen + COMMITS_AFTER, last) + 1):
-        sim.wait(iteration, timeout_s=PATIENCE_S)
+        sim.wait(iteration, timeout_s=RECOVERY_TIMEOUT_S)
         times_s.append(time.monotonic())
     return max(later - earlier for earlier, later in itertools.pairwise(times_s))
 

@@ -9,13 +9,13 @@ from typing import NamedTuple
 
 import pyarrow as pa
 
-from bench.crew import Crew
+from bench.ranks import Ranks
 from stratus import Simulation
 from stratus.synthetic import SyntheticStorm
 
-_LEAST_CLIENTS = 4
+_MIN_CLIENTS = 4
 # This makes 16 clients at full size.
-_MOST_ROWS_A_CLIENT = 18_750_000
+_MAX_ROWS_A_CLIENT = 18_750_000
 _SMALL_ROWS = 100
 # Each client has as many batches on their way as `Simulation.ingest` has by default.
 _IN_FLIGHT = 8
@@ -35,15 +35,15 @@ class Senders:
     """This machine's clients, with their batches made, waiting for `go`."""
 
     def __init__(
-        self, sim: Simulation, storm: SyntheticStorm, cycle: int, crew: Crew, small: bool
+        self, sim: Simulation, storm: SyntheticStorm, cycle: int, ranks: Ranks, small: bool
     ) -> None:
-        count = max(_LEAST_CLIENTS, math.ceil(storm.observations / _MOST_ROWS_A_CLIENT))
+        count = max(_MIN_CLIENTS, math.ceil(storm.observations / _MAX_ROWS_A_CLIENT))
         count = _SMALL_PROCESSES if small else count
         #: The ranks that have any.
-        self.ranks = crew.doers(count)
+        self.sending_ranks = ranks.doers(count)
         context = multiprocessing.get_context("spawn")
         self._pipes: list[Connection] = []
-        for client in crew.share(count):
+        for client in ranks.share(count):
             ours, theirs = context.Pipe()
             work = (theirs, sim, storm, cycle, (client, count), small)
             context.Process(target=_send, args=work, daemon=True).start()

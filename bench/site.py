@@ -15,7 +15,7 @@ from pathlib import Path
 import psutil
 
 import stratus
-from bench.crew import Crew
+from bench.ranks import Ranks
 from stratus import binary
 from stratus.folder import ClusterFolder
 from stratus.local import LocalNode
@@ -118,25 +118,25 @@ def on_one_box(args: Namespace) -> Iterator[Site]:
 
 
 @contextlib.contextmanager
-def on_this_host(args: Namespace, crew: Crew, ips: Sequence[str]) -> Iterator[Site]:
+def on_this_host(args: Namespace, ranks: Ranks, ips: Sequence[str]) -> Iterator[Site]:
     with contextlib.ExitStack() as stack:
         guard = ProcessGroupGuard()
         stack.callback(guard.end)
         node = HostNode(args, ips, guard.group)
-        nodes = {crew.rank: node} if crew.rank < args.nodes else {}
-        for turn in (crew.leads, not crew.leads):
+        nodes = {ranks.rank: node} if ranks.rank < args.nodes else {}
+        for turn in (ranks.leads, not ranks.leads):
             if turn and nodes:
-                node.start(found=crew.leads)
+                node.start(found=ranks.leads)
                 stack.callback(node.kill)
                 node.wait()
-            crew.barrier()
-        url = _url(ips[crew.rank % args.nodes], args.port)
+            ranks.barrier()
+        url = _url(ips[ranks.rank % args.nodes], args.port)
         cluster = stack.enter_context(_connect(url, args.cluster, timeout_s=args.timeout_s))
-        while crew.leads and not has_its_voters(cluster.status()["nodes"]):
+        while ranks.leads and not has_its_voters(cluster.status()["nodes"]):
             time.sleep(0.1)
-        crew.barrier()
+        ranks.barrier()
         yield Site(cluster, nodes, [f"{ip}:{args.port}" for ip in ips[: args.nodes]])
-        crew.barrier()
+        ranks.barrier()
 
 
 def _url(ip: str, port: int) -> str:

@@ -11,9 +11,9 @@ import numpy as np
 import pytest
 
 import stratus
-from bench import check, cone, job, users, yardsticks
-from bench.crew import Crew
+from bench import baselines, check, cone, job, users
 from bench.job import Box
+from bench.ranks import Ranks
 from stratus.folder import ClusterFolder
 from stratus.local import ports
 from stratus.synthetic import SyntheticStorm
@@ -35,7 +35,7 @@ def result_of(process):
 def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     result = result_of(start("bench", "--size", "tiny", "--nodes", 3, "--dir", tmp_path))
     assert result["correct"]
-    assert result["checks"]["yardsticks"]
+    assert result["checks"]["baselines"]
     assert min(result["core_s_over_limit"], result["cycle_over_rival"]) > 0
     assert all(result[key] > 0 for key in KEYS)
     spent = result["time_s"]["mean_node"]
@@ -60,11 +60,11 @@ def test_a_cycle_that_loses_both_holders_of_a_block_is_right(tmp_path):
     assert "cost_in_iterations" in result
 
 
-@pytest.mark.parametrize("instructions", yardsticks.supported())
-def test_the_yardsticks_give_the_right_bits(instructions, tmp_path):
+@pytest.mark.parametrize("instructions", baselines.supported())
+def test_the_baselines_give_the_right_bits(instructions, tmp_path):
     storm = job.workload("tiny", 1, seed=5)
     right, whole = next(check.whole_digests(storm, 1)), Box.whole(storm.shape)
-    with yardsticks.first_cycle(storm, instructions, tmp_path) as programs:
+    with baselines.first_cycle(storm, instructions, tmp_path) as programs:
         programs.limit()
         assert programs.digest(whole) == right
         programs.rival(ranks=3)
@@ -100,7 +100,7 @@ def test_ranks_run_together_and_leave_a_window_to_check_later(tmp_path):
     saved = tmp_path / "result.json"
     saved.write_text(json.dumps(result))
     assert result_of(start("bench.check", saved))["checks"] == dict.fromkeys(
-        ("batches_on_time", "yardsticks", "single_iterations", "first_cycle_window"), True
+        ("batches_on_time", "baselines", "single_iterations", "first_cycle_window"), True
     )
     result["unchecked"]["digest"] = "0" * 64
     check.settle(result)
@@ -128,15 +128,15 @@ def test_the_check_notices_one_wrong_bit():
     assert not check.Step(1, box, before, job.digest(after)).is_right(storm)
 
 
-def test_a_crew_goes_on_without_a_lost_rank_and_shares_out_its_chores(tmp_path):
+def test_the_other_ranks_go_on_without_a_lost_rank_and_share_its_tasks(tmp_path):
     hosts, port = ["127.0.9.1"] * 4, ports.claim(tmp_path, 1, set())[0]
 
     def serve(rank):
-        with closing(Crew(hosts, rank, port, "secret")) as crew:
+        with closing(Ranks(hosts, rank, port, "secret")) as ranks:
             if rank == 2:
                 return None
-            crew.barrier()
-            return crew.present, crew.gather(crew.share(3))
+            ranks.barrier()
+            return ranks.present, ranks.gather(ranks.share(3))
 
     with ThreadPoolExecutor(len(hosts)) as pool:
         assert next(pool.map(serve, range(len(hosts)))) == ([0, 1, 3], [[2], [1], [0]])

@@ -28,7 +28,7 @@ _MIN_COLUMNS_PER_RANK = 16
 
 
 @dataclass
-class Yardsticks:
+class Baselines:
     figures: dict = field(default_factory=lambda: {"limit_s": None})
     #: Each program's answer to the run's first cycle, in the box that the run checks.
     digests: list[str] = field(default_factory=list)
@@ -52,14 +52,14 @@ def supported() -> list[str]:
     return [name for name in INSTRUCTION_SETS if name in flags]
 
 
-def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Yardsticks:
+def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Baselines:
     """The larger sizes fit no machine. For those, one machine's share of the limit is scaled up."""
     if args.limit == "skip" or not supported():
-        return Yardsticks()
+        return Baselines()
     instructions, fits = supported()[0], args.size in job.SMALL_SIZES
     sample = storm if fits else job.workload("real-load", 1, args.seed, even=args.even)
     box = Box.whole(sample.shape) if args.check == "whole" else check.windows(sample, 0)["edge"]
-    found = Yardsticks({"instructions": instructions, "cores": cores})
+    found = Baselines({"instructions": instructions, "cores": cores})
     with first_cycle(sample, instructions, args.dir) as programs:
         job.say("timing the limit")
         core_s = programs.limit() * storm.observations / sample.observations
@@ -84,11 +84,11 @@ class Programs:
 
     def limit(self) -> float:
         """Processor seconds."""
-        return self._run([self._build("cc", "limit")])
+        return self._run([self._build("cc", "arithmetic")])
 
     def rival(self, ranks: int) -> float:
         """Seconds by the clock."""
-        command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "rival")]
+        command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "mpi")]
         return self._run(command, self._folder)
 
     def digest(self, box: Box) -> str:

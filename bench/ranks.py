@@ -1,7 +1,7 @@
 """The copies of the benchmark that run on separate machines, keeping in step.
 
 Every copy runs the same program, as under MPI, and they exchange only small JSON values through
-rank 0. One box is a crew of one.
+rank 0. On one machine there is only rank 0.
 """
 
 import contextlib
@@ -15,12 +15,12 @@ from typing import Any
 
 from bench import job
 
-_PATIENCE_S = 600
+_CONNECT_TIMEOUT_S = 600
 # A machine that vanishes closes no connection. It is given up after this long a silence.
 _SILENCE_S = 40
 
 
-class Crew:
+class Ranks:
     """If rank 0 ends early, the others fail at their next exchange. Any other is left behind."""
 
     def __init__(self, hosts: Sequence[str] = (), rank: int = 0, port: int = 0, secret: str = ""):
@@ -102,7 +102,7 @@ def _accept(hosts: Sequence[str], port: int, secret: bytes) -> dict[int, Connect
 
 
 def _dial(address: tuple[str, int], rank: int, secret: bytes) -> Connection:
-    deadline = time.monotonic() + _PATIENCE_S
+    deadline = time.monotonic() + _CONNECT_TIMEOUT_S
     while True:
         try:
             link = Client(address, authkey=secret)

@@ -1,6 +1,6 @@
 /* The rival: one cycle on MPI, with two flushed copies of every iteration on different ranks.
  *
- *     mpiexec -n RANKS rival NZ NY NX STATE ROWS FOLDER
+ *     mpiexec -n RANKS mpi NZ NY NX STATE ROWS FOLDER
  *
  * Each rank has a strip of x of equal cost. Halos travel raw, records are compressed, and an
  * iteration is flushed while the next is computed. It has no encryption, checksums, ingest, readers

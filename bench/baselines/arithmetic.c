@@ -1,6 +1,6 @@
 /* The limit: one cycle's arithmetic on one core, with no disk and no network.
  *
- *     limit NZ NY NX STATE ROWS
+ *     arithmetic NZ NY NX STATE ROWS
  *
  * It replaces STATE with the answer, and prints the processor seconds that the cycle took. */
 #include "step.h"
