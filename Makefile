@@ -9,7 +9,7 @@ PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
-.PHONY: help audit browser fuzz test lint demo bench scale soak random-models planted launchers setup dependencies lock tools
+.PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -36,10 +36,6 @@ demo: setup
 bench: setup
 	$(BIN)/python -m bench $(ARGS)
 
-## Time it on simulated machines: make scale ARGS="--nodes 400 --scenario forecast-day"
-scale:
-	cargo run --locked --release --bin stratus-scale -- $(ARGS)
-
 ## The fault tests that run for minutes, and 2,000 random models.
 soak: random-models
 	cargo run --locked --profile soak -p stratus-simulator -- --seeds 10000
@@ -47,7 +43,6 @@ soak: random-models
 	STRATUS_SEEDS=500 STRATUS_FIRST_SEED=$$(date +%s) cargo simulate-consensus a_seed_replays
 	cargo test --locked -p stratus-consensus --lib larger_models -- --ignored --nocapture
 	cargo test --locked --profile soak -p stratus-ledger -- --ignored --nocapture
-	cargo test --locked --release -p stratus-perfsim --test bounds -- --ignored
 	$(BIN)/pytest -m soak $(ARGS)
 
 ## Compare random models in Python, in the reference and on a cluster, under each installed Python.

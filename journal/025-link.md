@@ -59,3 +59,5 @@ joining copy, and keeps a buffer for each connection.
 - Encryption is not the largest cost. In the profile of `cost`, AES-GCM takes 25% and copies in user
   space 24%, most of them inside rustls. Taking over its record layer would save perhaps a fifth, and
   is not worth owning a piece of TLS.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

@@ -75,3 +75,5 @@ Planning afresh triggered on 16 and 64 nodes, and moved up to 80% of the state i
 other. Exchange was the obvious cure, and took more code to do worse. So each plan frees strays, up to
 the weight that must move anyway and 1.5% of the state. This slows the wear but does not undo it:
 under that much turnover the halo levels off near twice its first value at real load.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

@@ -42,3 +42,5 @@ in a process that then sees another's. [Entry 82](082-small-batches.md) meets bo
 
 The child is the node's own binary, so there is nothing more to install. The largest batch that is
 allowed (8.25 million rows, 264 MB) fits within its limits in both formats.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

@@ -74,3 +74,5 @@ is remembered. A correction that could not win is no longer worked out.
 **Still missed:** a storm in 1.1 times the time of the same observations spread evenly. Three pairs on 64
 nodes (02d0da9) gave 1.27, 1.23 and 1.02, and the storm's second cycles 1.17, 1.16 and 1.00; the VM's host
 was busy during the first two. The storm's small blocks trigger 80% of the observations again, against 18%.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

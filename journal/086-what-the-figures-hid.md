@@ -59,3 +59,5 @@ A forecast day on 16 nodes must move about 16% a cycle: a share as a node is los
 One territory also cost some balance, on purpose. The bounds on 1,000 nodes went from 1.25 to 1.3 for both
 loads, and from 0.35 to 0.45 for a partner's inheritance; and on 400 nodes under a moving storm, from 1.15
 to 1.2. Those on neighbours went from 50 to 28, on blocks from 10 to 3.5, and on the halo from 4.5 to 2.8.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

@@ -1,6 +1,6 @@
 # 140. Simulate the full-size job with the real protocol and no cell data
 
-Status: current
+Status: replaced by 190
 
 **Problem.** A forecast day on 357 machines took 90 to 102 s a cycle, and the mean node worked for a third of that.
 Such a run is rare and noisy, so designs for balance, takeover and ingest could not be compared. The fault simulator

@@ -31,3 +31,5 @@ That cancels the modelled gain of the larger limits on bytes.
 
 **Choice.** No change. The wrong guess was that the limits caused the borders. What remains is one step for
 neighbouring blocks that share a node, which was not tried.
+
+The Cargo example that gave these figures has since been deleted. Commit 0f04562 has it.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use stratus_grid::{Cells, Region, Schema, Work};
+use stratus_grid::{Cells, Region, Schema};
 
 use crate::pack::Unpacker;
 use crate::planes::{self, PLANES};
@@ -43,7 +43,6 @@ pub fn decode_chain(
     if region.is_empty() || chain.iter().any(|bytes| bytes.len() > raw_bytes) {
         return Err(DecodeError::Malformed);
     }
-    Work::DecodedCell.add(region.volume() * chain.len());
     let fits = |past: &&Cells| past.region() == region && past.bytes().len() == raw_bytes;
     let mut known = Vec::from_iter(previous.iter().take_while(fits).cloned());
     let link = |(depth, bytes)| Link::new(bytes, region, schema, depth);

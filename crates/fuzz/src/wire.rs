@@ -30,7 +30,7 @@ pub(crate) fn messages(input: &[u8]) {
     let message = Bytes::copy_from_slice(input);
     let question = Event::Asked { ticket: Ticket(0), message: message.clone() };
     describe_event(&question);
-    describe_event(&Event::Answered { op: Op(0), result: Ok(message), omitted_bytes: 0 });
+    describe_event(&Event::Answered { op: Op(0), result: Ok(message) });
     describe_entry(input);
     let _ = Log::restore(input);
     let config = Config {

@@ -185,7 +185,7 @@ impl Writer {
         }
         let result = result.map_err(|error| explain(&error));
         for &op in ops {
-            self.inbox.report(Event::Written { op, result: result.clone(), omitted_bytes: 0 });
+            self.inbox.report(Event::Written { op, result: result.clone() });
         }
     }
 }

@@ -61,6 +61,8 @@ pub struct Counters {
     pub cells: u64,
     /// Observations triggered, those beyond a block's border included.
     pub observations: u64,
+    /// Block records that it read from its store and decoded, because their cells were not cached.
+    pub decoded_records: u64,
     /// Processor time in trigger and aggregate, and in the digests and coding that follow them.
     pub step_s: f64,
     /// The part of that in trigger.

@@ -108,7 +108,7 @@ impl World {
             Err(_) => _ = self.marks.insert("a write failed"),
         }
         for op in ops {
-            self.tell(id, Event::Written { op, result: result.clone(), omitted_bytes: 0 });
+            self.tell(id, Event::Written { op, result: result.clone() });
         }
         self.run_writes(id);
     }

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use stratus_grid::{Cell, Dtype, Field, Grid, Margin, Schema};
 use stratus_kernel::{Fold, Model, Reach, Statistic, TransitionField};
-use stratus_protocol::ledger::{Definition, Scale};
+use stratus_protocol::ledger::Definition;
 
 /// An observation of this value makes the trigger fail.
 pub const POISON: u32 = u32::MAX;
@@ -57,7 +57,6 @@ pub fn random_definition(rng: &mut Rng) -> Definition {
     let (retention, priority) = ([0, 5, 60][rng.usize(..3)], rng.i32(0..2));
     Definition {
         stored_module: None,
-        scale: Scale::ACTUAL,
         grid,
         model,
         retention,

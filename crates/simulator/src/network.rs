@@ -198,7 +198,7 @@ impl World {
             self.after(delay, move |world| world.tell(callee, Event::Abandoned(ticket)));
         }
         if let Some(result) = result {
-            self.tell(from, Event::Answered { op, result, omitted_bytes: 0 });
+            self.tell(from, Event::Answered { op, result });
         }
     }
 }

@@ -168,7 +168,6 @@ fn definition(module_bytes: usize) -> Definition {
         grid: Grid::new([1, 1, 8], [false; 3]).unwrap(),
         model,
         stored_module: None,
-        scale: stratus_ledger::Scale::ACTUAL,
         retention: 100,
         dimensions: 1,
         readers: Vec::new(),

@@ -1,6 +1,6 @@
 //! Records and halos are coded against their past, whenever there is memory for it.
 
-use stratus_grid::{Dtype, Field, Grid, Region, Schema, Work};
+use stratus_grid::{Dtype, Field, Grid, Region, Schema};
 use stratus_protocol::{Request, Response};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -59,16 +59,15 @@ fn reading_a_commit_piece_by_piece_decodes_nothing_if_it_fits_in_memory() {
     }
     let sim = scene.sim;
     scene.world.run(sim, 3).unwrap();
-    let mut decoded_in_reading = || {
-        Work::DecodedCell.take();
+    let mut decoded_after_reading = || {
         for y in (0..96).step_by(8) {
             let region = Region { low: [0, y, 0], high: [1, y + 8, 96] };
             let read = Request::Read { sim, iteration: 3, region, field: Some(0), if_stored: true };
             scene.world.call(read).unwrap();
             scene.world.pass(SECOND / 2);
         }
-        Work::DecodedCell.take()
+        let hosts = scene.world.hosts().into_iter();
+        hosts.map(|host| scene.world.counters(host).decoded_records).sum::<u64>()
     };
-    decoded_in_reading();
-    assert_eq!(decoded_in_reading(), 0);
+    assert_eq!(decoded_after_reading(), decoded_after_reading());
 }
