@@ -25,7 +25,7 @@ _ECHO: dict[str, Any] = {"cmap": "turbo", "vmin": 0, "vmax": 60}
 
 
 def run(nodes: int, seed: int, picture: Path) -> None:
-    """Tells what it does as it goes, and raises if a bit differs from the reference."""
+    """Runs the demo, printing its progress. Raises if the result differs from the reference."""
     storm = SyntheticStorm(SHAPE, OBSERVATIONS, seed, batch_rows=BATCH_ROWS)
     initial = storm.initial(slice(None), slice(None), slice(None))
     batches = [storm.batch(0, index) for index in range(storm.batches)]

@@ -23,7 +23,7 @@ class ClusterFolder:
         self._nodes = self.path / "nodes.json"
 
     def init(self) -> None:
-        """Makes whatever secrets the folder lacks."""
+        """Creates the certificate, the key and the token, if they do not exist."""
         made = subprocess.run([binary.path(), "init", self.path], capture_output=True, text=True)
         if made.returncode:
             raise LaunchError(made.stderr.strip())
@@ -33,7 +33,7 @@ class ClusterFolder:
         return read_token(self.path / "token")
 
     def read(self) -> dict[str, Any]:
-        """What the launcher recorded. Each of its `nodes` has at least a `url`."""
+        """The contents of `nodes.json`. Each of its `nodes` has at least a `url`."""
         try:
             return json.loads(self._nodes.read_text())
         except (FileNotFoundError, NotADirectoryError):
@@ -42,7 +42,7 @@ class ClusterFolder:
             raise InvalidError(f"Cannot read {self._nodes}: {error}") from error
 
     def write(self, record: dict[str, Any]) -> None:
-        """Replaces the record, whole and durably."""
+        """Replaces `nodes.json` atomically and durably."""
         draft = self._nodes.with_suffix(f".{os.getpid()}.new")
         with draft.open("w") as file:
             json.dump(record, file, indent=1)
@@ -56,7 +56,7 @@ class ClusterFolder:
             os.close(folder)
 
     def urls(self) -> list[str]:
-        """Where the recorded nodes take clients."""
+        """The HTTP addresses of the recorded nodes."""
         return [node["url"] for node in self.read()["nodes"]]
 
 

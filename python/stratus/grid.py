@@ -1,4 +1,4 @@
-"""Where a grid's cells are in the world. The engine itself counts only in cells."""
+"""The geographic position of a grid's cells. The engine itself uses only cell indices."""
 
 from collections.abc import Mapping, Sequence
 from functools import cached_property
@@ -103,7 +103,7 @@ class Grid:
         return cls(shape, origin=origin, spacing=spacing, projection=projection)
 
     def replace(self, **changes: Any) -> Self:
-        """A grid like this one, but for the given arguments."""
+        """A copy of this grid with the given arguments changed."""
         kept = {key: getattr(self, key) for key in ("origin", "spacing", "periodic", "vertical")}
         kept |= {"shape": self.shape, "projection": self.crs}
         return type(self)(**kept | changes)
@@ -118,7 +118,7 @@ class Grid:
     def cells(
         self, latitude: ArrayLike, longitude: ArrayLike, height: ArrayLike | None = None
     ) -> dict[str, NDArray[np.float64]]:
-        """Places as the columns z, y and x, in cells. They may lie off the grid.
+        """Converts geographic positions to the columns z, y and x, in cells, on or off the grid.
 
         Plain numbers are degrees, and metres above sea level. A masked value gives NaN.
         """
@@ -161,14 +161,14 @@ class Grid:
     def latitude_longitude(
         self, rows: Any = slice(None), columns: Any = slice(None)
     ) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
-        """The place of every column of cells, or of those chosen, as two (y, x) arrays."""
+        """The latitude and longitude of all cells, or of chosen rows and columns, as 2-D arrays."""
         centres = self.coordinates()
         x, y = np.meshgrid(centres["x"][columns], centres["y"][rows])
         longitude, latitude = self._projector.transform(x, y, direction="INVERSE")
         return latitude, longitude
 
     def to_metadata(self) -> dict[str, Any]:
-        """CF coordinates, in the form that a simulation keeps and its Zarr stores show."""
+        """The grid as CF coordinates, in the form that is stored with a simulation."""
         coordinates: dict[str, Any] = {}
         for at, (axis, values) in enumerate(self.coordinates().items()):
             attributes = {"axis": axis.upper(), "spacing": self.spacing[at], **self._meaning(axis)}
@@ -185,7 +185,7 @@ class Grid:
     def from_metadata(
         cls, shape: Sequence[int], periodic: Sequence[bool], coordinates: Mapping[str, Any]
     ) -> Self:
-        """The inverse of `to_metadata`. Axes that it did not describe count in cells."""
+        """The inverse of `to_metadata`. An axis with no metadata is measured in cells."""
         names = AXES[-len(shape) :]
         attributes = {axis: coordinates.get(axis, {}).get("attributes", {}) for axis in AXES}
         regular = {axis for axis in names if "spacing" in attributes[axis]}

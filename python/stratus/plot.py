@@ -36,7 +36,9 @@ def slice(
 
     Args:
         field: What to colour by. The default is `dbz` if there is one, or else the first field.
-        z, y, x: The index of the plane. The default is the middle level.
+        z: The index of a horizontal plane. The default is the middle level.
+        y: The index of a vertical plane along x, in place of `z`.
+        x: The index of a vertical plane along y, in place of `z`.
         arrows: The fields to draw across and up. `True` takes those of `u`, `v` and `w` that lie
             in the plane, if the state has them.
         style: For `pcolormesh`: `cmap`, `vmin`, `vmax` and so on.
@@ -73,7 +75,7 @@ def slice(
 
 
 def convergence(simulation: "Simulation", *names: str, ax: Axes | None = None) -> Axes:
-    """How the misses shrink, iteration by iteration.
+    """Plots the misfit to the observations against the iteration.
 
     Statistics `NAME_squared` are drawn as an RMS, and `NAME` as a bias, over `NAME_count` or
     `count`. A model with none of that form gets its sums drawn as they are, as do `names`.
@@ -108,7 +110,7 @@ def misses(sums: "xr.Dataset") -> dict[str, tuple["xr.DataArray", "xr.DataArray"
 
 
 def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
-    """The plan from above. Each block has the colour of the cost of a column of cells in it."""
+    """Draws the plan from above. A block's colour shows the cost of one column of its cells."""
     cost: dict[tuple[int, ...], float] = {}
     for block in (plan := simulation.blocks()):
         footprint = (*[0, *block["low"]][-2:], *[1, *block["high"]][-2:])
@@ -137,7 +139,7 @@ def blocks(simulation: "Simulation", *, ax: Axes | None = None) -> Axes:
 
 
 def _column_costs(boxes: np.ndarray, cost: dict[tuple[int, ...], float]) -> np.ndarray:
-    """Blocks may be stacked, so a column's cost comes from every footprint that covers it."""
+    """The cost of one column of cells at each block's position. Stacked blocks add their costs."""
     low, high = boxes[:, :2], boxes[:, 2:]
     density = np.array([cost[tuple(box)] for box in boxes]) / (high - low).prod(axis=1)
     covering = (((low <= box[:2]) & (high >= box[2:])).all(axis=1) for box in boxes)
@@ -170,7 +172,7 @@ def _dataset(state: Any) -> "xr.Dataset":
 
 def _in_kilometres(state: "xr.Dataset") -> "xr.Dataset":
     metric = [axis for axis in state.dims if state[axis].attrs.get("units") == "m"]
-    # An axis without coordinates would count from 0 again when it is thinned for the arrows.
+    # Give the axis explicit coordinates, or thinning it for the arrows would renumber it from 0.
     state = state.assign_coords({axis: state[axis] for axis in state.dims})
     return state.assign_coords(
         {axis: (axis, state[axis].to_numpy() / 1000, {"units": "km"}) for axis in metric}

@@ -31,7 +31,7 @@ class ProcessGroupGuard:
         self.group = self._shell.pid
 
     def end(self, *, spare_group: bool = False) -> None:
-        """Ends the shell, and with it the group unless that is spared."""
+        """Ends the shell. This kills the whole group, unless `spare_group` is set."""
         if spare_group:
             with contextlib.suppress(BrokenPipeError):
                 os.write(self._pipe, b"stay\n")
@@ -41,7 +41,7 @@ class ProcessGroupGuard:
 
 
 def _let_go() -> None:
-    """A forked child must not hold the pipes open after its parent has gone."""
+    """Closes the pipes in a forked child, so that they still close when the parent exits."""
     while _pipes:
         os.close(_pipes.pop())
 

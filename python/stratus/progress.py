@@ -9,7 +9,7 @@ DELAY_S = 0.5
 
 
 def bar(show: bool | None, description: str, total: int | None, unit: str, **options: Any) -> Any:
-    """A tqdm bar. If `show` is `None`, it appears when someone is watching and the work is long."""
+    """A tqdm bar. If `show` is `None`, it appears only for long work in a terminal or notebook."""
     watched = "ipykernel" in sys.modules or (sys.stderr is not None and sys.stderr.isatty())
     with warnings.catch_warnings():
         # Without ipywidgets a notebook gets the text bar, which needs no warning.

@@ -59,7 +59,7 @@ class SyntheticStorm:
         return math.sqrt(_STORM_AREA * (self.shape[1] - 1) * (self.shape[2] - 1) / math.pi)
 
     def centre(self, cycle: int) -> tuple[float, float]:
-        """The disc's (y, x). It turns back at the grid's edges."""
+        """The (y, x) of the disc's centre in a cycle. The disc rebounds from the grid's edges."""
         low, high = self.radius, np.array(self.shape[1:]) - 1 - self.radius
         place = low + self._draws[:2] * (high - low)
         step = _sine(self._draws[2] + np.array([0, 0.25])) * self.radius / 2
@@ -77,7 +77,7 @@ class SyntheticStorm:
         return _narrow(FIELDS, self._truth(cycle, *self._cells(z, y, x)))
 
     def batch(self, cycle: int, index: int) -> Columns:
-        """One batch: an even sample of the cycle's observations, in no order."""
+        """One batch: a uniform sample of the cycle's observations, in random order."""
         rows = self._observe(cycle, np.arange(index, self.observations, self.batches))
         order = np.random.default_rng([self.seed, cycle, index]).permutation(rows.shape[1])
         return dict(zip(COLUMNS, rows.take(order, axis=1), strict=True))
@@ -105,7 +105,7 @@ class SyntheticStorm:
         return np.ix_(*(np.arange(*part.indices(n), dtype=np.float64) for part, n in axes))
 
     def _flow(self, z: Floats, y: Floats, x: Floats) -> list[Floats]:
-        """Wavelengths are in cells, so that a large grid is no smoother than a small one."""
+        """The background flow. Wavelengths are in cells, so all grid sizes are equally smooth."""
         height = z / (self.shape[0] - 1)
         phase = self._draws[3:]
         sy, cy = _sine(y / 173 + phase[0]), _sine(y / 251 + phase[1])
@@ -138,7 +138,7 @@ class SyntheticStorm:
         return [u - spin * dy, v + spin * dx, w + updraught, dbz + echo * (1 - 0.6 * height)]
 
     def _place(self, cycle: int, patch: NDArray[np.intp], a: Floats, b: Floats) -> list[Floats]:
-        """The (y, x) of the point (a, b) of each patch. The disc's patches follow the grid's."""
+        """The (y, x) of the point (a, b) in each patch. The disc's patches are numbered last."""
         row, column = np.divmod(patch, _PATCHES_A_SIDE)
         in_disc = row >= _PATCHES_A_SIDE
         a, b = (row % _PATCHES_A_SIDE + a) / _PATCHES_A_SIDE, (column + b) / _PATCHES_A_SIDE

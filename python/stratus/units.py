@@ -19,7 +19,7 @@ def split_units(values: Any) -> tuple[Any, str | None]:
         return values.view(np.ndarray), str(values.unit)
     if not hasattr(values, "dims"):
         return values, getattr(values, "units", None) if hasattr(values, "dtype") else None
-    # `data` would read a lazy array whole.
+    # Use `_data`, because `data` would load a lazy array.
     inner = getattr(values, "variable", values)._data
     if hasattr(inner, "magnitude"):
         plain, units = split_units(inner)
@@ -28,7 +28,10 @@ def split_units(values: Any) -> tuple[Any, str | None]:
 
 
 def in_units(name: str, values: Any, wanted: str) -> NDArray[np.float64]:
-    """Numbers in the units `wanted`, which plain ones are taken to have. Masked ones become NaN."""
+    """Converts values to the units `wanted`.
+
+    Values without units are assumed to have those units already. Masked values become NaN.
+    """
     values, units = split_units(values)
     array = np.asanyarray(values)
     if array.dtype.kind not in "iuf":
@@ -55,7 +58,7 @@ def conversion(units: str, wanted: str) -> float | None:
 
 
 def _scaled(units: str) -> tuple[float, str]:
-    """CF lets units begin with a number, as in `0.3048 m`."""
+    """Splits off a leading factor, which CF allows, as in `0.3048 m`."""
     found = re.fullmatch(r"([\d.]+) +([a-zA-Z].*)", units)
     return (float(found[1]), found[2]) if found else (1, units)
 
@@ -71,7 +74,7 @@ def _spelled_for_pint(units: str) -> str:
 
 @functools.cache
 def _registry() -> Any:
-    # This takes half a second, so units that are spelled alike do without it.
+    # Loading pint takes half a second, so `conversion` skips it when the units are equal.
     import pint
 
     return pint.UnitRegistry()

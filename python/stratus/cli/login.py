@@ -36,7 +36,7 @@ def where(help: str) -> Callable[[Command], Command]:
 
 
 def credentials(command: Command) -> Command:
-    """The options that `log_in` takes, beside the cluster."""
+    """Adds the options for the token and the certificate, which `log_in` takes."""
     ca = click.option("--ca", envvar="STRATUS_CA", help="The certificate to trust for HTTPS.")
     token = click.option(
         "--token-file",
@@ -51,7 +51,7 @@ def log_in(
 ) -> Cluster:
     """Connects as a command's options say."""
     token = token_file or os.environ.get("STRATUS_TOKEN")
-    # Nodes in another container cannot be seen from here, so they still get a brief try.
+    # The nodes appear to be stopped, but they may run in another container, so try briefly.
     if _seems_stopped(where):
         connect(where, token, ca=ca, timeout_s=BRIEF_S).close()
     return connect(where, token, ca=ca, timeout_s=timeout_s)

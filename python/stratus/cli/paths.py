@@ -1,4 +1,4 @@
-"""Paths that a command writes at its end, and that are checked before it does any work."""
+"""Output paths. A command checks them before it starts, although it writes them at the end."""
 
 import os
 from pathlib import Path

@@ -75,7 +75,7 @@ def start(
 @click.argument("scratch")
 @click.argument("founder")
 def task(folder: str, scratch: str, founder: str) -> None:
-    """What `start` runs on each machine."""
+    """Run this machine's node. `start` calls this on each machine."""
     from stratus.launch.slurm import supervise
 
     sys.exit(supervise(Deployment(folder), scratch, founder))
@@ -84,7 +84,7 @@ def task(folder: str, scratch: str, founder: str) -> None:
 @slurm.command(hidden=True)
 @click.argument("interface")
 def address(interface: str) -> None:
-    """How `start` learns each machine's address on an interface."""
+    """Print this machine's address on an interface. `start` calls this on each machine."""
     from stratus.launch.slurm import interface_ip
 
     click.echo(f"{os.environ['SLURMD_NODENAME']} {interface_ip(interface)}")

@@ -1,4 +1,4 @@
-"""Commands that let people in."""
+"""Commands that manage tokens and users' limits."""
 
 import re
 
@@ -19,7 +19,7 @@ def token() -> None:
 @click.option("--role", type=click.Choice(["read", "write", "admin"]), default="write")
 @login.connected()
 def create(cluster: Cluster, name: str, role: str) -> None:
-    """Print a new secret, this once. NAME is a user, or user:purpose."""
+    """Create a token, and print its secret. It is shown only once. NAME is USER or USER:PURPOSE."""
     click.echo(cluster.create_token(name, role))
 
 
@@ -34,7 +34,7 @@ def list_(cluster: Cluster) -> None:
 @click.argument("name")
 @login.connected()
 def revoke(cluster: Cluster, name: str) -> None:
-    """Make a token useless."""
+    """Revoke a token, so that it can no longer be used."""
     cluster.revoke_token(name)
     click.echo(f"{name} is revoked.")
 

@@ -127,14 +127,14 @@ class _NodeActor:
         for name, content in secrets.items():
             (folder / name).touch(mode=0o600)
             (folder / name).write_text(content)
-        # Ray restarts an actor with its first arguments.
+        # Ray restarts an actor with its original arguments, and a restart must not found a cluster.
         found = found and not ray.get_runtime_context().was_current_actor_reconstructed
         self._supervisor = Supervisor([*arguments, "--cluster", str(folder)], found=found)
         self._thread = threading.Thread(target=self._supervisor.run, daemon=True)
         self._thread.start()
 
     def ready(self) -> None:
-        """Answers once the node has been started."""
+        """Returns once the node has been started."""
 
     def stop(self) -> None:
         self._supervisor.stop(drain=False)

@@ -64,7 +64,7 @@ def serve(
     drain_s: float,
     say: Callable[[str], None],
 ) -> int:
-    """Runs the nodes until `command` ends, or the job nearly has. Returns the exit status."""
+    """Runs the nodes until `command` ends or the time limit is near. Returns the exit status."""
     if not (job := os.environ.get("SLURM_JOB_ID")):
         raise LaunchError("This is not a Slurm allocation. Try `stratus slurm script`, or salloc.")
     ips = _interface_ips(interface) if interface else _slurm_ips()
@@ -99,7 +99,7 @@ def serve(
 
 
 def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
-    """One task of the step: this machine's node."""
+    """Runs this machine's node, as one task of the job step."""
     machine = os.environ["SLURMD_NODENAME"]
     arguments = deployment.arguments(machine, os.path.expandvars(scratch))
     arguments += ["--cluster", str(deployment.folder.path)]
@@ -107,7 +107,7 @@ def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     signal.signal(signal.SIGTERM, lambda *_: supervisor.stop(drain=True))
     signal.signal(signal.SIGINT, lambda *_: supervisor.stop(drain=False))
     status = supervisor.run()
-    # Cancelling a job sends every node SIGTERM. That is no failure, and each says to keep its data.
+    # Cancelling a job sends SIGTERM to every node, so none can drain. That is not a failure.
     return 0 if status == binary.NOT_DRAINED else status
 
 
@@ -134,7 +134,7 @@ def _stay(job: str, drain_s: float, done: Callable[[], bool]) -> None:
 
 
 def _time_left_s(job: str) -> float | None:
-    """`None` if the controller does not say, which is no reason to stop."""
+    """The job's remaining time, or `None` if Slurm's controller does not respond."""
     asked = subprocess.run(["squeue", "-h", "-j", job, "-o", "%L"], capture_output=True, text=True)
     if (left := asked.stdout.strip()) == "UNLIMITED":
         return float("inf")
@@ -147,7 +147,7 @@ def _time_left_s(job: str) -> float | None:
 def _signal_step(job: str, name: str) -> None:
     for line in _output("squeue", "-h", "--steps", "-j", job, "-o", "%i %j").splitlines():
         if line.split()[1:] == [STEP_NAME]:
-            # It fails if Slurm is already ending the step, which is as good.
+            # `scancel` fails if Slurm is already ending the step, which is harmless.
             subprocess.run(["scancel", f"--signal={name}", line.split()[0]], capture_output=True)
 
 

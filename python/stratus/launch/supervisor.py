@@ -20,7 +20,8 @@ class Supervisor:
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()
-        # Never on a restart: a founder that lost its disk would make a second cluster.
+        # Only the first start may found a cluster. After a lost disk, a restart would found a
+        # second one.
         self._process = self._spawn(["--found"] if found else [])
 
     def run(self) -> int:
@@ -39,7 +40,7 @@ class Supervisor:
                     self._process = self._spawn([])
 
     def stop(self, *, drain: bool) -> None:
-        """Tells the node to stop for good."""
+        """Signals the node to stop, and does not restart it."""
         with self._lock:
             self._stopping.set()
             self._process.send_signal(signal.SIGTERM if drain else signal.SIGINT)

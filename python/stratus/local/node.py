@@ -21,10 +21,10 @@ LOG_TAIL_BYTES = 2000
 
 @dataclass(frozen=True)
 class Home:
-    """All that a node needs of the cluster that it belongs to."""
+    """What a node needs from its `LocalCluster`."""
 
     dir: Path
-    #: The command line that would start a node now, and the process group for it.
+    #: Return a node's present command line, and the process group that it must join.
     command: Callable[["LocalNode"], list[str]]
     group: Callable[[], int]
     #: Records the nodes' processes in `dir`, where `stratus down` finds them.
@@ -42,67 +42,67 @@ class LocalNode:
     machine: str
     port: int
     http_port: int
-    #: The loopback address that its links to other nodes use. Clients always use 127.0.0.1.
+    #: The loopback address for connections between nodes. Clients always use 127.0.0.1.
     ip: str = "127.0.0.1"
-    #: Where other nodes are told to find it, if that is a proxy in front of `listen`.
+    #: The address that other nodes use, if there is a proxy in front of `listen`.
     advertise: str | None = None
     #: More arguments for `stratus-node run`.
     arguments: list[str] = field(default_factory=list)
     environment: dict[str, str] = field(default_factory=dict)
-    #: A command that executes the node in its own place, such as `["taskset", "-c", "3"]`.
+    #: A command that prefixes the node's and then executes it, such as `["taskset", "-c", "3"]`.
     wrapper: list[str] = field(default_factory=list)
     _process: subprocess.Popen[bytes] | None = field(default=None, init=False)
 
     @property
     def dir(self) -> Path:
-        """Its disk."""
+        """The folder that holds the node's data."""
         return self._home.dir / "nodes" / str(self.index)
 
     @property
     def log(self) -> Path:
-        """Its log, across restarts and wipes."""
+        """The node's log file, which is kept across restarts and wipes."""
         return self._home.dir / "logs" / f"{self.index}.log"
 
     @property
     def url(self) -> str:
-        """Where it takes clients."""
+        """The node's HTTP address, for clients."""
         return f"http://127.0.0.1:{self.http_port}"
 
     @property
     def listen(self) -> str:
-        """Where it listens for other nodes."""
+        """The address at which the node listens for other nodes."""
         return f"{self.ip}:{self.port}"
 
     @property
     def address(self) -> str:
-        """Where other nodes look for it."""
+        """The address that other nodes use to reach this node."""
         return self.advertise or self.listen
 
     @property
     def pid(self) -> int | None:
-        """Its process id, which stays until its next start."""
+        """The id of the node's latest process, even if that process has ended."""
         return None if self._process is None else self._process.pid
 
     @property
     def running(self) -> bool:
-        """Whether its process exists, paused or not."""
+        """Whether the node's process exists. A paused node counts as running."""
         return self._process is not None and self._process.poll() is None
 
     @property
     def returncode(self) -> int | None:
-        """How its last process ended; minus the signal's number if it was killed."""
+        """The latest process's exit status, or minus the number of the signal that killed it."""
         return None if self._process is None else self._process.poll()
 
     @property
     def id(self) -> int | None:
-        """The cluster's number for it, as in `cluster.status()`."""
+        """The node's id in `cluster.status()`."""
         known = [n["id"] for n in self._home.status()["nodes"] if n["address"] == self.address]
         return max(known, default=None)
 
     def start(self) -> None:
-        """Starts it, unless it is running, and returns once it listens.
+        """Starts the node if it is not running, and returns once it listens.
 
-        It may need others to return before it can catch up, so that is left to `wait`.
+        The node may be unable to catch up until other nodes start. Call `wait` to wait for that.
         """
         if not self.running:
             self.spawn(found=False)
@@ -110,21 +110,22 @@ class LocalNode:
             self.wait_to_listen()
 
     def wait_to_listen(self) -> None:
-        """Returns once it answers at all."""
+        """Returns once the node responds to HTTP requests."""
         self._await("listen", lambda: self.health() is not None, None)
 
     def wait(self, timeout_s: float | None = None) -> None:
-        """Returns once it has joined and caught up."""
+        """Returns once the node has joined and caught up."""
         self._await("join and catch up", lambda: self.health() == 200, timeout_s)
 
     def kill(self) -> None:
-        """A crash: SIGKILL."""
+        """Simulates a crash, with SIGKILL."""
         self.end(signal.SIGKILL)
 
     def stop(self, *, drain: bool = False) -> None:
-        """An orderly stop. With `drain`, it first hands its work and data to the others.
+        """Stops the node in an orderly way.
 
-        If it cannot, it stops all the same, with a warning that its folder is still needed.
+        With `drain`, the node first moves its work and data to other nodes. If it cannot, it still
+        stops, and a warning says that its folder is still needed.
         """
         self.end(signal.SIGTERM if drain else signal.SIGINT)
         if drain and self.returncode != 0:
@@ -132,7 +133,7 @@ class LocalNode:
             warnings.warn(message, stacklevel=2)
 
     def pause(self) -> None:
-        """Freezes it, with its connections open: SIGSTOP."""
+        """Freezes the node with SIGSTOP. Its connections stay open."""
         self.signal(signal.SIGSTOP)
 
     def resume(self) -> None:
@@ -140,17 +141,17 @@ class LocalNode:
         self.signal(signal.SIGCONT)
 
     def wipe(self) -> None:
-        """Kills it and empties its disk."""
+        """Kills the node and deletes its data."""
         self.kill()
         shutil.rmtree(self.dir, ignore_errors=True)
 
     def signal(self, number: int) -> None:
-        """Signals its process, if it has one."""
+        """Sends a signal to the node's process, if there is one."""
         if self._process is not None:
             self._process.send_signal(number)
 
     def end(self, number: int, timeout_s: float | None = None) -> None:
-        """Signals its process and waits for it to exit, killing it after `timeout_s`."""
+        """Signals the process and waits for it to exit. Kills the process after `timeout_s`."""
         if (process := self._process) is None:
             return
         process.send_signal(number)
@@ -162,7 +163,7 @@ class LocalNode:
             process.wait()
 
     def health(self) -> int | None:
-        """The status of its health check, or `None` if it does not answer."""
+        """The HTTP status of the node's health check, or `None` if there is no response."""
         connection = http.client.HTTPConnection("127.0.0.1", self.http_port, timeout=2)
         try:
             connection.request("GET", "/v1/health")
@@ -173,7 +174,7 @@ class LocalNode:
             connection.close()
 
     def spawn(self, *, found: bool) -> None:
-        """Starts its process, and waits for nothing."""
+        """Starts the node's process, and returns at once."""
         if not ipaddress.ip_address(self.ip).is_loopback:
             raise InvalidError(f"A local node listens on loopback only, not on {self.ip}.")
         command = [*self.wrapper, *self._home.command(self), *(["--found"] if found else [])]
@@ -190,7 +191,7 @@ class LocalNode:
             )
 
     def record(self) -> dict[str, Any]:
-        """Its entry in `nodes.json`."""
+        """The node's entry in `nodes.json`."""
         kept = ("machine", "url", "address", "ip", "port", "http_port", "advertise")
         entry = {name: getattr(self, name) for name in kept}
         return entry | {"dir": str(self.dir), "pid": self.pid if self.running else None}

@@ -1,8 +1,9 @@
-"""Ports that stay a cluster's own while its nodes are down.
+"""Reserves ports for a local cluster, also while its nodes are down.
 
-A node's address is its identity, so it must get the same port back. The kernel would hand a free
-ephemeral port to any outgoing connection, so these come from outside that range. Clusters claim
-them in runs, with a link to their folder, and a claim lapses when that folder is deleted.
+A node is identified by its address, so it must get the same port after a restart. The ports are
+outside the ephemeral range, which the kernel gives to outgoing connections. A cluster reserves a
+group of consecutive ports with a symbolic link to its folder. The reservation ends when that folder
+is deleted.
 """
 
 import fcntl
@@ -84,6 +85,6 @@ def _claims() -> Iterator[Path]:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield claims
     finally:
-        # A child forked meanwhile shares the lock, so closing would not be enough.
+        # Unlock explicitly: a forked child may hold a copy of the descriptor.
         fcntl.flock(lock, fcntl.LOCK_UN)
         os.close(lock)

@@ -1,4 +1,4 @@
-"""The processes that a local cluster's folder records, whichever Python started them."""
+"""Finds and stops the nodes recorded in a local cluster's folder, whoever started them."""
 
 import contextlib
 import signal
@@ -14,7 +14,7 @@ STOP_TIMEOUT_S = 10.0
 
 
 def stop(dir: StrPath) -> int:
-    """Stops the local cluster in a folder, whoever started it, and counts the nodes stopped."""
+    """Stops the local cluster in a folder, and returns the number of nodes that were running."""
     processes = recorded(ClusterFolder(dir).read())
     for numbers in [signal.SIGINT, signal.SIGCONT], [signal.SIGKILL]:
         for process in processes:
@@ -28,7 +28,7 @@ def stop(dir: StrPath) -> int:
 
 
 def recorded(record: dict[str, Any]) -> list[psutil.Process]:
-    """The recorded nodes that are running. A process id alone may be someone else's by now."""
+    """The recorded nodes that are running. Process ids are reused, so command lines must match."""
     found = []
     for node in record["nodes"]:
         with contextlib.suppress(psutil.Error):

@@ -11,12 +11,12 @@ import psutil
 #: The rest is for clients, the page cache and whatever else the machine does.
 MEMORY_FRACTION = 0.7
 DISK_FRACTION = 0.8
-#: One node of a thousand may be handed a batch that is larger than its whole share.
+#: Extra disk for each node. With many nodes, one batch can exceed a node's equal share.
 DISK_SLACK_BYTES = 256 << 20
 
 
 def threads(nodes: int) -> int:
-    """Compute threads for each node: half again its share, to use the cores of those that wait."""
+    """Threads for each node: 1.5 times an equal share, to use the cores of waiting nodes."""
     cores = len(os.sched_getaffinity(0))
     return min(cores, math.ceil(1.5 * cores / nodes))
 
@@ -31,6 +31,6 @@ def memory_bytes(nodes: int) -> int:
 
 
 def disk_bytes(nodes: int, folder: Path) -> int:
-    """Disk for each node. What the cluster already holds counts, so a restart keeps its share."""
+    """Disk for each node. The cluster's own files count as free, so a restart gets as much."""
     held = sum(file.stat().st_blocks * 512 for file in folder.rglob("*") if file.is_file())
     return int((shutil.disk_usage(folder).free + held) * DISK_FRACTION / nodes)

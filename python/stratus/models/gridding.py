@@ -41,11 +41,11 @@ def _cressman_weight(squared):
 def _weighted_mean(
     weight: Callable[[float], float], radius: float, spacing: float | Sequence[float]
 ) -> Model:
-    """`weight` takes the square of a distance in radii."""
+    """A model of weighted means. `weight` takes the squared distance, in units of `radius`."""
     if not (radius > 0 and np.shape(spacing) in ((), (3,)) and np.all(spacing)):
         raise ModelError("Give a positive radius, and one spacing or one for each of z, y and x.")
     dz, dy, dx = (abs(float(step)) / radius for step in np.broadcast_to(spacing, 3))
-    # A cell at the rim of a lone gate has a tiny weight, which a coarse quantum would distort.
+    # A cell near the edge of one gate's radius has a tiny weight, so it needs a fine quantum.
     fine = Sum(quantum=2**-36)
     model = Model(
         state={"dbz": "f4", "dbz_weight": "f4", "vr": "f4", "vr_weight": "f4"},

@@ -11,7 +11,7 @@ reflectivity (`dbz`). The statistics give each iteration's misses in `vr`: their
 
 from stratus.model import Model, Sum
 
-#: Added to a cell's total weight. With 0.5 one cycle looks fine, but errors grow by 1% a cycle.
+#: Damping that is added to a cell's total weight. With only 0.5, errors grow by 1% each cycle.
 DAMPING = 32
 
 storm = Model(
@@ -31,7 +31,7 @@ storm = Model(
 
 
 def window(distance):
-    """Falls smoothly from 1 at the observation to 0 at two and a half cells."""
+    """A weight that falls smoothly from 1 at the observation to 0 at a distance of 2.5 cells."""
     t = distance * 0.4
     s = 1 - t
     return ((s * s) * s) * (1 + 3 * t)

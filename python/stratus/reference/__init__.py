@@ -1,4 +1,4 @@
-"""The answer that every cluster must give, bit for bit."""
+"""The single-process reference, whose result every cluster must match bit for bit."""
 
 import contextlib
 import json
@@ -67,13 +67,13 @@ def reference(
 def _run(
     problem: Problem, start: int, until: int, progress: bool | None
 ) -> tuple[np.ndarray, list[dict[str, Any]]]:
-    """Runs in the node's program, which has the same math functions on every machine."""
+    """Runs `stratus-node reference`, whose math functions give the same bits on every machine."""
     job, pipe = _job(problem, start, until), subprocess.PIPE
     with subprocess.Popen([binary.path(), "reference"], stdin=pipe, stdout=pipe) as process:
         assert process.stdin is not None
         assert process.stdout is not None
         try:
-            # If it died, its exit status says more than the broken pipe would.
+            # If the process has died, report its exit status and not the broken pipe.
             with contextlib.suppress(BrokenPipeError), process.stdin:
                 process.stdin.write(json.dumps(job).encode() + b"\n")
                 for array in [problem.cells, *(rows for _, rows in problem.batches)]:

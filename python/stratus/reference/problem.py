@@ -25,13 +25,13 @@ MAX_POSITION_ERROR = 1 / 16
 
 @dataclass(frozen=True)
 class Problem:
-    """A model, its grid and first cells, and its batches as (first iteration, rows)."""
+    """A model, its grid, its initial cells, and its batches as (first iteration, rows)."""
 
     model: Model
     grid: Grid
     cells: np.ndarray
     batches: list[tuple[int, np.ndarray]]
-    #: Whether anything says where the cells are. If not, a cluster gives no coordinates either.
+    #: Whether the grid has coordinates. If not, the result has none, as on a cluster.
     placed: bool
 
     @staticmethod
@@ -56,7 +56,7 @@ class Problem:
         return Problem(model, grid, cells, packed, placed=source.grid is not None)
 
     def dataset(self, cells: np.ndarray, iteration: int, statistics: list[list[int]]) -> xr.Dataset:
-        """The answer. `statistics` has each iteration's, in quanta."""
+        """The result as a Dataset. `statistics` has each iteration's sums, in quanta."""
         axes, model = AXES[-cells.ndim :], self.model
         fields = {
             name: (axes, cells[name].copy(), model.attributes.get(name)) for name in model.state
