@@ -1,1 +1,1 @@
-"""The benchmark: one fixed job, its limit, its faults and an independent check of its answer."""
+"""The benchmark: one fixed job, its baselines, its faults and an independent result check."""

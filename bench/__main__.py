@@ -29,7 +29,7 @@ _EACH_CYCLE = (
 
 
 def run(args: Namespace, ranks: Ranks) -> dict | None:
-    """The result, on rank 0."""
+    """Runs the benchmark. Rank 0 returns the result, and the other ranks return `None`."""
     ips = ranks.addresses(args.hosts) if args.hosts else []
     args.seed = ranks.broadcast(args.seed)
     storm = job.workload(args.size, args.nodes, args.seed, even=args.even)
@@ -73,7 +73,7 @@ def _verdict(args: Namespace, storm: SyntheticStorm, record: Record, compared: B
 
 
 def _summary(args: Namespace, storm: SyntheticStorm, record: Record, compared: Baselines) -> dict:
-    """The slowest cycle's figures, and a few of every cycle's."""
+    """All the figures of the slowest cycle, and a few figures for each of the others."""
     scenario = SCENARIOS[args.scenario]
     cycles = record.cycles[scenario.calm_first :]
     slowest = max(cycles, key=lambda cycle: cycle["cycle_s"])
@@ -103,7 +103,7 @@ def _ranks(args: Namespace) -> Ranks:
 
 def main() -> None:
     args = arguments.parse()
-    # Unwinding stops the nodes and frees their disks.
+    # Turn the signal into an exception, so that cleanup stops the nodes and deletes their data.
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))
     if args.cores:
         os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])

@@ -1,10 +1,9 @@
-"""Checks a run's answers against the Numba kernel, which shares no code with the engine.
+"""Checks a run's results against the Numba kernel, which shares no code with the engine.
 
-The whole state is checked after every cycle where that is affordable. Otherwise windows are: single
-iterations from the commit before, and one window through the first 50 iterations. That one takes
-minutes of arithmetic at real load, so a run on many machines leaves it in its result line:
-
-    python -m bench.check result.json
+For small sizes, the whole state is checked after every cycle. For large sizes only windows are
+checked: several over a single iteration, and one over the first 50 iterations. The last check takes
+minutes at real load, so a run on many machines only records the window's digest in its result line.
+Finish that check afterwards with `python -m bench.check result.json`.
 """
 
 import argparse
@@ -33,7 +32,7 @@ _ALL = slice(None)
 
 @dataclass(frozen=True)
 class Step:
-    """One window of a commit, and its surroundings in the commit before."""
+    """One window of a commit, with the cells of the previous commit that the window depends on."""
 
     iteration: int
     box: Box
@@ -48,7 +47,10 @@ class Step:
 
 
 def windows(storm: SyntheticStorm, cycle: int) -> dict[str, Box]:
-    """The storm is cut into the smallest blocks, and the first cuts cross the grid's middle."""
+    """The windows to check, placed where errors are most likely.
+
+    The smallest blocks are in the storm, and the largest blocks meet in the middle of the grid.
+    """
     _, ny, nx = storm.shape
     y, x = storm.centre(cycle)
     inwards = storm.radius if y < ny / 2 else -storm.radius
@@ -69,9 +71,10 @@ def read(state: "xr.Dataset", box: Box) -> dict[str, np.ndarray]:
 
 
 def sample(sim: "Simulation", storm: SyntheticStorm, cycle: int) -> list[Step] | None:
-    """Catches two consecutive commits of the running cycle, after its fault.
+    """Reads two consecutive commits of the running cycle, after its fault has been injected.
 
-    Asking for the newest never makes the cluster recompute, which would slow the timed run.
+    Only the newest commit is ever requested. An older commit would have to be recomputed, which
+    would slow the timed run.
     """
     start, end = cycle * job.ITERATIONS, (cycle + 1) * job.ITERATIONS
     sim.wait(start + _SAMPLE_FROM)
@@ -96,7 +99,7 @@ def steps(
 
 
 def whole_digests(storm: SyntheticStorm, cycles: int) -> Iterator[str]:
-    """The digest of the right state after each cycle."""
+    """The digest of the correct state after each cycle."""
     from bench import cone
 
     state = storm.initial(_ALL, _ALL, _ALL)
@@ -113,7 +116,7 @@ def first_cycle_digest(storm: SyntheticStorm, box: Box) -> str:
 
 
 def settle(result: dict) -> None:
-    """Checks the window that a result left for later."""
+    """Checks the window that the run recorded as `unchecked`, and updates `result`."""
     if claim := result.pop("unchecked", None):
         storm = job.workload(result["size"], result["nodes"], result["seed"], even=claim["even"])
         right = first_cycle_digest(storm, Box(*claim["box"])) == claim["digest"]

@@ -13,14 +13,14 @@ from bench.job import Box
 from bench.layout import to_columns, to_fields, to_rows
 from stratus.synthetic import SyntheticStorm
 
-# Tiles with another between them never emit to the same cell, so they can share the totals.
+# Tiles that are not adjacent never emit to the same cell, so threads can process them at once.
 _TILE = 2 * job.EMIT_REACH
 
 
 def advance(
     storm: SyntheticStorm, cycle: int, state: Mapping[str, np.ndarray], box: Box, iterations: int
 ) -> dict[str, np.ndarray]:
-    """The state in `box`, `iterations` after `state`, which covers the box's `cone`."""
+    """The state in `box` after `iterations`. The initial `state` must cover the box's `cone`."""
     window = box.cone(iterations, storm.shape)
     columns = to_columns(state)
     flat = columns.reshape(-1, storm.shape[0], 4)
@@ -48,7 +48,7 @@ def _tiles_along(cells: int) -> int:
 
 
 def _by_tile(rows: np.ndarray, shape: tuple[int, int, int]) -> tuple[np.ndarray, np.ndarray]:
-    """The rows sorted by tile and then height, and where each tile's begin."""
+    """The rows sorted by tile and then by height, and the index of each tile's first row."""
     j, i = ((rows[:, axis].astype(np.float64) + 0.5).astype(np.int32) // _TILE for axis in (1, 2))
     tile = j * _tiles_along(shape[2]) + i
     counts = np.bincount(tile, minlength=_tiles_along(shape[1]) * _tiles_along(shape[2]))
@@ -57,7 +57,7 @@ def _by_tile(rows: np.ndarray, shape: tuple[int, int, int]) -> tuple[np.ndarray,
 
 
 def _apart(box: Box, shape: tuple[int, int, int]) -> Iterator[np.ndarray]:
-    """The tiles that touch a box, in four sets whose members do not touch each other."""
+    """The tiles that overlap a box, in four sets. No two tiles in one set are adjacent."""
     ys = np.arange(box.y0 // _TILE, _tiles_along(box.y1))
     xs = np.arange(box.x0 // _TILE, _tiles_along(box.x1))
     for dy, dx in np.ndindex(2, 2):

@@ -6,7 +6,7 @@ import numpy as np
 
 import stratus
 
-#: At this many turns a cell takes a fraction of a second, and a block takes hours.
+#: With this many loop passes, a cell takes a fraction of a second and a block takes hours.
 SLOW_TURNS = 50_000_000
 
 #: Iterates the logistic map as often as each cell's `turns` says.
@@ -35,13 +35,13 @@ def spinning_state(turns: int, side: int = 512) -> dict[str, np.ndarray]:
 
 
 def memory_to_compile() -> dict:
-    """480 kB with 40,000 locals live across 100,000 blocks. Compiling it takes gigabytes."""
+    """A 480 kB module that takes gigabytes to compile: 40,000 live locals in 100,000 blocks."""
     reads = b"".join(b"\x20" + _leb(n) + b"\x1a" for n in range(40_000))
     return _model(b"\1" + _leb(40_000) + b"\x7f" + b"\x02\x40\x0b" * 100_000 + reads + b"\x0b", 0)
 
 
 def time_to_compile() -> dict:
-    """160 kB with 20,000 functions of 1,000 parameters. Compiling it takes many minutes."""
+    """A 160 kB module that takes many minutes to compile: 20,000 functions of 1,000 parameters."""
     return _model(b"\0\x0b", 20_000)
 
 

@@ -1,4 +1,4 @@
-"""What the cluster says that it did during one cycle."""
+"""The counters that the cluster reports, measured over one cycle."""
 
 import time
 from collections import Counter
@@ -12,7 +12,7 @@ _REPORT_S = 1.0
 
 
 class Tally:
-    """The growth of each node's counters. A node that dies keeps what was last seen of it."""
+    """The increase in each node's counters. A node that dies keeps its last reported values."""
 
     def __init__(self, site: Site, restarted: Collection[int]) -> None:
         self._cluster = site.cluster
@@ -37,7 +37,7 @@ class Tally:
             if node["leader"]:
                 self.leader = self._index[address]
         for name in status.keys() & _TOTALS:
-            # A new leader counts from 0.
+            # A new leader restarts these totals from 0.
             last = self._last_totals.get(name, 0)
             self.totals[name] += status[name] - last if status[name] >= last else status[name]
             self._last_totals[name] = status[name]
@@ -58,7 +58,10 @@ class Tally:
         return [latest[name] - start[name] for start, latest in pairs]
 
     def each_after_first_commit(self, name: str) -> list[float]:
-        """A short cycle can be over before it is marked. Then this is the whole of it."""
+        """Each node's increase in a counter since the cycle's first commit.
+
+        A short cycle can end before its first commit is noticed. Then this covers the whole cycle.
+        """
         pairs = zip(self._settled, self._latest, strict=True)
         growth = [latest[name] - settled[name] for settled, latest in pairs]
         return growth if any(growth) else self.each(name)

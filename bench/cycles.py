@@ -1,6 +1,6 @@
 """The timed part: load the initial state, then run each cycle under its scenario.
 
-Every rank runs all of this, and rank 0 holds the clock.
+Every rank runs this code, and rank 0 takes the times.
 """
 
 import json
@@ -30,20 +30,20 @@ _MAX_LOADERS = 100
 
 @dataclass
 class Record:
-    """What rank 0 has seen by the end."""
+    """The measurements that rank 0 has collected by the end of a run."""
 
     start_up: dict = field(default_factory=dict)
     cycles: list[dict] = field(default_factory=list)
     reads: list = field(default_factory=list)
     experiments: list[Experiment] = field(default_factory=list)
-    #: For the check: the whole state after each cycle, or else windows.
+    #: The results to check: the digest of the whole state after each cycle, or else windows.
     digests: list[str] = field(default_factory=list)
     steps: list[check.Step] = field(default_factory=list)
     first_cycle_window: dict | None = None
 
 
 class Day:
-    """Cycles that follow each other on one state."""
+    """A forecast day: consecutive cycles of one simulation."""
 
     def __init__(self, args: Namespace, storm: SyntheticStorm, ranks: Ranks, site: Site) -> None:
         self._args, self._storm, self._ranks, self._site = args, storm, ranks, site
@@ -78,7 +78,7 @@ class Day:
         return self.record
 
     def _user_numbers(self, count: int) -> list[int]:
-        """This machine's users. If some machines have no node, the users are all on those."""
+        """The users that this machine runs. If there are spare machines, only they run users."""
         ranks, spare = self._ranks, self._args.spare
         ours = ranks.share(count)
         if spare:
@@ -102,14 +102,15 @@ class Day:
         sim = self._site.cluster.open(_NAME)
         sim.wait(0, timeout_s=self._args.timeout_s)
         if self._ranks.leads:
-            # A first read imports xarray, which would starve this machine's node in mid-cycle.
+            # The first read imports xarray. Do that now, so that it takes no CPU from a timed
+            # cycle.
             check.read(sim.read(0), check.windows(self._storm, 0)["corner"])
         return sim
 
     def _cycle(self, cycle: int, scenario: Scenario) -> None:
         ranks, site = self._ranks, self._site
         senders = Senders(self._sim, self._storm, cycle, ranks, scenario.small_batches)
-        # A wiped node returns at the last moment, so that the cycle bears the cost of refilling it.
+        # Restart wiped nodes just before the cycle, so that the cycle includes refilling them.
         ranks.barrier()
         restarted = self._injector.revive()
         if scenario.slow_node:
@@ -134,7 +135,7 @@ class Day:
         if tally is not None:
             tally.finish()
             self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
-            # A long run that is cut short has then still told something.
+            # Print each cycle now, so that an interrupted run still gives some results.
             job.say(f"cycle {cycle + 1}: {json.dumps(figures.rounded(self.record.cycles[-1]))}")
             self._keep_answer(cycle)
         ranks.barrier()
@@ -157,7 +158,7 @@ class Day:
         sim.run(until, wait=False)
 
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0
-        # Not a `with` block: if the cycle stalls, it would wait for the other threads for ever.
+        # A `with` block would wait for the other threads for ever if the cycle stalled.
         pool = ThreadPoolExecutor()
         schedule = faults.schedule(scenario, sim, before, tally, calm_s)
         inflicted = pool.submit(self._injector.inflict, schedule)
@@ -178,7 +179,7 @@ class Day:
         tally.mark_first_commit()
 
     def _follow(self, before: int, timing: figures.Timing) -> None:
-        """Notes each commit. Those that are seen together share the time since the last."""
+        """Records each commit's time. Commits that are seen together get evenly spaced times."""
         seen, last = before, before + job.ITERATIONS
         while seen < last:
             newest, now_s = min(self._sim.wait(seen + 1), last), timing.elapsed_s()
@@ -193,7 +194,7 @@ class Day:
         until = (cycle + 1) * job.ITERATIONS
         state = self._sim.read(until)
         if self._args.check == "windows":
-            # Reading a superseded commit replays the cycle, so it comes after the counters.
+            # Reading a superseded commit replays the cycle, so the counters are read before this.
             self.record.steps += self._sampled or check.steps(
                 self._storm, cycle, self._sim.read(until - 1), state
             )

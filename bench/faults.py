@@ -1,4 +1,4 @@
-"""Faults: rank 0 decides them, and each machine does them to its own nodes."""
+"""Fault injection: rank 0 chooses the faults, and each machine applies them to its own nodes."""
 
 import subprocess
 import sys
@@ -18,14 +18,14 @@ from stratus import Simulation
 
 class Fault(NamedTuple):
     nodes: list[int]
-    #: With none, the nodes are killed and their disks are wiped.
+    #: How long the nodes are paused. If `None`, they are killed and their disks are wiped.
     pause_s: float | None = None
 
 
 def schedule(
     scenario: Scenario, sim: Simulation, before: int, tally: Tally, calm_iteration_s: float
 ) -> Iterator[Fault]:
-    """Yields each fault of the cycle that follows iteration `before`, when its moment has come."""
+    """Yields each fault when it is due, for the cycle that follows iteration `before`."""
     if scenario.fault == "pause-each":
         order = np.random.default_rng(before).permutation(tally.nodes)
         for done in range(job.ITERATIONS):
@@ -37,7 +37,7 @@ def schedule(
         sim.wait(before + LOST_BLOCK_ITERATION)
         yield Fault(holders)
     elif scenario.fault is not None:
-        # A large cluster's status takes a few iterations to get, and must not delay the fault.
+        # Fetch the status early: in a large cluster that takes a few iterations.
         sim.wait(before + FAULT_ITERATION - 5)
         tally.refresh()
         sim.wait(before + FAULT_ITERATION)
@@ -46,7 +46,7 @@ def schedule(
 
 
 class FaultInjector:
-    """Harms this machine's nodes, and undoes the harm."""
+    """Pauses, throttles and wipes this machine's nodes, and restores them."""
 
     def __init__(self, site: Site, ranks: Ranks) -> None:
         self._nodes, self._ranks = site.nodes, ranks
@@ -55,14 +55,14 @@ class FaultInjector:
         self._wiped: set[int] = set()
 
     def inflict(self, faults: Iterable[Fault]) -> list[Fault]:
-        """Every rank calls this together, and only rank 0's `faults` count."""
+        """Injects rank 0's `faults`. Every rank must call this at the same time."""
         source, done = iter(faults if self._ranks.leads else ()), []
         while announced := self._ranks.broadcast(next(source, None)):
             done.append(fault := Fault(*announced))
             if fault.pause_s is None:
                 self._wiped.update(fault.nodes)
             ours = [node for node in fault.nodes if node in self._nodes]
-            # Wiping takes time, and the nodes must all stop at once.
+            # Pause all the nodes first, so that they fail together although wiping takes time.
             for node in ours:
                 self._nodes[node].pause()
             for node in ours:
@@ -82,7 +82,7 @@ class FaultInjector:
         self._pauses.clear()
 
     def revive(self) -> set[int]:
-        """Brings back the wiped nodes, empty, and says which they were."""
+        """Restarts the wiped nodes with empty disks, and returns their numbers."""
         wiped, self._wiped = self._wiped, set()
         for node in wiped & self._nodes.keys():
             self._nodes[node].start()

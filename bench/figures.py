@@ -1,4 +1,4 @@
-"""From what was seen to the figures of the result line. bench/README.md defines each."""
+"""Computes the figures of the result line from the measurements. bench/README.md defines each."""
 
 import math
 import time
@@ -13,20 +13,20 @@ from bench.counters import Tally
 from bench.users import Experiment
 from stratus.synthetic import SyntheticStorm
 
-# It says how much is there now, so its growth is not a flow.
+# These counters are gauges. Their increase does not measure bytes that were moved.
 _LEVELS = ("stored_bytes",)
 
 
 @dataclass
 class Timing:
-    """One cycle's moments, in seconds from its first observation byte."""
+    """The times of one cycle's events, in seconds since the first observation was sent."""
 
     start: float
     ingested_s: float = 0
     cycle_s: float = 0
     killed_s: float | None = None
     commits_s: list[float] = field(default_factory=list)
-    #: The longest that the client saw no new commit, after the first.
+    #: The longest interval between two commits, as the client saw them.
     longest_gap_s: float = 0
     acks: list = field(default_factory=list)
     faults: list = field(default_factory=list)
@@ -36,7 +36,7 @@ class Timing:
 
 
 def start_up(idle: Sequence[dict], load_s: float) -> dict:
-    # In a large cluster the largest is the leader, which hears from every node even at rest.
+    # In a large cluster the leader uses the most memory, because every node reports to it.
     second, largest = sorted(node["memory_bytes"] for node in idle)[-2:]
     return {"idle_memory_bytes": largest, "second_idle_memory_bytes": second, "load_s": load_s}
 
@@ -87,7 +87,7 @@ def rounded(value):
 
 
 def _time(timing: Timing, tally: Tally) -> dict:
-    """The first three follow each other and make up the cycle. The rest overlap them."""
+    """Where the time went. The first three entries add up to the cycle; the rest overlap them."""
     spent = {name[:-2]: tally.each(name) for name in tally.names() if name.endswith("_s")}
     return {
         "ingest": timing.ingested_s,

@@ -23,7 +23,7 @@ import pyart
 import stratus
 from stratus import radar
 
-# Ten times that estimate, and a fiftieth of the step in which NEXRAD records reflectivity.
+# Ten times the error estimated above, and a fiftieth of NEXRAD's reflectivity resolution.
 TOLERANCE_DBZ = 0.01
 MIN_WEIGHT = 0.5
 
@@ -39,7 +39,7 @@ def compare(
 
     volume = pyart.io.read(str(path))
     result: dict = {"pyart_read_s": lap_s()}
-    # With ranges in float32, Py-ART's heights are differences of 8,500 km, and a metre out.
+    # Py-ART subtracts two lengths near 8,500 km to get a height. In float32 that is a metre out.
     for axis in volume.range, volume.azimuth, volume.elevation:
         axis["data"] = axis["data"].astype("f8")
     grid = _grid(volume, levels, spacing_m, radius_m)
@@ -61,14 +61,14 @@ def compare(
 
 
 def sample_scan(folder: Path) -> Path:
-    """Widespread rain, from the NEXRAD at Birmingham, Alabama."""
+    """A radar scan of widespread rain, from the NEXRAD at Birmingham, Alabama."""
     scan = pyart.io.read(pyart.testing.NEXRAD_LEVEL3_MSG19)
     pyart.io.write_cfradial(str(folder / "kbmx.nc"), scan)
     return folder / "kbmx.nc"
 
 
 def _grid(volume, levels: int, spacing_m: float, radius_m: float) -> stratus.Grid:
-    """Py-ART uses gates just off the grid and Stratus refuses them, so this grid holds them all."""
+    """A grid that contains every gate. Py-ART uses gates outside a grid, and Stratus does not."""
     echoes = ~np.ma.getmaskarray(volume.fields["reflectivity"]["data"])
     reach_m = np.hypot(volume.gate_x["data"], volume.gate_y["data"])[echoes].max() + radius_m
     top_m = float(volume.gate_altitude["data"][echoes].max()) + 1

@@ -1,4 +1,4 @@
-"""The job's fixed sizes, and the boxes and digests in which its answers are stated."""
+"""The job's fixed sizes, and the boxes and digests that describe its results."""
 
 import hashlib
 import math
@@ -15,11 +15,13 @@ from stratus.synthetic import FIELDS, SyntheticStorm
 
 ITERATIONS = 50
 EMIT_REACH = 2
-# An observation reads one cell further than its nearest, so the past widens by this an iteration.
+# The cells by which a dependency cone widens in each iteration. An observation reads one cell
+# beyond its nearest cell, and emits `EMIT_REACH` cells from it.
 WIDENING = EMIT_REACH + 1
 CELL_BYTES = 16
 OBSERVATION_BYTES = 32
-# What shuffling every transition would move: 125 of them, each as large as its observation.
+# The bytes for each observation that a MapReduce shuffle would move: 125 transitions, each as large
+# as the observation.
 NAIVE_SHUFFLE_BYTES = 125 * OBSERVATION_BYTES
 
 SMALL_SIZES = ("tiny", "stand-in")
@@ -49,7 +51,7 @@ class Box(NamedTuple):
         return Box(max(y0 - by, 0), min(y1 + by, shape[1]), max(x0 - by, 0), min(x1 + by, shape[2]))
 
     def cone(self, iterations: int, shape: tuple[int, int, int]) -> "Box":
-        """What this box depends on, with room for what the outermost observations emit."""
+        """The columns that this box depends on, plus those that the outer observations emit to."""
         return self.grown(WIDENING * (iterations - 1) + 2 * EMIT_REACH, shape)
 
     def within(self, outer: "Box") -> tuple[slice, slice]:
@@ -73,7 +75,7 @@ def state_bytes(storm: SyntheticStorm) -> int:
 
 
 def say(news: str) -> None:
-    """Standard output is kept for the result line."""
+    """Logs to standard error. Standard output has only the result line."""
     print(time.strftime("%H:%M:%S"), news, file=sys.stderr, flush=True)
 
 
@@ -82,7 +84,7 @@ def cores() -> int:
 
 
 def batches(storm: SyntheticStorm, cycle: int, indices: Iterable[int]) -> list[dict]:
-    """Makes batches on several cores: NumPy releases the interpreter's lock."""
+    """Generates batches on several threads, which works because NumPy releases the GIL."""
     with ThreadPoolExecutor(min(cores(), 4)) as pool:
         return list(pool.map(lambda index: storm.batch(cycle, index), indices))
 

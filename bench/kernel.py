@@ -1,4 +1,4 @@
-"""The job's arithmetic, in plain Numba, by which every answer is judged.
+"""The job's arithmetic in plain Numba. Every result is checked against it.
 
 Arrays are stored as vertical columns, so that a horizontal halo is a list of rows:
 state is float32 (column, z, 4) and totals are int64 (column, z, 5), in units of 2^-24.

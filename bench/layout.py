@@ -1,4 +1,4 @@
-"""Between the workload's named arrays and the kernel's: rows, and columns of (y, x, z, field)."""
+"""Converts between named arrays and the kernel's layouts: rows, and (y, x, z, field) arrays."""
 
 from collections.abc import Mapping
 

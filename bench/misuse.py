@@ -1,7 +1,7 @@
 """What the careless users of the `shared` scenario do.
 
-Each case takes what it can, calls `hold` to keep it for a while, and gives it back. It raises if
-the cluster did not deal with it as it should.
+Each case takes as much of some resource as it can, calls `hold` to keep it for a while, and then
+releases it. A case raises an error if the cluster did not enforce its limits.
 """
 
 import http.client
@@ -31,14 +31,14 @@ class NotRefusedError(Exception):
 
 
 def slow_model(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
-    """Runs a model whose every step would take hours, and cancels it."""
+    """Runs a model whose steps would each take hours, and cancels it."""
     with _slow(cluster, name) as sim:
         hold()
         sim.cancel()
 
 
 def slow_sweep(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
-    """Runs four such models at once, and deletes them while they run."""
+    """Runs four models like `slow_model` at once, and deletes them while they run."""
     with ExitStack() as stack:
         for number in range(4):
             stack.enter_context(_slow(cluster, f"{name}-{number}"))
@@ -46,7 +46,7 @@ def slow_sweep(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
 
 
 def oversized_definitions(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
-    """Sends a module that takes gigabytes to compile, one that takes minutes, and many readers."""
+    """Submits two modules that are too costly to compile, and a very long list of readers."""
     for definition in (
         {"model": costly_models.memory_to_compile()},
         {"model": spinning.compile(2).to_json(), "readers": [f"u{n}" for n in range(100_000)]},
@@ -71,7 +71,7 @@ def greedy_simulations(cluster: stratus.Cluster, name: str, hold: Hold) -> None:
         make("POST", f"{first.name}/fork", {"name": f"{name}-{number}"})
 
     def delete_one(sim_id: int) -> None:
-        # A request that was slow is sent again, and then finds nothing.
+        # The client repeats a slow request, and the repeat finds the simulation already deleted.
         with suppress(stratus.NotFoundError, stratus.ExpiredError):
             cluster._transport.json("DELETE", f"/v1/simulations/~{sim_id}")
 

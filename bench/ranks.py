@@ -1,4 +1,4 @@
-"""The copies of the benchmark that run on separate machines, keeping in step.
+"""Synchronises the copies of the benchmark that run on separate machines.
 
 Every copy runs the same program, as under MPI, and they exchange only small JSON values through
 rank 0. On one machine there is only rank 0.
@@ -16,17 +16,22 @@ from typing import Any
 from bench import job
 
 _CONNECT_TIMEOUT_S = 600
-# A machine that vanishes closes no connection. It is given up after this long a silence.
+# A machine that is destroyed does not close its connections. A rank counts as lost after this long
+# without a response.
 _SILENCE_S = 40
 
 
 class Ranks:
-    """If rank 0 ends early, the others fail at their next exchange. Any other is left behind."""
+    """This rank's connections to the others.
+
+    If rank 0 exits early, the others fail at their next exchange. If any other rank is lost, the
+    rest continue without it.
+    """
 
     def __init__(self, hosts: Sequence[str] = (), rank: int = 0, port: int = 0, secret: str = ""):
         self.rank, self.size = rank, max(len(hosts), 1)
         self.leads = rank == 0
-        #: The ranks that were still there at the last barrier.
+        #: The ranks that reached the last barrier.
         self.present = list(range(self.size))
         self._links: dict[int, Connection] = {}
         if self.size > 1 and self.leads:
@@ -39,7 +44,7 @@ class Ranks:
             link.close()
 
     def broadcast(self, value: Any = None) -> Any:
-        """Rank 0's value, on every rank."""
+        """Returns rank 0's value on every rank."""
         if not self.leads:
             return json.loads(self._links[0].recv_bytes())
         message = json.dumps(value).encode()
@@ -49,7 +54,7 @@ class Ranks:
         return value
 
     def gather(self, value: Any = None, among: Collection[int] | None = None) -> list[Any]:
-        """The values of rank 0 and the others, or those `among`, on rank 0. Elsewhere, none."""
+        """Collects values at rank 0, from all ranks or those `among`. Other ranks return `[]`."""
         others = self.present[1:] if among is None else sorted(set(among) - {0})
         if not self.leads:
             if self.rank in others:
@@ -69,15 +74,18 @@ class Ranks:
         self.present = self.broadcast([0, *self._links])
 
     def doers(self, count: int) -> list[int]:
-        """The rank for each of `count` chores: spread evenly, and last of all to busy rank 0."""
+        """Assigns `count` tasks evenly to the ranks. Rank 0 is busy, so it is chosen last."""
         return [self.present[-1 - n * len(self.present) // count] for n in range(count)]
 
     def share(self, count: int) -> list[int]:
-        """This rank's part of `count` chores."""
+        """The numbers of the tasks that this rank does, out of `count`."""
         return [n for n, rank in enumerate(self.doers(count)) if rank == self.rank]
 
     def addresses(self, hosts: Sequence[str]) -> list[str]:
-        """Each host's IP address, as a neighbour sees it: its own name often means loopback."""
+        """Each host's IP address.
+
+        A neighbour resolves each name, because a host often resolves its own name to loopback.
+        """
         found = self.gather(socket.gethostbyname(hosts[(self.rank + 1) % self.size]))
         return self.broadcast(found[-1:] + found[:-1])
 
@@ -116,7 +124,7 @@ def _dial(address: tuple[str, int], rank: int, secret: bytes) -> Connection:
 
 def _tuned(link: Connection) -> Connection:
     with socket.fromfd(link.fileno(), socket.AF_INET, socket.SOCK_STREAM) as twin:
-        # Nagle's algorithm would hold a fault's announcement back by tens of milliseconds.
+        # Nagle's algorithm would delay the announcement of a fault by tens of milliseconds.
         twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         twin.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         twin.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _SILENCE_S // 2)

@@ -1,4 +1,4 @@
-"""Forecasters who each look at one window of the newest commit every second.
+"""Simulated forecasters, who each read one window of the newest commit every second.
 
 A read starts on time even if the one before it is still waiting, and is timed from when it was
 due. Otherwise a stall would hide all but one of the reads that it delays.
@@ -34,7 +34,7 @@ class Readers:
             self._pipe.recv()
 
     def stop(self, clocks: Sequence[tuple[float, float]]) -> list[tuple[float, str | None]]:
-        """The seconds taken by each read that fell due while a clock ran, and any error."""
+        """The seconds and the error of each read that failed or was due during a timed cycle."""
         if self._pipe is None:
             return []
         self._pipe.send(None)
@@ -68,7 +68,7 @@ def _read(pipe: Connection, sim: stratus.Simulation, count: int) -> None:
 
 
 def _read_window(sim: stratus.Simulation) -> None:
-    """The requests of `sim.read()[field][...]`, without xarray, which would take the nodes' CPU."""
+    """Sends the requests of `sim.read()[field][...]` directly. xarray would take the nodes' CPU."""
     sides = [sim.shape[0], *(min(_SIDE, cells) for cells in sim.shape[1:])]
     low = [random.randint(0, cells - side) for cells, side in zip(sim.shape, sides, strict=True)]
     box = tuple(slice(start, start + side) for start, side in zip(low, sides, strict=True))

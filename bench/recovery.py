@@ -1,8 +1,8 @@
 """How long commits stop when one node is killed, at the stand-in's size.
 
-The figure is the longest that a client waits for a next commit, from the kill until twelve more
-have been made. Iterations that were already flushed may commit just after the kill, so the first
-commit alone would flatter it.
+The figure is the longest interval between commits, from the kill until twelve more commits. The
+time to the first commit would be too optimistic, because iterations that were already flushed can
+commit just after the kill.
 """
 
 import argparse
@@ -26,7 +26,7 @@ COMMITS_AFTER = 12
 
 
 def measure(nodes: int, tries: int, seed: int, folder: Path | None) -> dict[str, Any]:
-    """Each try is one cycle. The victims are, by turns, the leader and any other node."""
+    """Runs one cycle for each trial. Trials alternately kill the leader and another node."""
     weather, random = job.workload("stand-in", nodes, seed), Random(seed)
     gaps_s: dict[str, list[float]] = {"leader": [], "other": []}
     with stratus.LocalCluster(nodes, folder) as cluster:

@@ -1,4 +1,4 @@
-"""What happens during a run, besides the job."""
+"""The faults and the other load that each scenario adds to the job."""
 
 from dataclasses import dataclass
 from typing import Literal
@@ -14,7 +14,7 @@ USERS = 40
 class Scenario:
     summary: str
     cycles: int = 1
-    #: Whether a cycle without faults goes first, to compare the others with.
+    #: Whether a cycle without faults runs first, as a baseline for the other cycles.
     calm_first: bool = False
     even: bool = False
     slow_node: bool = False

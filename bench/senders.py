@@ -1,4 +1,4 @@
-"""The clients that send a cycle's observations. Each process makes and holds only its own."""
+"""The clients that send a cycle's observations. Each is a process with its own batches."""
 
 import math
 import multiprocessing
@@ -17,29 +17,29 @@ _MIN_CLIENTS = 4
 # This makes 16 clients at full size.
 _MAX_ROWS_A_CLIENT = 18_750_000
 _SMALL_ROWS = 100
-# Each client has as many batches on their way as `Simulation.ingest` has by default.
+# Batches in flight for each client: the default of `Simulation.ingest`.
 _IN_FLIGHT = 8
-# 40 senders of small batches, in enough processes that Python's own speed is not what is measured.
+# Small batches come from 40 senders, in enough processes that Python is not the bottleneck.
 _SMALL_PROCESSES = 10
 _SMALL_IN_FLIGHT = 4
 
 
 class TimedAck(NamedTuple):
     first_iteration: int
-    #: Both since the clock started.
+    #: Both times are in seconds since the cycle began.
     sent_s: float
     acknowledged_s: float
 
 
 class Senders:
-    """This machine's clients, with their batches made, waiting for `go`."""
+    """This machine's clients. They generate their batches, and then wait for `go`."""
 
     def __init__(
         self, sim: Simulation, storm: SyntheticStorm, cycle: int, ranks: Ranks, small: bool
     ) -> None:
         count = max(_MIN_CLIENTS, math.ceil(storm.observations / _MAX_ROWS_A_CLIENT))
         count = _SMALL_PROCESSES if small else count
-        #: The ranks that have any.
+        #: The ranks that run at least one client.
         self.sending_ranks = ranks.doers(count)
         context = multiprocessing.get_context("spawn")
         self._pipes: list[Connection] = []
@@ -59,7 +59,7 @@ class Senders:
         self._hear()
 
     def acks(self) -> list[TimedAck]:
-        """Waits for the last acknowledgment. It follows `wait_half`."""
+        """Waits for every acknowledgment, and returns them. Call `wait_half` first."""
         return [ack for theirs in self._hear() for ack in theirs]
 
     def _hear(self) -> list:

@@ -1,4 +1,4 @@
-"""The nodes that this machine runs: all of them on one box, or one of many."""
+"""The nodes that this machine runs: the whole cluster, or one node of a larger cluster."""
 
 import contextlib
 import ipaddress
@@ -58,7 +58,7 @@ class HostNode:
             )
 
     def wait(self) -> None:
-        """Returns once it has joined and caught up."""
+        """Returns once the node has joined and caught up."""
         deadline = time.monotonic() + _JOIN_TIMEOUT_S
         while self.running and time.monotonic() < deadline:
             with contextlib.suppress(stratus.UnavailableError):
@@ -84,12 +84,12 @@ class HostNode:
 @dataclass(frozen=True)
 class Site:
     cluster: stratus.Cluster
-    #: This machine's nodes, by their place in `addresses`.
+    #: This machine's nodes, keyed by their index in `addresses`.
     nodes: dict[int, LocalNode | HostNode]
     addresses: list[str]
 
     def usage(self) -> list[dict]:
-        """What each of this machine's running nodes has used so far."""
+        """The CPU time, memory, disk and network that each running local node has used so far."""
         found = []
         for index, node in self.nodes.items():
             with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
@@ -98,7 +98,7 @@ class Site:
         return [usage | {"wire_bytes": self._wire_bytes(usage["node"])} for usage in found]
 
     def _wire_bytes(self, index: int) -> int:
-        """Only a node itself knows what its links have carried."""
+        """The bytes that a node's connections have carried. Only that node can report them."""
         options = self.cluster.storage_options
         secure = urllib.request.HTTPSHandler(context=options.get("ssl"))
         web = urllib.request.build_opener(secure, urllib.request.ProxyHandler({}))

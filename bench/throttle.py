@@ -1,6 +1,6 @@
-"""Holds a process to a tenth of its speed, until standard input closes: `throttle.py PID`.
+"""Slows a process to a tenth of its speed, until standard input closes: `throttle.py PID`.
 
-It is a program of its own so that nothing the benchmark does can stretch its 10 ms.
+It is a separate program, so that the benchmark's own threads cannot delay its 10 ms timer.
 """
 
 import contextlib
@@ -15,7 +15,7 @@ RUNNING_S = 0.01
 
 
 def throttle(pid: int) -> None:
-    # Unlike the number, this can never come to mean another process.
+    # A process id can be reused, but a pidfd always refers to the same process.
     process = os.pidfd_open(pid)
     closed = False
     while not closed:

@@ -1,8 +1,8 @@
-"""Scientists who run small experiments beside the forecast, each with a token of their own.
+"""Simulated scientists who run small experiments beside the forecast, each with their own token.
 
-A user creates a `tiny` storm, sends its batches, runs it, reads all of it and deletes it, thinks,
-and starts again. Their data is made once and their answers are judged afterwards, so that the
-clients take little of the processors. A few users instead repeat one case of `misuse` each.
+A user repeatedly creates a `tiny` storm, sends its batches, runs it, reads it, deletes it and
+pauses. The data is generated once and the results are checked afterwards, so that these clients use
+little CPU. A few users instead repeat one case of `misuse` each.
 """
 
 import multiprocessing
@@ -21,9 +21,9 @@ from bench import check, job, misuse
 from bench.job import Box
 
 MEAN_THINK_S = 1.0
-#: How long a careless user keeps what they have taken.
+#: How long a careless user holds a resource before releasing it.
 HOLD_S = 15.0
-# Few enough that they do not wait for each other's turn at the interpreter.
+# With more users in a process, they would wait for the GIL.
 _USERS_A_PROCESS = 5
 _ALL = slice(None)
 
@@ -31,16 +31,16 @@ _ALL = slice(None)
 class Experiment(NamedTuple):
     seed: int
     taken_s: float
-    #: Whether it ended while the forecast's clock ran.
+    #: Whether the experiment ended during a timed cycle of the forecast.
     timed: bool
     digest: str | None
     error: str | None
-    #: The name of the case of `misuse`, if it was one. It then has no digest.
+    #: For a careless user, the name of the case in `misuse`. Such an experiment has no digest.
     case: str | None = None
 
 
 class Users:
-    """This machine's users. They are at work, with one experiment behind each, on return."""
+    """This machine's users. The constructor returns once each has done a first experiment."""
 
     def __init__(self, cluster: stratus.Cluster, numbers: Sequence[int], first_seed: int) -> None:
         context = multiprocessing.get_context("spawn")
@@ -56,7 +56,7 @@ class Users:
             pipe.recv()
 
     def stop(self, clocks: Sequence[tuple[float, float]]) -> list[Experiment]:
-        """Lets the experiments in hand finish, and gives every one that was ever begun."""
+        """Waits for the running experiments to finish, and returns all the experiments."""
         for pipe in self._pipes:
             pipe.send(clocks)
         return [experiment for pipe in self._pipes for experiment in pipe.recv()]

@@ -1,4 +1,4 @@
-"""What a cycle is compared with: its arithmetic alone, and a hand-tuned program in C and MPI."""
+"""The two baselines for a cycle: its arithmetic alone in C, and a hand-tuned C and MPI program."""
 
 import os
 import subprocess
@@ -21,7 +21,7 @@ _HERE = Path(__file__).parent
 # The `mpich` package installs its programs beside Python.
 _MPI = Path(sys.executable).parent
 _FLAGS = ("-O2", "-ffp-contract=off", "-pthread")
-#: The widest first, with the flag of /proc/cpuinfo that shows each. The kernel chooses likewise.
+#: Compiler flags by the CPU's flag in /proc/cpuinfo. As in the node, the widest is preferred.
 INSTRUCTION_SETS = {"avx512dq": "-march=skylake-avx512", "avx2": "-march=haswell"}
 # With narrower strips, a rank would mostly exchange halos.
 _MIN_COLUMNS_PER_RANK = 16
@@ -30,11 +30,11 @@ _MIN_COLUMNS_PER_RANK = 16
 @dataclass
 class Baselines:
     figures: dict = field(default_factory=lambda: {"limit_s": None})
-    #: Each program's answer to the run's first cycle, in the box that the run checks.
+    #: The digest of each program's result for the first cycle, within the box that is checked.
     digests: list[str] = field(default_factory=list)
 
     def compare(self, cycle: dict) -> dict:
-        """The figures, and a cycle's ratio to each."""
+        """The baselines' figures, and the ratio of a cycle's figure to each."""
         ratios = {
             "cycle_over_limit": ("cycle_s", "limit_s"),
             "core_s_over_limit": ("core_s", "limit_core_s"),
@@ -53,7 +53,11 @@ def supported() -> list[str]:
 
 
 def measure(args: Namespace, storm: SyntheticStorm, cores: int) -> Baselines:
-    """The larger sizes fit no machine. For those, one machine's share of the limit is scaled up."""
+    """Times the baselines.
+
+    The larger sizes do not fit on one machine. For those, one machine's share of the arithmetic is
+    timed, and the time is scaled up.
+    """
     if args.limit == "skip" or not supported():
         return Baselines()
     instructions, fits = supported()[0], args.size in job.SMALL_SIZES
@@ -83,16 +87,16 @@ class Programs:
         _write(rows, self._rows)
 
     def limit(self) -> float:
-        """Processor seconds."""
+        """Runs the arithmetic alone, and returns its CPU seconds."""
         return self._run([self._build("cc", "arithmetic")])
 
     def rival(self, ranks: int) -> float:
-        """Seconds by the clock."""
+        """Runs the MPI program, and returns its wall-clock seconds."""
         command = [_MPI / "mpiexec", "-n", ranks, self._build(_MPI / "mpicc", "mpi")]
         return self._run(command, self._folder)
 
     def digest(self, box: Box) -> str:
-        """Of the answer of the last program that ran."""
+        """The digest of the result of the last program that ran."""
         state = np.fromfile(self._state, "f4").reshape(self._initial.shape)
         return job.digest(to_fields(state[box.slices]))
 
@@ -115,7 +119,7 @@ def first_cycle(storm: SyntheticStorm, instructions: str, folder: Path) -> Itera
     rows = np.concatenate([to_rows(each) for each in job.batches(storm, 0, range(storm.batches))])
     with tempfile.TemporaryDirectory(dir=folder) as scratch:
         yield Programs(initial, rows, instructions, Path(scratch))
-    # Freeing the rival's files must not compete with the timed cycle for the disk.
+    # Finish deleting the MPI program's files now, so that the timed cycle has the disk to itself.
     _flush(folder)
 
 
