@@ -1,1 +1,1 @@
-"""An audit from outside: it knows Stratus only by its documents, its command line and HTTP."""
+"""A black-box audit, which uses only Stratus's documents, command line and HTTP interface."""

@@ -36,7 +36,7 @@ def states(
 
 def step(state: Columns, live: Sequence[Columns]) -> Columns:
     if not live:
-        # Adding a total of zero still turns -0.0 into 0.0.
+        # Add even a total of zero, because that turns -0.0 into 0.0.
         return {name: state[name] + np.float32(0) for name in FIELDS}
     obs = {name: np.concatenate([b[name] for b in live]).astype("f8") for name in live[0]}
     u, v, w, dbz = (interpolate(state[name], obs) for name in FIELDS)

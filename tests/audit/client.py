@@ -42,7 +42,7 @@ class Client:
         exchange: Callable[..., tuple[int, bytes]] | None = None,
         **sent: Any,
     ) -> Event:
-        """`route` is a method and a path, in which `$` stands for the simulation."""
+        """Sends one request. `route` is a method and a path, where `$` is the simulation's path."""
         method, path = route.replace("$", f"/v1/simulations/{self.simulation}").split()
         payload = json.dumps(body).encode() if isinstance(body, dict) else body
         start_s = self.recorder.now_s()
@@ -172,7 +172,7 @@ class Client:
         return self.call("pin", node, route, reader=reader)
 
     def hold(self, node: str, iteration: int, reader: int | None = None) -> Event:
-        """A pin by number."""
+        """Takes a lease on the commit with this number."""
         route = f"POST $/iterations/{iteration}/pin" + (f"?reader={reader}" if reader else "")
         return self.call("hold", node, route, iteration=iteration, reader=reader)
 
@@ -205,7 +205,7 @@ class Client:
         )
 
     def read_chunk(self, node: str, iteration: int, field: str, cell: Sequence[int]) -> Event:
-        """Reads the Zarr chunk that holds `cell`, and has the stock library decode it."""
+        """Reads the Zarr chunk that contains `cell`, and decodes it with a standard library."""
         route = f"GET $/iterations/{iteration}/state.zarr/{field}"
         metadata = self.call("metadata", node, f"{route}/zarr.json", iteration=iteration)
         if not metadata.ok:
@@ -227,7 +227,7 @@ class Client:
 
 @cache
 def storm_model() -> Any:
-    """The one use of the package."""
+    """The compiled storm model. This is the audit's only use of the `stratus` package."""
     return stratus.models.storm.compile(3).to_json()
 
 

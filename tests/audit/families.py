@@ -1,7 +1,7 @@
-"""The owner of a simulation and its forks, who works in cycles as a forecaster does.
+"""A client that works on a family, meaning a simulation and its forks, in forecast cycles.
 
-It sends each batch until it is answered, and forks only between sends. So the record fixes which
-batches every member of the family has, and `family_checks.py` needs no help from the cluster.
+It repeats each batch until it gets a response, and forks only while no batch is in flight. So
+`family_checks.py` can tell from the record alone which batches each simulation has.
 """
 
 import itertools
@@ -20,7 +20,8 @@ from .workflows import Workflows
 
 RETENTIONS = (None, None, 100, 10, 0)
 MAX_MEMBERS = 3
-# Of small batches, enough to have their ids archived. Of large ones, enough to be prefetched.
+# Batches for each cycle. There are enough small ones to move ids into the batch table, and enough
+# large ones to start prefetching.
 SMALL_BATCHES, LARGE_BATCHES = (2, 40), (0, 0, 3, 10, 24)
 
 
@@ -74,7 +75,7 @@ class Family:
                 self._fork(member)
             self._attempt(partial(sim.run, until=until))
             time.sleep(rng.uniform(0, 0.3))
-        # A cancel that got no answer may arrive late, so the run is asked for again.
+        # A cancel that got no response may take effect late, so repeat the request to run.
         while member.committed < until:
             self._attempt(partial(sim.run, until=until))
             if not (state := self._attempt(partial(sim.wait, until=until))) or state.got["failure"]:
@@ -87,7 +88,7 @@ class Family:
         self._attempt(partial(sim.read, iteration=until))
 
     def _send(self, member: Member, small: int, large: int) -> None:
-        """New batches, among ids that were sent before to any member, with any values."""
+        """Sends new batches, mixed with ids already sent in this family, some with new values."""
         rng, place = self._rng, self._rng.randrange(1, 4000) << workload.DICE_BITS
         contents = [rng.getrandbits(48) | (place if n < large else 0) for n in range(small + large)]
         new = [(f"b{next(self._numbers)}", content) for content in contents]
@@ -107,7 +108,7 @@ class Family:
         return max(member.base, member.committed - back)
 
     def _read_windows(self, member: Member, count: int) -> None:
-        """So small that they are computed from the cells that they depend on."""
+        """Reads windows that are small enough to be recomputed from their dependency cones."""
         rng, shape = self._rng, member.client.shape
         reads = []
         for _ in range(count):

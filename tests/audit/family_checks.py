@@ -15,7 +15,7 @@ from .verdict import OPEN_AT_ONCE, Highest, Judge, Promise, shows
 
 @dataclass(frozen=True)
 class Taken:
-    """A batch that a simulation has, and when its clients first knew that."""
+    """A batch that a simulation has accepted, and when a client first learned that."""
 
     ack: dict[str, Any]
     content: int
@@ -118,7 +118,10 @@ class Member:
             self.require(Promise.CURRENT, current, event, f"{floor} was committed before")
 
     def cancels_hold(self) -> None:
-        """Until the next run nothing commits or starts, unless a run with no answer comes late."""
+        """After a cancel, no iteration starts or commits until the next request to run.
+
+        A cancel is skipped if an earlier request to run got no response, since it may arrive late.
+        """
         for cancel in self.answered("cancel"):
             if not all(run.ok for run in self.of("run") if run.start_s < cancel.end_s):
                 continue
@@ -134,7 +137,11 @@ class Member:
             self.require(Promise.DURABLE, due, cancel, f"later batches begin in {firsts}")
 
     def expired_below(self, time_s: float) -> float:
-        """A retention holds until the next change; or, if it got no answer, perhaps later."""
+        """The iteration below which commits may have expired by `time_s`.
+
+        A retention applies until the next change. A change with no response may apply at any later
+        time.
+        """
         changes = [self.made, *self.of("retention")]
         limits = [0.0]
         for change in changes:

@@ -9,11 +9,11 @@ from .record import Event
 from .verdict import OPEN_AT_ONCE, Judge, Promise, shows
 
 LEASE_S = 60
-# For nodes to be heard again after a fault.
+# The time that nodes may take to respond again after a fault has ended.
 BACK_S = 10
-# If a run has no other room, its leases end.
+# These faults leave no disk space, and then the cluster may end leases early.
 NO_ROOM = ("fill_all_disks", "fail_all_disks")
-# These put no copy out of reach.
+# These faults never make a copy unreachable.
 ORDERLY = ("drain", "drain_many", "remove_the_living")
 
 
@@ -47,7 +47,7 @@ def bits_are_the_reference(judge: Judge, events: list[Event]) -> None:
 
 
 def grants(events: list[Event]) -> list[Event]:
-    """The requests that take a lease, whatever their answers."""
+    """The requests that take a lease, whether or not they succeeded."""
     return [event for event in only(events, "hold", "read") if not event.sent.get("if_stored")]
 
 
@@ -56,7 +56,11 @@ def releases(events: list[Event], grant: Event) -> list[Event]:
 
 
 def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: list[Event]) -> None:
-    """A lease that has ended shows as 410. A 409 is fair while a fault hides both copies."""
+    """A leased commit stays readable.
+
+    Status 410 means that the lease ended. Status 409 is allowed while a fault makes both copies
+    unreachable.
+    """
     granted = [grant for grant in grants(events) if grant.ok]
     for read in only(events, "read"):
         held = any(
@@ -77,7 +81,11 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
 
 
 def may_take_both(harms: list[Event]) -> bool:
-    """Copies are not made again. A drain may leave one, and only another node's loss takes that."""
+    """Whether these events may have destroyed both copies of a leased commit.
+
+    Leased commits are not repaired. A drain or a loss may leave one copy, and the later loss of
+    another node may destroy that copy.
+    """
     return any(
         later.kind == "lost" and later.sent["node"] != earlier.sent["node"]
         for earlier, later in itertools.combinations(harms, 2)
@@ -85,7 +93,11 @@ def may_take_both(harms: list[Event]) -> bool:
 
 
 def leases_end(judge: Judge, events: list[Event]) -> None:
-    """A pin with no answer may arrive after the release, so then nothing is required."""
+    """A commit expires once all its leases are released.
+
+    A request for a lease that got no response may arrive after the release. Nothing is required in
+    that case.
+    """
     ended_s = max(
         (
             min((e.end_s for e in releases(events, grant) if e.ok and grant.ok), default=math.inf)
@@ -99,7 +111,7 @@ def leases_end(judge: Judge, events: list[Event]) -> None:
 
 
 def a_cancel_holds(judge: Judge, events: list[Event]) -> None:
-    """Unless a run with no answer arrives after it."""
+    """A cancelled run stops, unless a request to run got no response and may have arrived late."""
     cancels = [cancel for cancel in only(events, "cancel") if cancel.ok]
     if cancels and all(run.ok for run in only(events, "run")):
         limit = cancels[0].got["committed"] + OPEN_AT_ONCE

@@ -1,4 +1,4 @@
-"""A forwarding proxy before each node, which can cut any direction of any link."""
+"""A forwarding proxy in front of each node, which can cut either direction of any link."""
 
 import asyncio
 import threading
@@ -11,7 +11,10 @@ Direction = tuple[str, str]
 
 
 class Network:
-    """Nodes are told apart by IP. A cut holds bytes back, as TCP does while packets are lost."""
+    """The proxies. A node is identified by its IP address.
+
+    A cut link buffers bytes, as TCP does while packets are being lost.
+    """
 
     def __init__(self) -> None:
         self._loop = asyncio.new_event_loop()
@@ -27,12 +30,12 @@ class Network:
         )
 
     def cut(self, directions: Iterable[Direction]) -> None:
-        """Replaces the cuts. Once it returns, nothing more crosses them."""
+        """Replaces the set of cut links. After this returns, no byte crosses them."""
         self._cuts = frozenset(directions)
         self._do(asyncio.sleep(0))
 
     def heal(self, reset: bool) -> None:
-        """What was held back arrives late, or with `reset` is lost with its connection."""
+        """Ends all cuts. Buffered bytes are delivered, or with `reset` their connections close."""
         if reset:
             self._do(self._reset(self._cuts))
         self.cut([])

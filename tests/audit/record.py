@@ -12,7 +12,10 @@ NO_ANSWER = 0
 
 @dataclass
 class Event:
-    """Times are seconds on one monotonic clock. A note has no `node` and no `status`."""
+    """A request with its response, or a note, which has no `node` and no `status`.
+
+    Times are seconds on one monotonic clock.
+    """
 
     kind: str
     start_s: float

@@ -10,7 +10,7 @@ EXAMPLES = 3
 
 
 def report(events: list[Event], verdict: Verdict) -> int:
-    """Returns the exit status."""
+    """Prints the results of the checks, and returns the exit status."""
     requests = [event for event in events if event.node]
     faults = Counter(event.sent["name"] for event in events if event.kind == "fault")
     leaders = sum(event.sent["leader"] for event in events if event.kind == "victims")
@@ -30,7 +30,7 @@ def report(events: list[Event], verdict: Verdict) -> int:
 
 
 def plans(events: list[Event]) -> str:
-    """Whether the load made the planner work, as far as samples of the plan show."""
+    """Describes how the sampled plans changed, to show whether the load exercised the planner."""
     samples = [
         {str(block[:2]): block[2] for block in event.got["blocks"]}
         for event in events

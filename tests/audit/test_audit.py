@@ -1,4 +1,4 @@
-"""A short audit passes, and the checker catches a record mutated against each promise."""
+"""A short audit passes, and the checker detects a violation of each promise in a mutated record."""
 
 import copy
 import hashlib
@@ -50,7 +50,7 @@ def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
 
 
 def sound_record(folder: Path) -> list[Event]:
-    """Every kind of request, with no faults."""
+    """Records every kind of request on a cluster with no faults."""
     scenario = replace(SMALL, nodes=3, roomy=True)
     with (
         runs.recording(folder) as recorder,

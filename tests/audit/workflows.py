@@ -1,4 +1,4 @@
-"""Workflows of several requests, each of which is tried at any node until it is answered."""
+"""Sequences of requests. Each request is retried at random nodes until it gets a response."""
 
 import itertools
 import json
@@ -14,7 +14,7 @@ from . import workload
 from .client import Client
 from .record import Event, brief
 
-# Turns a hang into a violation. It is no claim about speed.
+# A wait longer than this is reported as a hang. It is not a performance target.
 PROGRESS_TIMEOUT_S = 180
 
 
@@ -34,7 +34,7 @@ class Workflows:
         request: Callable[[str], Event],
         enough: Callable[[Event], object] = bool,
     ) -> Event | None:
-        """Until it is answered or refused. Patience counts only once the faults are over."""
+        """Retries a request until it succeeds or is refused. The timeout starts when faults end."""
         deadline_s = math.inf
         while True:
             time.sleep(0.1)
@@ -64,9 +64,9 @@ class Workflows:
         self._delete(rng, fork)
 
     def lease(self, rng: random.Random) -> None:
-        """Two readers hold a commit past its retention. One lets go, and the other reads on.
+        """Two readers lease a commit past its retention. One releases, and the other still reads.
 
-        It takes a simulation of its own, since any other read would renew the lease.
+        It uses a separate simulation, because any other read would renew the lease.
         """
         sim = self.loaded(rng, "lease", workload.LEASED_SHAPE, workload.LEASED_RETENTION)
         iteration = rng.randint(1, 45)
@@ -83,7 +83,7 @@ class Workflows:
         steps += [partial(self.attempt, rng, partial(sim.release, readers=[leaver, stranger]))] * 2
         for step in rng.sample(steps, len(steps)):
             step()
-        # The longest pauses outlast a lease that no read renews.
+        # The longest pauses add up to more than a lease lasts without renewal.
         pause_s, renew = rng.choice([0.2, 0.2, 1, 2, 2, 15, 25]), rng.random() < 0.3
         for until in (56, 57, 60):
             self._stop.wait(pause_s)
@@ -104,7 +104,7 @@ class Workflows:
     def loaded(
         self, rng: random.Random, side: str, shape: Sequence[int], retention: int | None
     ) -> Client:
-        """A new simulation. A piece that was confirmed is never sent again."""
+        """Creates and loads a simulation. An acknowledged piece is never sent again."""
         name, seed = self.name(side), rng.getrandbits(32)
         sim = replace(self.client, simulation=name, shape=shape, side=(side, name))
         made = self._need(rng, partial(sim.create, retention=retention))
@@ -151,7 +151,7 @@ class Workflows:
         )
 
     def _poison(self, rng: random.Random, fork: Client, newest: int) -> None:
-        """Makes the model fail by an overflow, and goes on in a fork without that batch."""
+        """Makes the model fail by an overflow, then continues in a fork without the bad batch."""
         self.attempt(rng, partial(fork.observe, id="bad", content=1, spoiled=workload.OVERFLOWING))
         self._run(rng, fork, newest + 2)
         self.attempt(rng, partial(fork.observe, id="late", content=2))
