@@ -6,10 +6,22 @@ export PATH := $(BIN):$(PATH)
 # The demo alone needs no linter and no radar library, which are a third of the download.
 PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar --group dev,--group build)
 
+# rustup looks for its toolchains in the home folder. Under sudo, or with another HOME, use the
+# toolchains beside the `cargo` that is on the PATH.
+ifeq ($(RUSTUP_HOME)$(wildcard $(HOME)/.rustup),)
+TOOLCHAINS := $(realpath $(dir $(shell command -v cargo))../../.rustup)
+$(if $(TOOLCHAINS),$(eval export RUSTUP_HOME := $(TOOLCHAINS)))
+endif
+
+# Installs Debian packages, with sudo for a user other than root.
+APT_INSTALL = $(if $(filter 0,$(shell id -u)),,sudo) env DEBIAN_FRONTEND=noninteractive \
+	sh -c 'apt-get update && apt-get install -y --no-install-recommends "$$@"' -
+
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
+.PHONY: quick docs wheel test-wheel licences hooks golden
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -18,6 +30,13 @@ help:
 test: lint
 	cargo test --workspace --locked
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
+
+## The unit tests and a few on real nodes: under two minutes on a built tree.
+QUICK_TESTS = tests/client tests/formats tests/cluster/test_vectors.py tests/http_api/test_reading.py \
+	tests/programs/test_documents.py::test_the_readme_runs
+quick: setup
+	cargo test --workspace --locked --lib --quiet
+	$(BIN)/pytest -q -n $(TEST_PROCESSES) --dist worksteal $(QUICK_TESTS) $(ARGS)
 
 ## rustfmt, clippy, ruff and mypy.
 lint: setup
@@ -61,15 +80,16 @@ planted: setup
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
 launchers: PACKAGES += --extra ray
 launchers: setup
-	which slurmd slurmctld ip || \
-		{ apt-get update && apt-get install -y slurmctld slurmd slurm-client iproute2; }
+	which slurmd slurmctld sbatch munged ip || $(APT_INSTALL) slurmctld slurmd slurm-client munge iproute2
 	$(BIN)/pytest -m launchers $(ARGS)
 	STRATUS_TEST_NETWORK=192.0.2 unshare --net sh -c \
 		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
 
-## Test the dashboard in Chromium, which must be installed.
+## Test the dashboard in Chromium. If there is none, it installs Debian's.
 browser: PACKAGES += --group browser
 browser: setup
+	command -v chromium || command -v chromium-browser || command -v google-chrome || \
+		$(APT_INSTALL) chromium
 	$(BIN)/pytest -m browser $(ARGS)
 
 ## Fuzz the HTTP interface and every decoder, each for FUZZ_S seconds. It needs a C++ compiler.
@@ -82,6 +102,37 @@ fuzz: setup
 		--config 'profile.dev.package."*".opt-level=2' \
 		--features libfuzzer --target-dir target/fuzz --target $$(rustc --print host-tuple)
 	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
+
+## Build the documentation site into target/site. A broken link fails it.
+docs: PACKAGES += --group docs
+docs: dependencies
+	NO_MKDOCS_2_WARNING=1 PYTHONPATH=python $(BIN)/mkdocs build --strict $(ARGS)
+
+## Build a wheel into dist/ that runs on any Linux with glibc 2.28 or later.
+wheel: PACKAGES += --group wheel
+wheel: dependencies
+	$(BIN)/python tests/release/licences.py --notices python/stratus/THIRD_PARTY_LICENCES.txt
+	rm -f dist/*.whl
+	$(BIN)/maturin build --release --locked --zig --compatibility manylinux_2_28 \
+		--target-dir target/wheel --out dist
+
+## Check the wheel's symbols, install it where there is no compiler, and run the tutorial.
+test-wheel: PACKAGES += --group wheel
+test-wheel: wheel
+	$(BIN)/pytest -m wheel tests/release $(ARGS)
+
+## Check the licence of every Rust and Python package that users receive.
+licences: dependencies
+	$(BIN)/python tests/release/licences.py
+
+## Write tests/formats/VERSION.tar.xz, the cluster folder that later versions must open.
+golden: setup
+	PYTHONPATH=tests $(BIN)/python -m formats
+
+## Install the git hook that checks formatting before each commit.
+hooks: PACKAGES += --group hooks
+hooks: dependencies
+	$(BIN)/pre-commit install
 
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: dependencies .venv/built
@@ -113,5 +164,5 @@ $(BIN)/uv: | tools
 tools:
 	@test -x $(BIN)/uv || $(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11))' || { \
 		echo "Stratus needs Python 3.11 or later. Name one, as in: make demo PYTHON=python3.12"; false; }
-	@command -v cargo >/dev/null || { echo "Stratus needs Rust: see https://rustup.rs"; false; }
+	@cargo --version >/dev/null || { echo "Stratus needs Rust: see https://rustup.rs"; false; }
 	@command -v cc >/dev/null || { echo "Stratus needs a C compiler, such as gcc."; false; }
