@@ -160,6 +160,17 @@ fn rule_7_one_machine_that_runs_out_of_time_stops_nothing() {
 }
 
 #[test]
+fn rule_7_a_machine_that_runs_out_of_time_and_cannot_be_spared_stops_nothing() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let [starved, down] = [seed, seed + 1].map(|it| HostId(it as usize % 4));
+        scene.world.kill(down);
+        scene.world.set_starved(starved, true);
+        scene.world.run(scene.sim, 10).unwrap();
+    });
+}
+
+#[test]
 fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
     each_seed(|seed| {
         let mut scene =
