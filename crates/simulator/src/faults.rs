@@ -8,7 +8,7 @@ use stratus_store::{Disk, Failure, PAGE_BYTES, SimulatedDisk};
 
 use crate::World;
 use crate::host::Slowness;
-use crate::ids::HostId;
+use crate::ids::{HostId, ProcessId};
 
 impl World {
     /// Cuts the power: the process ends without a word, and unflushed writes are lost or torn.
@@ -37,6 +37,8 @@ impl World {
     pub fn replace_disk(&mut self, host: HostId, disk: Option<SimulatedDisk>) {
         self.kill(host);
         self.leave_ghost(host);
+        let last = ProcessId { host, start: self[host].starts };
+        self.oracle.drains.lost_disks.push((self.now, last));
         self[host].disk = disk.unwrap_or_else(|| SimulatedDisk::new(self.rng.u64(..)));
         self.consensus.unseat(host);
     }

@@ -4,6 +4,8 @@
 //! promised to survive, counting from the last time that it had repaired everything. Only a
 //! reckless nemesis passes that limit, and no progress is required after it.
 
+mod shrink;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -48,6 +50,7 @@ enum Fault {
     Flood,
     EmptiedFolder,
     Exodus,
+    Shrink,
 }
 
 pub(crate) struct Nemesis {
@@ -144,6 +147,7 @@ impl Nemesis {
             Drain if staying_machines(world, &[host]) >= 2 => drain(world, host),
             Remove => remove(world),
             Flood => world.flood(),
+            Shrink => self.shrink(world),
             Join | Drain => {}
         }
     }

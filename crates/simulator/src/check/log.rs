@@ -22,6 +22,7 @@ impl World {
         let log: Log = std::mem::take(&mut self.consensus.log);
         let ledger = log.ledger();
         super::bounds::check_settled(ledger);
+        self.check_drains(ledger);
         // One entry can both rest on a node's promises and end them, or begin them.
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
         let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));

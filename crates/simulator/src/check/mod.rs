@@ -4,12 +4,14 @@
 //! |---|---|
 //! | `log.rs` | every entry: commits against the reference and the disks, batches, retention |
 //! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
+//! | `drains.rs` | the copies that are left when a node has drained |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
 mod bounds;
 mod disks;
+mod drains;
 mod history;
 mod log;
 mod reference;
@@ -48,6 +50,7 @@ pub(crate) enum Promise {
 #[derive(Default)]
 pub(crate) struct Oracle {
     pub disks: disks::Disks,
+    pub drains: drains::Drains,
     /// Every state that was ever committed, as the reference computes it.
     states: BTreeMap<StateId, Cells>,
     /// Every simulation that there ever was, as it began.

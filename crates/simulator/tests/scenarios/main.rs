@@ -7,6 +7,7 @@ mod age;
 mod archive;
 mod backups;
 mod cones;
+mod copies;
 mod differences;
 mod faults;
 mod forks;
