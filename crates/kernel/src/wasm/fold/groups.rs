@@ -88,7 +88,7 @@ impl Group {
         let (y, x) = (fields + self.widths[0], fields + self.widths[0] + self.widths[1]);
         let (z, y, x) = (fields + planes.start, y + rows.start, x + cells.start);
         let (planes, rows, cells) = (planes.len(), rows.len(), cells.len());
-        let (mut value, mut weight) = (v.splat(1.0), v.splat(1e-30));
+        let (mut value, mut weights) = (v.splat(1.0), [v.splat(1e-30); 3]);
         for (words, spread) in records.iter().zip(&mut *self.spreads) {
             let (values, along_z) = (v.table(&words[..fields]), &words[z..][..planes]);
             for part in 0..v.parts(fields) {
@@ -102,8 +102,9 @@ impl Group {
             for part in 0..v.parts(cells) {
                 v.store(vector_at(&mut spread.along_x, part * N), v.part(along_x, part));
             }
-            weight = v.larger_in(v.larger_in(weight, along_x), along_y);
-            weight = v.larger_in(weight, v.table(along_z));
+            weights[0] = v.larger_in(weights[0], v.table(along_z));
+            weights[1] = v.larger_in(weights[1], along_y);
+            weights[2] = v.larger_in(weights[2], along_x);
             // A row's vectors stick out into the next row, which overwrites them.
             for (plane, &gz) in along_z.iter().enumerate() {
                 let row = &mut spread.face[plane * rows..][..v.parts(rows) * N];
@@ -112,12 +113,13 @@ impl Group {
                 }
             }
         }
-        let (mut value, weight) = (v.largest(value), v.largest(weight));
+        let weight = v.largest(weights[0]) * v.largest(weights[1]) * v.largest(weights[2]);
+        let mut value = v.largest(value);
         if value.is_nan() {
             value = self.largest_present(records);
         }
         // The margins cover the rounding of these few operations, and of each addend.
-        (weight * weight * weight * value * 1.001 + 1.0) * records.len() as f64
+        (weight * value * 1.001 + 1.0) * records.len() as f64
     }
 
     #[inline(never)]

@@ -4,6 +4,10 @@ use super::sums::{Footprint, MOST_VECTORS, Strip, Sums, Target};
 use super::vectors::{SMALL, Vectors};
 use crate::wasm::abi::Word;
 
+/// The cube of the largest weight is a cheap bound, but far too high if one axis has larger weights
+/// than the others. Above this many quanta, each axis's largest weight is used instead.
+const LOOSE_BOUND: f64 = (1_u64 << 40) as f64;
+
 /// The part of a spread that falls in the region.
 struct Spread<'a, Table> {
     values: Table,
@@ -31,10 +35,14 @@ impl Sums {
         let (values, along_x) = (v.table(values), v.table(&along_x[..cells.end]));
         // From zero, AVX2 would make a subnormal number, on which arithmetic is slow.
         let least = v.splat(1e-90);
-        let weight = v.larger_in(v.larger_in(least, v.table(along_z)), v.table(along_y));
-        let weight = v.largest(v.larger_in(weight, along_x));
-        let value = v.largest(v.larger_in(least, values));
-        let bound = weight * weight * weight * (value * self.largest_scale + 1.0) + 1.0;
+        let (z, y) = (v.larger_in(least, v.table(along_z)), v.larger_in(least, v.table(along_y)));
+        let weight = v.largest(v.larger_in(v.larger(z, y), along_x));
+        let value = v.largest(v.larger_in(least, values)) * self.largest_scale + 1.0;
+        let mut bound = weight * weight * weight * value + 1.0;
+        if bound > LOOSE_BOUND {
+            let x = v.larger_in(least, along_x);
+            bound = v.largest(z) * v.largest(y) * v.largest(x) * value + 1.0;
+        }
         if !(bound < SMALL && bound < *target.headroom) {
             return false;
         }
