@@ -12,8 +12,12 @@ class ModelError(Error):
     """A model is declared wrongly, does not compile, or failed while it ran."""
 
 
+class CrossCheckWarning(UserWarning):
+    """The compiled model could not be compared with plain Python."""
+
+
 class RoundingWarning(UserWarning):
-    """A `Sum` rounds away all that some cell receives, and that changes the cell."""
+    """Rounding values to a `Sum`'s quantum changes some cell by more than 0.1%."""
 
 
 class SpeedWarning(UserWarning):

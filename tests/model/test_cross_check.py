@@ -30,7 +30,7 @@ def trials(monkeypatch):
     return begun
 
 
-def nudging(gain=1.0, counted=1.0, limit=math.inf, **options):
+def nudging(gain=1.0, counted=1.0, limit=math.inf, shifted_at=-1, **options):
     model = stratus.Model(
         state={"t": "f4"},
         observation={"t": "f4"},
@@ -44,7 +44,7 @@ def nudging(gain=1.0, counted=1.0, limit=math.inf, **options):
     def trigger(obs, state, emit):
         if obs.t > limit:
             raise ValueError
-        emit.statistics(count=counted)
+        emit.statistics(count=counted + (obs.y * 1000 + obs.x == shifted_at))
         for j, i in nearby(obs):
             emit(j, i, pull=gain * (obs.t - state[j, i].t) + j / state.shape[0])
 
@@ -135,8 +135,23 @@ def test_slow_python_is_stopped(trials):
         for _ in range(50_000_000):
             cell.t = cell.t * 0.5 + 1
 
-    assert stratus.reference(model, {"t": [0.0]})["t"] == 2
-    assert [trial.new for trial in trials] == [{}]
+    for attempts in (1, 2):
+        with pytest.warns(stratus.CrossCheckWarning, match="not checked"):
+            assert stratus.reference(model, {"t": [0.0]})["t"] == 2
+        assert [trial.new for trial in trials] == [{}] * attempts, "no pass was recorded"
+
+
+def test_no_pass_is_recorded_if_every_trial_fails(tmp_path):
+    with pytest.raises(stratus.ModelError, match="ValueError"):
+        run(nudging(limit=-99.0))
+    assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("corner", [(0, 0), (0, 49), (39, 0), (39, 49)])
+def test_an_observation_is_tried_at_each_corner(corner, monkeypatch):
+    monkeypatch.setattr("stratus.crosscheck.PLAIN_LIMIT_S", 60)
+    with pytest.raises(stratus.ModelError, match=r"moved to cell \(y={}, x={}\)".format(*corner)):
+        run(miscompiled(shifted_at=corner[0] * 1000 + corner[1]))
 
 
 def barnes(gamma, quantum=2**-24):
@@ -166,13 +181,21 @@ def barnes(gamma, quantum=2**-24):
 @pytest.mark.parametrize("seed", range(5))
 def test_a_sum_that_rounds_away_a_cells_weights_gives_a_warning_each_time(seed):
     for _ in range(2):
-        with pytest.warns(stratus.RoundingWarning, match="rounds away everything that cell") as got:
+        with pytest.warns(stratus.RoundingWarning, match="quantum of the Sum") as got:
             run(barnes(0.25), (100, 100), 500, seed)
         assert got[0].filename == __file__
 
 
+@pytest.mark.parametrize("seed", range(5))
+def test_a_weight_of_a_few_quanta_gives_a_warning(seed):
+    """No total is rounded to zero, but a mean of readings that are all 290 is not 290."""
+    initial, batch = inputs((200, 200), 100, seed)
+    with pytest.warns(stratus.RoundingWarning, match="quantum of the Sum `weight`"):
+        stratus.reference(barnes(0.6), {"t": initial["t"] + 285}, [(1, batch | {"t": [290] * 100})])
+
+
 @pytest.mark.parametrize(
-    ("model", "rows"), [(barnes(1.0), 30), (barnes(0.25, 2**-56), 30), (barnes(0.25), 600)]
+    ("model", "rows"), [(barnes(1.0), 30), (barnes(0.4, 2**-56), 30), (barnes(0.25), 600)]
 )
 def test_there_is_no_warning_if_every_cell_keeps_some_weight(model, rows, monkeypatch):
     monkeypatch.setattr("stratus.crosscheck.PLAIN_LIMIT_S", 60)

@@ -31,18 +31,25 @@ ADVICE = (
 )
 
 
-def require_agreement(sample: Sample, trials: list[Trial]) -> None:
-    """Raises at the first disagreement. Where the module fails, the run itself will say why."""
-    trials = [trial for trial in trials if trial.new or trial.failure]
+def require_agreement(sample: Sample, trials: list[Trial]) -> list[Trial]:
+    """Raises at the first disagreement, or returns the trials whose cells were compared.
+
+    A trial in which the module fails is skipped, because the run itself will report the failure.
+    """
+    trials, compared = [trial for trial in trials if trial.new or trial.failure], []
     for trial, outcome in zip(trials, _run_compiled(sample, trials), strict=True):
         if outcome and (found := next(_disagreements(sample, trial, *outcome), None)):
             origins = [divmod(int(row["_origin"]), 1 << ROW_BITS) for row in trial.rows]
             rows = ", ".join(f"row {row} of batch {batch}" for batch, row in origins)
             given = f"only the observations in {rows}" if rows else "no observations"
+            given += f", moved to {describe(sample.grid, trial.chosen[0])}" * trial.moved
             raise ModelError(
                 f"The compiled model differs from plain Python on a sample of its input: "
                 f"iteration {trial.iteration}, with {given}.\n{found}\n{ADVICE}"
             )
+        if outcome and trial.new:
+            compared.append(trial)
+    return compared
 
 
 def _disagreements(

@@ -1,8 +1,8 @@
-"""Finds a cell whose `Sum` rounds to nothing all that it received, where that changes the cell.
+"""Finds a cell that rounding to a `Sum`'s quantum changes by more than 0.1%.
 
-Most weights fall to zero somewhere, and most such losses are harmless. So a loss counts only if
-aggregating the unrounded values gives a clearly different cell. And a cell at the rim of one
-observation may be near another, so the loss is confirmed with every observation that reaches it.
+Most weights become tiny somewhere, and rounding those is usually harmless. So a cell is reported
+only if aggregating the unrounded values gives a different result. A cell at the rim of one
+observation may be near another, so the result is confirmed with every observation that reaches it.
 """
 
 import contextlib
@@ -22,19 +22,25 @@ from stratus.model.plain import Index
 
 #: A value below this share of the largest that was emitted is a zero with a rounding error.
 NOISE = 1e-15
+#: A cell is aggregated again if rounding changes one of its totals by this share.
+MIN_TOTAL_ERROR = 1e-6
 #: A loss must move a field by this share of its largest change, and this share of its value.
 SHARE_OF_CHANGE, SHARE_OF_VALUE = 1e-3, 1e-6
 #: How many cells of each trial are aggregated again; how many are drawn to confirm a loss, and how
 #: many of those are computed.
-MAX_SUSPECTS, DRAWN_CELLS, CONFIRMING_CELLS = 8, 64, 6
+MAX_SUSPECTS, DRAWN_CELLS, CONFIRMING_CELLS = 16, 64, 12
 MIN_REMOTENESS = 0.8
+#: A quantum is suggested only if its sum can hold this many of the largest value.
+MIN_HEADROOM = 1000
 
 
 class _Loss(NamedTuple):
-    """A cell, what each `Sum` lost there, and the cell's new value with and without rounding."""
+    """A cell, its least accurate total, and its new value with and without rounding."""
 
     cell: Index
-    lost: dict[str, float]
+    name: str
+    exact_total: float
+    largest_value: float
     rounded: np.void
     exact: np.void
 
@@ -43,7 +49,8 @@ def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None
     """The text of a warning, if one is due. If time runs out while a remote cell is being
     computed, the loss that one observation alone showed is reported."""
     trials = [trial for trial in trials if trial.new and not trial.failure]
-    alone = [t for t in trials if len(t.rows) == 1 and t.iteration == sample.iteration]
+    first = [trial for trial in trials if trial.iteration == sample.iteration]
+    alone = [trial for trial in first if len(trial.rows) == 1 and not trial.moved]
     warning, remote, limited = None, False, time_limit(sample.model, limit_s)
     with contextlib.suppress(OutOfTime):
         losses = [(t, loss) for t in alone for loss in limited(list, _losses(sample, t))]
@@ -64,21 +71,25 @@ def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None
 
 
 def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
-    sums = [name for name, fold in sample.model.transition.items() if isinstance(fold, Sum)]
+    sums = {name: fold for name, fold in sample.model.transition.items() if isinstance(fold, Sum)}
     everything = [values for received in trial.unrounded.values() for values in received]
-    noise = NOISE * max((abs(v.get(name, 0)) for v in everything for name in sums), default=0)
+    largest = max((abs(v.get(name, 0)) for v in everything for name in sums), default=0)
     suspects = []
-    for index, received in list(trial.unrounded.items()):
-        if not trial.failure:
-            zeros = [name for name in sums if not any(v.get(name) for v in trial.received[index])]
-            totals = {name: math.fsum(v.get(name, 0) for v in received) for name in zeros}
-            if lost := {name: total for name, total in totals.items() if abs(total) > noise}:
-                suspects.append((index, lost))
-    # Where more sums are lost, a quotient of two is more likely to be.
-    suspects = [suspects[number] for number in sample.random.permutation(len(suspects))]
-    for index, lost in sorted(suspects, key=lambda suspect: -len(suspect[1]))[:MAX_SUSPECTS]:
+    for index, received in list(trial.unrounded.items()) if not trial.failure else ():
+        errors = []
+        for name in sums:
+            exact = math.fsum(values.get(name, 0) for values in received)
+            quanta = sum(values.get(name, 0) for values in trial.received[index])
+            if abs(exact) > NOISE * largest:
+                errors.append((abs(quanta * sums[name].quantum / exact - 1), name, exact))
+        if errors and max(errors)[0] > MIN_TOTAL_ERROR:
+            suspects.append((max(errors), index))
+    # A model may ignore the cells with the least weight, so errors of every size are tried.
+    suspects.sort(reverse=True)
+    for (_, name, exact), index in suspects[:: len(suspects) // MAX_SUSPECTS + 1]:
         with contextlib.suppress(ModelError), np.errstate(all="ignore"):
-            yield _Loss(index, lost, trial.aggregated(index), _unrounded(trial, index, sums))
+            rounded, unrounded = trial.aggregated(index), _unrounded(trial, index, list(sums))
+            yield _Loss(index, name, exact, largest, rounded, unrounded)
 
 
 def _unrounded(trial: Trial, index: Index, sums: list[str]) -> np.void:
@@ -106,15 +117,16 @@ def _describe(sample: Sample, loss: _Loss, least: dict[str, float]) -> str | Non
     for field, bound in least.items():
         rounded, exact = float(loss.rounded[field]), float(loss.exact[field])
         if abs(rounded - exact) > bound:
-            name, total = min(loss.lost.items(), key=lambda item: abs(item[1]))
-            fold: Any = sample.model.transition[name]
-            finer = math.floor(math.log2(abs(total))) - 10
+            fold: Any = sample.model.transition[loss.name]
+            advice = f"Ignore cells whose total is below {1e6 * fold.quantum:.0e}"
+            finer = math.floor(math.log2(min(abs(loss.exact_total), fold.quantum))) - 16
+            if 2.0 ** (finer + 63) > MIN_HEADROOM * loss.largest_value:
+                advice += f", or choose a finer quantum, such as Sum(quantum=2**{finer})"
             return (
-                f"The Sum `{name}` rounds away everything that {describe(sample.grid, loss.cell)} "
-                f"received in a sample of the input: {total:.2g} in all, with a quantum of "
-                f"{fold.quantum:.2g}. So `{field}` becomes {rounded:.6g} there, and not "
-                f"{exact:.6g}. Choose a finer quantum, such as Sum(quantum=2**{finer}), or emit "
-                "larger values."
+                f"Rounding to the quantum of the Sum `{loss.name}`, {fold.quantum:.2g}, changes "
+                f"the result. In a sample of the input, {describe(sample.grid, loss.cell)} "
+                f"received {loss.exact_total:.2g} in all, so `{field}` becomes {rounded:.6g} "
+                f"there, and not {exact:.6g}. {advice}."
             )
     return None
 

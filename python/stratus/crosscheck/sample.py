@@ -1,5 +1,6 @@
 """Chooses the regions, observations and cells that are checked. The choice is repeatable."""
 
+import itertools
 import math
 from collections.abc import Callable, Iterator, Sequence
 
@@ -50,20 +51,47 @@ class Sample:
             self.centres[number][self.centres[number] == grid.shape[number]] = 0
 
     def trials(self) -> Iterator[Trial]:
-        """Two at each place: one observation alone, and then several in the next iteration.
+        """The trials, most important first, since time may run out.
 
-        The second starts from the first's cells, since an initial state is often constant. So
-        each trial must be run before the next is asked for.
+        A trial may start from the cells of the one before, so run each before asking for the next.
         """
         sides = np.minimum(2 * (np.maximum(self.reach, 2) + self._halo) + 1, self.grid.shape)
-        for number in range(PLACES if math.prod(sides.tolist()) <= MAX_WINDOW_CELLS else 0):
-            centre, alone = self._place(number)
-            region = self.box(centre, np.maximum(self.reach, 2))
-            chosen = self._cells(region, centre)
-            first = self.trial(self.window(region), region, alone, chosen)
-            yield first
-            several = sorted({*alone, *self._rows_in(region)[: ROWS_PER_TRIAL - 1]})
-            yield self.trial(first.cells.updated(first.new), region, several, chosen, later=1)
+        if math.prod(sides.tolist()) > MAX_WINDOW_CELLS:
+            return
+        ends = [dict.fromkeys([n - 1, 0]) for n in self.grid.shape]
+        corners: list[Index] = list(itertools.product(*ends))
+        # The last and the first corner touch every edge between them.
+        corners[1:] = corners[:0:-1]
+        yield from self._trials_at_a_random_place()
+        yield from map(self._trial_at_corner, corners[:2])
+        for _ in range(PLACES - 1):
+            yield from self._trials_at_a_random_place()
+        yield from map(self._trial_at_corner, corners[2:])
+
+    def _trials_at_a_random_place(self) -> Iterator[Trial]:
+        """One observation alone, and then several in the next iteration. The second trial starts
+        from the results of the first, because an initial state is often constant."""
+        centre, alone = self._place()
+        region = self.box(centre, np.maximum(self.reach, 2))
+        chosen = self._cells(region, centre)
+        first = self.trial(self.window(region), region, alone, chosen)
+        yield first
+        several = sorted({*alone, *self._rows_in(region)[: ROWS_PER_TRIAL - 1]})
+        yield self.trial(first.cells.updated(first.new), region, several, chosen, later=1)
+
+    def _trial_at_corner(self, corner: Index) -> Trial:
+        """A real observation, moved to a corner, where the grid's edges cut its loops short."""
+        region = self.box(corner, np.maximum(self.reach, 2))
+        _, alone = self._place()
+        trial = self.trial(self.window(region), region, alone, self._cells(region, corner))
+        trial.moved = bool(alone)
+        for axis, index in zip(self.grid.axes, corner, strict=True) if alone else ():
+            trial.rows[axis] = index
+            # A float32 cannot hold every index of a very long axis.
+            if trial.rows[axis].item() != index:
+                trial.rows, trial.moved = trial.rows[:0], False
+                break
+        return trial
 
     def trial(
         self, window: Window, region: Box, rows: Sequence[int], chosen: list[Index], later: int = 0
@@ -88,13 +116,12 @@ class Sample:
         axes = zip(centre, radius.tolist(), self.grid.shape, strict=True)
         return tuple(slice(max(c - r, 0), min(c + r + 1, n)) for c, r, n in axes)
 
-    def _place(self, number: int) -> tuple[Index, list[int]]:
-        """An observation and its nearest cell; or else some cell, a corner the second time."""
+    def _place(self) -> tuple[Index, list[int]]:
+        """A random observation and its nearest cell, or a random cell if there are none."""
         if len(self.rows):
             row = int(self.random.integers(len(self.rows)))
             return tuple(self.centres[:, row].tolist()), [row]
-        anywhere = self.random.integers(self.grid.shape)
-        return tuple((anywhere * (number != 1)).tolist()), []
+        return tuple(self.random.integers(self.grid.shape).tolist()), []
 
     def _rows_in(self, region: Box) -> list[int]:
         rows = np.arange(len(self.rows))

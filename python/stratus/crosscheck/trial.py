@@ -78,6 +78,8 @@ class Trial(plain.Step):
     ) -> None:
         super().__init__(model, grid, window, iteration)
         self.region, self.rows, self.chosen = region, rows, chosen
+        #: Whether the observation was moved from its real position to a corner of the grid.
+        self.moved = False
         self._ranges = [range(side.start, side.stop) for side in region]
         #: What each cell received, before any rounding.
         self.unrounded: dict[Index, list[dict[str, Any]]] = defaultdict(list)
