@@ -77,6 +77,11 @@ ORDINARY = [
         weight=0.5,
     ),
     Template("inner function", "a_ = $F\ndef f_(x):\n    return x * a_\nout_ = f_($F) + f_(0.5)"),
+    Template(
+        "inner defaults",
+        "def f_(x, limit=1.5, trust=0.25):\n    return x * limit + trust\n"
+        "out_ = f_($F, 4.0) + f_($F)",
+    ),
     Template("lambda", "f_ = lambda x: x / 2 if x > 0 else -x\nout_ = f_($F)"),
     Template(
         "recursion", "out_ = f_($N)", "def f_(n):\n    return 1.5 if n < 1 else f_(n - 1) / 2"
@@ -128,6 +133,11 @@ EMITS = [
     Template(
         "used afterwards",
         "a_ = 0.0\nfor $cell in nearby(obs):\n    a_ = i - obs.x\n    $turn\nemit($centre, a=a_)",
+    ),
+    Template(
+        "flag and break",
+        "a_ = True\nfor $cell in nearby(obs):\n    a_ = state[$cell].t < 6 + $F\n"
+        "    if not a_:\n        break\nif a_:\n    emit($centre, $values)",
     ),
     Template(
         "counter in a list",

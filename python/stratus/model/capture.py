@@ -92,6 +92,10 @@ class _Freezer:
     def freeze(self, value: Any, label: str, names: set[str]) -> Any:
         """`names` are those that the function which refers to `value` mentions."""
         value = plain_function(value)
+        if isinstance(value, enum.Flag):
+            raise _Unfreezable(f"The model uses `{label}`, a flag. Use its `.value`.")
+        if method := _own_tuple_method(value if isinstance(value, type) else type(value)):
+            raise _Unfreezable(f"The model uses `{label}`, a tuple with its own `{method}`.")
         if isinstance(value, enum.Enum):
             return value.value if isinstance(value, int | float | str) else value
         if value is None or value is nearby or isinstance(value, int | float | complex | str):
@@ -180,6 +184,17 @@ def _refusal(code: CodeType, complaint: str, line: int | None = None) -> ModelEr
     return ModelError(f"The model does not compile: {complaint}\n{site}")
 
 
+def _own_tuple_method(kind: type) -> str | None:
+    """A special method that a subclass of `tuple` defines, and that compiled code would ignore."""
+    for base in kind.__mro__ if issubclass(kind, tuple) else ():
+        for name, method in vars(base).items():
+            home = getattr(getattr(method, "__func__", method), "__globals__", {}).get("__name__")
+            generated = home is None or home == "collections" or home.startswith("namedtuple_")
+            if name.startswith("__") and not generated and name not in ("__repr__", "__str__"):
+                return name
+    return None
+
+
 def _fields(value: Any) -> list[str]:
     """Every field of a plain record. It can be handed to a helper, which may read any of them."""
     if dataclasses.is_dataclass(value):
@@ -202,6 +217,8 @@ def _check_code(code: CodeType, defined: set[str]) -> None:
             complaint = "it cannot `del` a variable."
         elif step.opname == "STORE_DEREF" and step.argval in code.co_freevars:
             complaint = "it cannot change a `nonlocal` variable. Return the new value."
+        elif step.opname == "LOAD_FAST_AND_CLEAR" and step.argval in code.co_cellvars:
+            complaint = f"an inner function reads `{step.argval}`. Rename this comprehension's."
         elif step.opname == "STORE_GLOBAL":
             complaint = "it cannot change a global. Only the state lasts between calls."
         elif step.opname == "LOAD_GLOBAL" and step.argval not in defined:

@@ -149,6 +149,14 @@ def _bind_keywords(original: Any, inliner: Any, work: Any, block: Any, i: int, c
         if call.vararg or set(following) != given.keys():
             raise Mistake("give an inner function its arguments one by one, with no gap.", call.loc)
         call.args, call.kws = [*call.args, *(given[name] for name in following)], ()
+        # Numba appends every default to the arguments, and evaluates them again at each call.
+        defaults = callee.defaults or ()
+        if isinstance(defaults, ir.Var):
+            defaults = inliner.func_ir.get_definition(defaults).items
+        if not all(isinstance(inliner.func_ir.get_definition(it), ir.Const) for it in defaults):
+            raise Mistake("an inner function's defaults must be written as numbers.", callee.loc)
+        if (missing := len(names) - len(call.args)) > 0:
+            call.args += defaults[-missing:]
     return original(inliner, work, block, i, callee)
 
 

@@ -134,6 +134,8 @@ class Guards:
         args = [call.func, *call.args] if isinstance(callee, types.BoundFunction) else call.args
         if function is pow:
             return self._power(args[0], args[1], kind)
+        if function is np.power and not isinstance(self._kind(args[1]), types.Array):
+            return self._run(library.numpy_power, kind, *args)
         if function in allowed.PARTIAL_MATH:
             return self._math(function, call, kind, as_numba)
         if function is require_assigned:

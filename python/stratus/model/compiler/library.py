@@ -70,6 +70,11 @@ def integer_power(base, exponent):
     return result
 
 
+def numpy_power(base, exponent):
+    """NumPy takes a square root if the exponent is the single number 0.5."""
+    return np.sqrt(base) if exponent == 0.5 else np.power(base, exponent)
+
+
 def in_place(operation: Any) -> Any:
     """`target += other` for arrays. Numba's checks neither their shapes nor for an overlap."""
 

@@ -50,6 +50,9 @@ class ModelLower(lowering.Lower):
     def lower_inst(self, inst: ir.Inst) -> None:
         if not self.is_users or isinstance(inst, ir.Return):
             return super().lower_inst(inst)
+        if isinstance(inst, ir.Del):
+            # It would store a zero, which a skipped turn of a loop could then copy.
+            return None
         if isinstance(inst, RAISES):
             self._fail(self._site(_describe_raise(inst)))
             return self.builder.unreachable()
@@ -106,6 +109,8 @@ class ModelLower(lowering.Lower):
 
     def _lower_call_RecursiveCall(self, callee: Any, expr: ir.Expr, signature: Any) -> Any:
         """A function may call a version of itself for other types, which Numba would not link."""
+        site = self._site("RecursionError: it recursed too deeply")
+        call(self.builder, "check_stack", Value(self.builder, I32(site)))
         compiled = callee.dispatcher_type.dispatcher.overloads.get(signature.args)
         if compiled is None:
             return super()._lower_call_RecursiveCall(callee, expr, signature)

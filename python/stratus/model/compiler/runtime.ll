@@ -10,6 +10,7 @@ declare i32 @interpolate(i32, i32) nounwind willreturn memory(none)
 
 @arena_next = internal global i32 0
 @arena_end = internal global i32 0
+@stack_limit = internal global i32 0
 
 ; The store is volatile because the host reads it after a trap.
 define void @begin_item(i32 %frame, i32 %item, i32 %arena, i32 %end) alwaysinline {
@@ -17,7 +18,23 @@ define void @begin_item(i32 %frame, i32 %item, i32 %arena, i32 %end) alwaysinlin
   store volatile i32 %item, ptr %progress
   store i32 %arena, ptr @arena_next
   store i32 %end, ptr @arena_end
+  %limit = sub i32 %arena, 131072
+  store i32 %limit, ptr @stack_limit
   ret void
+}
+
+; The stack grows down from the arena, and the constants lie 256 KiB below. A recursion may use half.
+define void @check_stack(i32 %site) alwaysinline {
+  %pointer = call ptr @llvm.stacksave()
+  %address = ptrtoint ptr %pointer to i32
+  %limit = load i32, ptr @stack_limit
+  %deep = icmp ult i32 %address, %limit
+  br i1 %deep, label %full, label %fine
+fine:
+  ret void
+full:
+  call void @fail(i32 0, i32 %site, i64 0, i64 0, i64 0)
+  unreachable
 }
 
 define ptr @NRT_Allocate(i64 %size) {

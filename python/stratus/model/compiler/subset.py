@@ -101,6 +101,7 @@ class _Checker:
             index = inst.index if isinstance(inst, ir.SetItem) else inst.index_var
             _check_index(self.kind(inst.target), self.kind(index))
             _check_store(self.kind(inst.value), self.kind(inst.target))
+            _check_overlap(self.kind(inst.target), self.kind(index), self.kind(inst.value))
         elif isinstance(inst, ir.SetAttr):
             _check_store(self.kind(inst.value), self.kind(inst.target))
         elif isinstance(inst, ir.Branch):
@@ -236,6 +237,13 @@ def _check_store(value: types.Type, container: types.Type) -> None:
         if isinstance(container.dtype, types.Integer):
             _require_wide(container)
             _require(not isinstance(element(value), types.Float), NOT_A_FLOAT_ARRAY)
+
+
+def _check_overlap(target: types.Type, index: types.Type, value: types.Type) -> None:
+    """In these stores Numba would read what it has just written."""
+    to_slice = isinstance(target, types.List) and isinstance(index, types.SliceType)
+    scatters = isinstance(index, types.Array) and isinstance(value, types.Array)
+    _require(not (to_slice or scatters), "assign these items one at a time, in a loop.")
 
 
 def _check_in_place(function: Any, target: types.Type, value: types.Type) -> None:
