@@ -21,8 +21,10 @@ impl Cells {
         Cells { region, bytes }
     }
 
-    /// Puts `region` together from `parts`, which between them cover it.
+    /// Puts `region` together from `parts`, and panics unless they cover it.
     pub fn assemble(region: Region, cell_bytes: usize, parts: &[Cells]) -> Cells {
+        let is_covered = region.is_covered_by(parts.iter().map(Cells::region));
+        assert!(is_covered, "the parts do not cover {region}");
         let mut bytes = vec![0; region.volume() * cell_bytes];
         for part in parts {
             let Some(both) = part.region.intersect(&region) else { continue };

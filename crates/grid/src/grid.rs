@@ -114,6 +114,20 @@ impl Grid {
             .collect()
     }
 
+    /// Whether `blocks` are in key order, none is empty, and every cell is in exactly one.
+    pub fn is_tiled_by(&self, blocks: impl IntoIterator<Item = Block>) -> bool {
+        let (mut last_key, mut cells) = (None, 0);
+        for block in blocks {
+            let volume = self.region(block).volume();
+            // Below the grid's depth, both halves of a block have the same cell.
+            if volume == 0 || block.depth() > self.depth() || last_key >= Some(block.first_key()) {
+                return false;
+            }
+            (last_key, cells) = (Some(*block.keys().end()), cells + volume);
+        }
+        cells == self.whole().volume()
+    }
+
     /// Which items of `layout` meet `region`, and where. The layout's blocks are disjoint and in
     /// key order. The cost follows the size of the answer, not of the layout.
     pub fn overlaps<T>(

@@ -61,6 +61,29 @@ impl Region {
         (!both.is_empty()).then_some(both)
     }
 
+    /// Whether each of its cells is in at least one of `parts`, which may overlap.
+    pub fn is_covered_by(&self, parts: impl IntoIterator<Item = Region>) -> bool {
+        let mut uncovered = Vec::from_iter(self.intersect(self));
+        for part in parts {
+            for position in (0..uncovered.len()).rev() {
+                if let Some(covered) = uncovered[position].intersect(&part) {
+                    uncovered.swap_remove(position).push_difference(covered, &mut uncovered);
+                }
+            }
+        }
+        uncovered.is_empty()
+    }
+
+    /// Appends up to six boxes that hold its cells outside `inner`, which it encloses.
+    fn push_difference(mut self, inner: Region, out: &mut Vec<Region>) {
+        for axis in 0..3 {
+            let (mut below, mut above) = (self, self);
+            (below.high[axis], above.low[axis]) = (inner.low[axis], inner.high[axis]);
+            out.extend([below, above].into_iter().filter(|side| !side.is_empty()));
+            (self.low[axis], self.high[axis]) = (inner.low[axis], inner.high[axis]);
+        }
+    }
+
     /// The smallest region that encloses both.
     pub fn hull(&self, other: &Region) -> Region {
         Region {

@@ -66,6 +66,30 @@ proptest! {
     }
 
     #[test]
+    fn a_layout_with_a_block_too_few_or_too_many_is_no_tiling(
+        grid in grids(), choices: Vec<usize>, pick: usize,
+    ) {
+        let blocks = layout(&grid, &choices);
+        prop_assert!(grid.is_tiled_by(blocks.clone()));
+        let (mut fewer, mut more, at) = (blocks.clone(), blocks.clone(), pick % blocks.len());
+        fewer.remove(at);
+        more.insert(at, blocks[at]);
+        prop_assert!(!grid.is_tiled_by(fewer) && !grid.is_tiled_by(more));
+    }
+
+    #[test]
+    fn boxes_cover_a_region_only_if_each_of_its_cells_is_in_one(
+        grid in grids(), old: Vec<usize>, new: Vec<usize>, kept: u64,
+    ) {
+        let blocks = layout(&grid, &old).into_iter().chain(layout(&grid, &new)).zip(0..);
+        let parts = blocks.filter(|&(_, n)| kept >> (n % 32 * 2) & 3 > 0);
+        let parts = Vec::from_iter(parts.map(|(block, _)| grid.region(block)));
+        let is_in_one = |cell| parts.iter().any(|part| part.contains(cell));
+        let is_covered = cells_of(grid.whole()).into_iter().all(is_in_one);
+        prop_assert_eq!(grid.whole().is_covered_by(parts), is_covered);
+    }
+
+    #[test]
     fn a_halo_holds_each_place_once(
         grid in grids(), choices: Vec<usize>, pick: usize, margin in [0..12u32, 0..5u32, 0..5u32],
     ) {
@@ -109,4 +133,12 @@ proptest! {
         let flipped = Cells::new(grid.whole(), bytes);
         prop_assert_ne!(Digest::of(&grid, &flipped), Digest::of(&grid, &whole));
     }
+}
+
+#[test]
+#[should_panic(expected = "the parts do not cover")]
+fn overlapping_parts_do_not_make_up_for_a_gap() {
+    let row = |low, high| Region { low: [0, 0, low], high: [1, 1, high] };
+    let part = Cells::new(row(0, 2), vec![1; 2]);
+    Cells::assemble(row(0, 4), 1, &[part.clone(), part]);
 }

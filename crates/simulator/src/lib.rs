@@ -19,6 +19,7 @@ mod clock;
 mod consensus;
 mod disk;
 mod faults;
+mod forks;
 mod host;
 mod ids;
 mod kernel;

@@ -51,6 +51,7 @@ enum Fault {
     EmptiedFolder,
     Exodus,
     Shrink,
+    ForkRace,
 }
 
 pub(crate) struct Nemesis {
@@ -68,7 +69,7 @@ pub(crate) struct Nemesis {
 }
 
 /// Undoes a fault after a while, unless everything has been healed by then.
-fn later(world: &mut World, undo: impl FnOnce(&mut World) + 'static) -> Duration {
+pub(crate) fn later(world: &mut World, undo: impl FnOnce(&mut World) + 'static) -> Duration {
     let delay = world.between(20..20_480);
     world.after(delay, |world| {
         if world.clients.active {
@@ -146,6 +147,7 @@ impl Nemesis {
             }
             Drain if staying_machines(world, &[host]) >= 2 => drain(world, host),
             Remove => remove(world),
+            ForkRace => crate::forks::race_with_replay(world),
             Flood => world.flood(),
             Shrink => self.shrink(world),
             Join | Drain => {}

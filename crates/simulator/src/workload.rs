@@ -1,7 +1,7 @@
 //! What clients ask for. They look at the true ledger only to choose requests that make sense.
 
 use stratus_grid::{Cells, Region};
-use stratus_protocol::ledger::{Ack, Definition, Fork, Simulation};
+use stratus_protocol::ledger::{Ack, Definition, Simulation};
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
 use crate::check::Promise;
@@ -189,19 +189,6 @@ impl World {
         let rows = self.oracle.rows[&id].clone();
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
         Request::Observe { sim: sim.id, id, rows }
-    }
-
-    fn random_fork(&mut self, parent: &Simulation, iteration: Iteration) -> Request {
-        let mut definition = (*parent.definition).clone();
-        if !self.one_in(3) {
-            definition.model.module = self.rng.u64(..).to_le_bytes().to_vec().into();
-            definition.stored_module = None;
-        }
-        let mut without = Vec::from_iter(self.oracle.batches(parent.id).keys().cloned());
-        without.retain(|_| self.one_in(5));
-        let (name, later_batches) = (self.new_name("fork"), self.one_in(3));
-        let parent = parent.id;
-        Request::Fork(Fork { parent, iteration, name, without, later_batches, definition })
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {

@@ -64,6 +64,9 @@ impl<'a> Window<'a> {
         let reach = model.reach;
         let mut pieces = Vec::new();
         for image in input.grid.images(&input.region, reach.halo()) {
+            // A gap would be read as whatever the last step left in the sandbox's memory.
+            let is_covered = image.region.is_covered_by(input.state.iter().map(Cells::region));
+            assert!(is_covered, "the state of a step does not cover {}", image.region);
             pieces.extend(input.state.iter().filter_map(|cells| {
                 let region = cells.region().intersect(&image.region)?;
                 Some(Piece { cells, region, offset: image.offset })

@@ -16,9 +16,9 @@ use crate::cluster::Cluster;
 const CYCLES_IN_A_DAY: u64 = 720;
 const ITERATIONS: u64 = 50;
 
-struct Forecast {
-    cluster: Cluster,
-    sim: SimId,
+pub struct Forecast {
+    pub cluster: Cluster,
+    pub sim: SimId,
     uploads: u64,
     /// The bytes of records that were sealed, and of those that merges wrote again.
     sealed: u64,
@@ -26,7 +26,7 @@ struct Forecast {
 }
 
 impl Forecast {
-    fn new(module_bytes: usize) -> Forecast {
+    pub fn new(module_bytes: usize) -> Forecast {
         let cluster = Cluster::of(3);
         let mut forecast = Forecast { cluster, sim: SimId(0), uploads: 0, sealed: 0, merged: 0 };
         let definition = Box::new(definition(module_bytes));
@@ -49,11 +49,11 @@ impl Forecast {
         Forecast { sim, ..forecast }
     }
 
-    fn simulation(&self) -> &Simulation {
+    pub fn simulation(&self) -> &Simulation {
         &self.cluster.ledger().simulations[&self.sim]
     }
 
-    fn witnesses(&self) -> Vec<Witness> {
+    pub fn witnesses(&self) -> Vec<Witness> {
         self.cluster.ledger().members.iter().map(|it| (it.id, it.incarnation)).collect()
     }
 
@@ -62,7 +62,7 @@ impl Forecast {
         ParcelId { origin: self.witnesses()[0].1, serial: self.uploads }
     }
 
-    fn file(&mut self) -> NewFile {
+    pub fn file(&mut self) -> NewFile {
         NewFile { id: FileId(self.upload_id()), pages: 1, bytes: 1, witnesses: self.witnesses() }
     }
 
@@ -71,13 +71,13 @@ impl Forecast {
         (Segment::new(file.id, 1, keys.start..=keys.end - 1, bytes), file)
     }
 
-    fn record(&mut self, id: String, checked_below: u64) -> Command {
+    pub fn record(&mut self, id: String, checked_below: u64) -> Command {
         let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
         let (sim, parcel, witnesses) = (self.sim, self.upload_id(), self.witnesses());
         Command::Record(Manifest { sim, parcel, batches: vec![batch], checked_below, witnesses })
     }
 
-    fn cycle(&mut self, batches: u64) {
+    pub fn cycle(&mut self, batches: u64) {
         let (sim, first) = (self.sim, self.simulation().next_sequence);
         let until = self.simulation().until + ITERATIONS;
         let records = (first..first + batches).map(|n| self.record(format!("{n:032}"), first));
@@ -132,7 +132,7 @@ impl Forecast {
         (0..4).map(size).max().unwrap()
     }
 
-    fn fork(&mut self, name: String) -> SimId {
+    pub fn fork(&mut self, name: String) -> SimId {
         let parent = self.simulation();
         let fork = Fork {
             parent: parent.id,

@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+mod checkpoints;
 mod cluster;
 mod feeds;
+mod forks;
 mod members;

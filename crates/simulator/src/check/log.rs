@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Fork, Member, Presence, Run, Simulation, Table};
+use stratus_protocol::ledger::{Ack, Cause, Member, Presence, Run, Simulation, Table};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Batches, Promise, Seen, reference};
@@ -23,6 +23,7 @@ impl World {
         let ledger = log.ledger();
         super::bounds::check_settled(ledger);
         self.check_drains(ledger);
+        self.oracle.check_fork_copies(ledger);
         // One entry can both rest on a node's promises and end them, or begin them.
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
         let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));
@@ -55,8 +56,7 @@ impl World {
     /// A fork starts with the batches of its commit, and later ones only if it asks for them.
     fn check_origin(&mut self, sim: &Simulation) -> Seen {
         self.oracle.origins.insert(sim.id, sim.clone());
-        let Some(Fork { parent, without, later_batches, .. }) = self.oracle.forks.get(&sim.name)
-        else {
+        let Some(fork) = self.oracle.forks.get(&sim.name) else {
             let cells = Cells::new(
                 sim.definition.grid.whole(),
                 model::initial_state(&self.oracle.as_sent(&sim.definition)),
@@ -66,13 +66,13 @@ impl World {
         };
         self.marks.insert("a simulation was forked");
         let (from, name) = (sim.base.iteration, &sim.name);
-        let parent = &self.oracle.simulations[parent];
+        let parent = &self.oracle.simulations[&fork.parent];
         // Only the parent's recent batches can have been recorded by this same entry.
         let mut batches = parent.batches.clone();
         batches.retain(|_, ack| !sim.exclusions.contain(ack));
         batches.extend(sim.recent_batches.clone());
         for (id, ack) in &parent.batches {
-            let is_due = (*later_batches || ack.first_iteration <= from) && !without.contains(id);
+            let is_due = self.oracle.inherits(fork, id, ack);
             let fits = batches.get(id) == is_due.then_some(ack);
             Promise::ExactlyOnce.require(fits, format_args!("{name} inherits {id} wrongly"));
         }

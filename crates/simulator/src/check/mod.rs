@@ -7,11 +7,13 @@
 //! | `drains.rs` | the copies that are left when a node has drained |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
+//! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
 mod bounds;
 mod disks;
 mod drains;
+mod forks;
 mod history;
 mod log;
 mod reference;
@@ -67,6 +69,8 @@ pub(crate) struct Oracle {
     pub crashes: BTreeMap<SimId, Vec<usize>>,
     /// The forks that clients have asked for, by name.
     pub forks: BTreeMap<String, Fork>,
+    /// The copies of each fork's first commit, as of the entry before.
+    fork_copies: BTreeMap<StateId, forks::Copies>,
     /// The members that the entry being checked has added.
     joined: Vec<Member>,
     /// The members and simulations as of the entry before.

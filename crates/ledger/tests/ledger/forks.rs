@@ -1,0 +1,92 @@
+//! Which batches a fork takes, and when a second request with its name is the same fork.
+
+use stratus_ledger::{Ack, Applied, Command, Error, Fork, Outcome, Simulation};
+
+use crate::age::Forecast;
+
+/// A forecast at 50, where its first batch ends. Its second batch begins at 51.
+fn forecast() -> (Forecast, [Ack; 2]) {
+    let mut forecast = Forecast::new(1);
+    forecast.cycle(1);
+    let record = forecast.record("later".into(), 1);
+    forecast.cluster.command(record).unwrap();
+    let acks = Vec::from_iter(forecast.simulation().recent_batches.values().copied());
+    (forecast, acks.try_into().unwrap())
+}
+
+fn fork(forecast: &mut Forecast, without: &[Ack], change: impl Fn(&mut Fork)) -> Outcome {
+    let parent = forecast.simulation();
+    let mut fork = Fork {
+        parent: parent.id,
+        iteration: parent.until,
+        name: "fork".into(),
+        without: Vec::new(),
+        later_batches: false,
+        definition: (*parent.definition).clone(),
+    };
+    change(&mut fork);
+    let module = Some(forecast.file());
+    forecast.cluster.command(Command::Fork(Box::new(fork), without.to_vec(), module))
+}
+
+fn made(forecast: &Forecast) -> &Simulation {
+    forecast.cluster.ledger().named("fork").unwrap()
+}
+
+#[test]
+fn the_batches_in_a_forks_history_are_those_that_its_steps_take_whatever_its_lifetime() {
+    for lifetime in [Some(1), Some(49), Some(50), Some(51), Some(200), None] {
+        let (mut forecast, _) = forecast();
+        let change = |fork: &mut Fork| {
+            (fork.definition.model.lifetime, fork.later_batches) = (lifetime, true);
+        };
+        fork(&mut forecast, &[], change).unwrap();
+        let child = made(&forecast);
+        for iteration in 51..260 {
+            let takes_part = |ack: &&Ack| {
+                let first = ack.first_iteration;
+                (first..=child.definition.last_iteration(first)).contains(&iteration)
+            };
+            let listed = child.recent_batches.values().filter(takes_part).map(|it| it.sequence);
+            let portions = child.live(iteration).flat_map(|(_, portions)| portions);
+            let taken = portions.flat_map(|it| it.sequences.iter().flatten().copied());
+            assert!(listed.eq(taken), "in iteration {iteration}, with the lifetime {lifetime:?}");
+        }
+    }
+}
+
+#[test]
+fn a_fork_does_not_need_the_parcel_of_a_batch_that_it_leaves_out() {
+    let (mut forecast, [_, later]) = forecast();
+    fork(&mut forecast, &[later], |it| it.later_batches = true).unwrap();
+    assert!(made(&forecast).cohorts.is_empty());
+    forecast.cluster.command(Command::Delete(forecast.sim)).unwrap();
+    assert!(forecast.cluster.ledger().parcels.is_empty());
+}
+
+#[test]
+fn a_forks_name_gives_the_same_fork_only_with_the_same_options() {
+    let options = [(false, 0), (false, 1), (true, 0), (true, 1), (true, 2)];
+    for (first, second) in options.into_iter().flat_map(|it| options.map(|other| (it, other))) {
+        let (mut forecast, acks) = forecast();
+        let mut request = |(later_batches, left_out): (bool, usize)| {
+            fork(&mut forecast, &acks[..left_out], |it| it.later_batches = later_batches)
+        };
+        match (request(first), request(second)) {
+            (Ok(Applied::Simulation(one)), Ok(Applied::Simulation(other))) => {
+                assert_eq!((first, one), (second, other));
+            }
+            (Ok(_), Err(Error::Conflict(_))) => assert_ne!(first, second),
+            outcomes => panic!("two forks gave {outcomes:?}"),
+        }
+    }
+}
+
+#[test]
+fn forks_of_two_simulations_that_share_a_commit_are_different_forks() {
+    let (mut forecast, _) = forecast();
+    let sibling = forecast.fork("sibling".into());
+    fork(&mut forecast, &[], |_| {}).unwrap();
+    let other = fork(&mut forecast, &[], |it| it.parent = sibling);
+    assert!(matches!(other, Err(Error::Conflict(_))));
+}
