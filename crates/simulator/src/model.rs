@@ -102,7 +102,7 @@ pub(crate) fn initial_state(definition: &Definition) -> Bytes {
 }
 
 /// The cell nearest to an observation, and its value.
-pub(crate) fn parse(grid: &Grid, fields: &[u8]) -> (Cell, u32) {
+pub fn parse(grid: &Grid, fields: &[u8]) -> (Cell, u32) {
     let words: &[[u8; 4]] = fields.as_chunks().0;
     let nearest = |axis: usize| (f64::from(f32::from_le_bytes(words[axis])) + 0.5) as u32;
     ([0, 1, 2].map(|axis| nearest(axis) % grid.shape()[axis]), u32::from_le_bytes(words[3]))

@@ -89,7 +89,11 @@ impl Forecast {
         let everywhere = || self.witnesses().iter().map(|it| it.0).collect();
         let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
-        let commit = Commit { summary, exceptions: blocks.map(|at| (at, everywhere())).collect() };
+        let commit = Commit {
+            summary,
+            busiest_ms: 2000,
+            exceptions: blocks.map(|at| (at, everywhere())).collect(),
+        };
         let iteration = |k| {
             let open = Decision::Open { run, chain_blocks: 0 };
             [open, Decision::StartIterations(run, k), Decision::Commit(run, commit.clone())]
@@ -201,6 +205,23 @@ fn the_size_is_the_same_after_thirty_days_as_after_one() {
 #[ignore = "26 million batches; `make soak` runs it"]
 fn the_size_is_the_same_after_thirty_days_of_1200_batches_a_cycle() {
     assert_the_size_is_the_same_after_thirty_days(1200);
+}
+
+#[test]
+fn a_file_is_recorded_only_with_all_its_copies() {
+    let mut forecast = Forecast::new(1);
+    let initial = &forecast.cluster.ledger().checkpoints[&forecast.simulation().base];
+    let plan = stratus_planner::Plan::clone(initial.plan());
+    for copies in 0..=3 {
+        let (name, definition) = ("second".into(), Box::new(definition(1)));
+        let mut module = forecast.file();
+        module.witnesses.truncate(copies);
+        let file = module.id;
+        let create = Command::Create { name, definition, module, plan: plan.clone() };
+        let outcome = forecast.cluster.command(create);
+        assert_eq!(outcome.is_ok(), copies == 3, "{copies} copies gave {outcome:?}");
+        assert_eq!(forecast.cluster.ledger().files.contains_key(&file), copies == 3);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stratus_grid::{Grid, Region};
 use stratus_protocol::{Iteration, Request};
+use stratus_simulator::model;
 
 use crate::scene::{Scene, each_seed};
 
@@ -104,6 +105,19 @@ fn crowded_observations_do_not_prevent_a_small_read_or_a_rebuild() {
         read(&mut scene, 2, [30, 30], 2);
         assert!(!is_stored(&scene, 2));
         assert!(!goes_back_after_losing_a_block(scene));
+    });
+}
+
+/// The first iterations take far longer than the recent ones, and so does the lost block's rebuild.
+#[test]
+fn the_rebuild_of_a_block_that_was_crowded_is_not_given_up_for_a_slower_replay() {
+    fn crowd_in_the_first_block(scene: &mut Scene) -> Vec<u8> {
+        let grid = scene.simulation().definition.grid;
+        let is_inside = |row: &Vec<u8>| matches!(model::parse(&grid, row).0, [_, 2..6, 2..6]);
+        std::iter::repeat_with(|| scene.rows(1)).find(is_inside).unwrap().repeat(200)
+    }
+    each_seed(|seed| {
+        assert!(!goes_back_after_losing_a_block(scene_with(seed, 8, 3, crowd_in_the_first_block)));
     });
 }
 
