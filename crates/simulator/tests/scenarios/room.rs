@@ -51,25 +51,43 @@ fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_compute
     });
 }
 
+/// Fills six disks during a run, and gives four of them room, one after another. Returns how many
+/// came back while most disks still counted as full.
+fn free_disks_in_turn(seed: u64, is_cancelled: bool) -> usize {
+    /// A disk counts as full for this many entries after it has room.
+    const LATELY_FULL_ENTRIES: u64 = 128;
+    let mut scene = Scene::new(seed, 6, |_| {});
+    scene.start_running(100_000);
+    fill_every_disk(&mut scene);
+    scene.world.until("most are full", |world| full_disks(world) >= 5);
+    scene.world.pass(5 * SECOND);
+    if is_cancelled {
+        scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
+    }
+    let (leader, all_full_at) = (scene.world.leader(), scene.world.ledger().index.0);
+    let mut others = scene.world.hosts();
+    others.retain(|&host| Some(host) != leader);
+    for (freed, &host) in others[..4].iter().enumerate() {
+        scene.world.set_disk_full(host, false);
+        let node = scene.member(host).id;
+        let presence = |world: &World| world.ledger().member(node).presence;
+        scene.world.until("it has room", |it| presence(it) != Presence::Late(Cause::Disk));
+        // The first two find four disks that really are full.
+        if freed >= 2 && scene.world.ledger().index.0 >= all_full_at + LATELY_FULL_ENTRIES {
+            return freed;
+        }
+        assert_eq!(presence(&scene.world), Presence::Up);
+        assert_eq!(scene.world.leader(), leader);
+    }
+    4
+}
+
 #[test]
 fn while_most_disks_are_full_the_leader_stays_and_a_disk_with_room_works_at_once() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
-        scene.start_running(100_000);
-        fill_every_disk(&mut scene);
-        scene.world.until("most are full", |world| full_disks(world) >= 5);
-        scene.world.pass(5 * SECOND);
-        let leader = scene.world.leader();
-        let mut others = scene.world.hosts();
-        others.retain(|&host| Some(host) != leader);
-        for &host in &others[..4] {
-            scene.world.set_disk_full(host, false);
-            let node = scene.member(host).id;
-            let presence = |world: &World| world.ledger().member(node).presence;
-            scene.world.until("it has room", |it| presence(it) != Presence::Late(Cause::Disk));
-            assert_eq!(presence(&scene.world), Presence::Up);
-            assert_eq!(scene.world.leader(), leader);
-        }
+        assert_eq!(free_disks_in_turn(seed, true), 4);
+        // A run goes on as soon as two disks have room, and its entries may end the condition.
+        free_disks_in_turn(seed, false);
     });
 }
 

@@ -1,5 +1,6 @@
 //! A healthy cluster with one simulation in it, from which each scenario starts.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -18,11 +19,16 @@ pub struct Scene {
 }
 
 /// Each seed has other speeds of network, disk and processor, and so another order of events.
+/// `STRATUS_SEEDS` is how many seeds to run, and `STRATUS_FIRST_SEED` where to start.
 pub fn each_seed(scenario: impl Fn(u64)) {
-    for seed in 0..6 {
+    let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first: u64 = setting("STRATUS_FIRST_SEED", 0);
+    let mut failed = Vec::from_iter(first..first + setting("STRATUS_SEEDS", 6));
+    failed.retain(|&seed| {
         println!("seed {seed}");
-        scenario(seed);
-    }
+        catch_unwind(AssertUnwindSafe(|| scenario(seed))).is_err()
+    });
+    assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 impl Scene {
