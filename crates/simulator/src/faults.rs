@@ -154,6 +154,7 @@ impl World {
             self.set_slowness(host, Slowness::NONE);
             self.set_paused(host, false);
             self.set_starved(host, false);
+            self.set_wrong_bits(host, &[]);
             self.disturb_clock(host, Duration::ZERO, 1.0);
             self.start(host);
         }

@@ -1,14 +1,15 @@
 //! The hashing models as kernels, which insist on the inputs that the contract promises them.
 
-use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
+use std::sync::{Arc, Mutex};
 
 use stratus_grid::{Cell, Cells, Origin};
 use stratus_kernel::{Failure, Input, Kernel, Made, Observations, Outcome, Totals};
 use stratus_protocol::Loader;
 
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
+use crate::wrong_bits::FaultyProcessor;
 
 /// What passes between a process's kernels and the simulator.
 #[derive(Default)]
@@ -18,6 +19,7 @@ pub(crate) struct Gauge {
     pub starved: AtomicBool,
     /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
     pub cone_error: AtomicU8,
+    pub fault: Mutex<Option<FaultyProcessor>>,
 }
 
 struct Hashing {
@@ -107,6 +109,9 @@ impl Kernel for Hashing {
             self.rule.aggregate(input.grid, &state, cell, (input.iteration, total), &mut bytes);
         }
         self.gauge.cells.fetch_add(region.volume() as u32, Relaxed);
+        if let Some(fault) = &*self.gauge.fault.lock().expect("unpoisoned") {
+            fault.corrupt(input.iteration, &mut bytes);
+        }
         made(region, &bytes);
         Ok(Outcome { cells: Cells::new(region, bytes), statistics })
     }

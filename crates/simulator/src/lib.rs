@@ -31,6 +31,7 @@ mod run;
 mod sweep;
 mod workload;
 mod world;
+mod wrong_bits;
 
 pub use client::Reply;
 pub use host::Slowness;

@@ -44,6 +44,7 @@ enum Fault {
     Slow,
     Clock,
     Starve,
+    WrongBits,
     Join,
     Drain,
     Remove,
@@ -130,6 +131,7 @@ impl Nemesis {
         match fault {
             Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
+            WrongBits => world.recompute_wrongly(host),
             Reset => world.reset_connections(host),
             Exodus => exodus(world, host),
             EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads

@@ -102,6 +102,7 @@ impl World {
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
+        self.clear_hardware_failures();
         self.exercise_all();
         self.await_repair();
         self.remove_destroyed_machines(5);

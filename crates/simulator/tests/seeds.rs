@@ -30,6 +30,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a replay had to pass a fork's first commit",
         "a simulation was forked",
         "a write failed",
+        "a wrong result stopped a simulation",
         "an anchor expired",
         "batch ids were sealed",
         "commits were sealed",

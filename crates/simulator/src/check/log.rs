@@ -36,6 +36,7 @@ impl World {
             let seen = seen.unwrap_or_else(|| self.check_origin(sim));
             let batches = self.check_batches(sim, &seen, owed);
             self.check_commits(sim, &seen, &batches, owed);
+            ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
             let (halted, next_sequence) = (sim.halt.is_some(), sim.next_sequence);
             self.oracle
@@ -137,10 +138,18 @@ impl World {
             let crashes = self.oracle.crashes.get(&sim.id).map_or(&[][..], Vec::as_slice);
             let keeps_crashing = crashes.len() >= 3 && crashes.iter().any(|it| *it != crashes[0]);
             let is_right = keeps_crashing && halt.iteration <= newest + 1
+                || self.oracle.wrong_bits.explains(sim.id, &halt.message)
                 || halt.iteration == newest + 1
                     && self.reference(sim, batches, newest + 1).is_none();
             Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));
         }
+    }
+
+    /// No node is given an iteration that no client has asked for, not even to prepare it.
+    fn check_opened(&self, sim: &Simulation, run: &Run) {
+        let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(0);
+        let how = format_args!("{} opened {} though asked for {asked}", sim.name, run.opened());
+        Promise::Acknowledged.require(run.opened() <= asked.max(sim.base.iteration), how);
     }
 
     fn check_result(&mut self, sim: &Simulation, batches: &Batches, iteration: Iteration) {

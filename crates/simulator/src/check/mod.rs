@@ -67,6 +67,7 @@ pub(crate) struct Oracle {
     doomed: Vec<SimId>,
     /// For each simulation, the machine of each crash that its work has caused.
     pub crashes: BTreeMap<SimId, Vec<usize>>,
+    pub wrong_bits: crate::wrong_bits::WrongBits,
     /// The forks that clients have asked for, by name.
     pub forks: BTreeMap<String, Fork>,
     /// The copies of each fork's first commit, as of the entry before.

@@ -165,6 +165,7 @@ impl World {
         match error {
             Error::Busy(_) | Error::Unavailable(_) | Error::TooLarge(_) => true,
             Error::Invalid(_) | Error::Conflict(_) => false,
+            Error::Failed(why) if self.oracle.wrong_bits.explains(sim.id, why) => true,
             Error::Failed(_) => {
                 sim.halt.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)
             }

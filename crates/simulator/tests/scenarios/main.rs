@@ -24,3 +24,4 @@ mod stopping;
 mod stragglers;
 mod takeovers;
 mod voters;
+mod wrong_bits;

@@ -1,0 +1,111 @@
+//! A machine whose processor computes wrong bits.
+//!
+//! The first computation of an iteration is trusted, so nothing is promised if it is wrong. Every
+//! later computation is compared: a replay or a rebuilt block with the commit's digest, and a cone
+//! with a second machine's result. So the random fault corrupts only iterations that are already
+//! committed. The simulation may then stop, but no reader may get a wrong cell.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use stratus_grid::Region;
+use stratus_protocol::ledger::Simulation;
+use stratus_protocol::{Iteration, Request, SimId, working_for};
+
+use crate::World;
+use crate::ids::HostId;
+
+/// The end of the message with which a simulation stops when two results differ.
+const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
+
+/// An operator acts no sooner than this, by when every node has dropped the blocks that were wrong.
+const REPAIR_TIME: Duration = Duration::from_secs(5);
+
+/// The simulations for which some kernel has given a wrong result.
+type Affected = Arc<Mutex<BTreeSet<SimId>>>;
+
+/// What the checkers know of this fault.
+#[derive(Default)]
+pub(crate) struct WrongBits {
+    /// Only one machine is ever faulty, because two wrong results of one byte could be equal.
+    machine: Option<usize>,
+    affected: Affected,
+}
+
+/// The fault of one process's kernels.
+pub(crate) struct FaultyProcessor {
+    /// For each simulation, the last iteration that is computed wrongly.
+    last_wrong: BTreeMap<SimId, Iteration>,
+    affected: Affected,
+}
+
+impl FaultyProcessor {
+    /// Flips a bit in a step's result, if the fault applies to the step.
+    pub fn corrupt(&self, iteration: Iteration, cells: &mut [u8]) {
+        let applies = |sim: &SimId| self.last_wrong.get(sim).is_some_and(|&it| iteration <= it);
+        if let Some(sim) = working_for().filter(applies) {
+            cells[0] ^= 0x80;
+            self.affected.lock().expect("unpoisoned").insert(sim);
+        }
+    }
+}
+
+impl WrongBits {
+    /// Whether `message` reports a faulty machine, and `sim` really had a wrong result.
+    pub fn explains(&self, sim: SimId, message: &str) -> bool {
+        message.contains(DIAGNOSIS) && self.affected.lock().expect("unpoisoned").contains(&sim)
+    }
+}
+
+impl World {
+    /// Makes the process on `host` compute wrong cells for each of these simulations, up to and
+    /// including the iteration given. An empty list ends the fault, and so does a restart.
+    pub fn set_wrong_bits(&mut self, host: HostId, last_wrong: &[(SimId, Iteration)]) {
+        let Some(process) = &self[host].process else { return };
+        let last_wrong = last_wrong.iter().copied().collect();
+        let fault =
+            FaultyProcessor { last_wrong, affected: self.oracle.wrong_bits.affected.clone() };
+        *process.processor.gauge.fault.lock().expect("unpoisoned") = Some(fault);
+    }
+
+    /// The random fault: a machine recomputes commits wrongly, while clients read old commits.
+    pub(crate) fn recompute_wrongly(&mut self, candidate: HostId) {
+        let machine = self[candidate].machine;
+        let machine = *self.oracle.wrong_bits.machine.get_or_insert(machine);
+        let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
+        let newest = simulations.iter().filter_map(|sim| Some((sim.id, sim.committed?)));
+        let newest = Vec::from_iter(newest);
+        let mut hosts = self.hosts();
+        hosts.retain(|&host| self[host].machine == machine);
+        hosts.iter().for_each(|&host| self.set_wrong_bits(host, &newest));
+        simulations.iter().for_each(|sim| self.read_old_commit(sim));
+        let duration = self.between(20..20_480);
+        self.after(duration, |world| {
+            hosts.into_iter().for_each(|it| world.set_wrong_bits(it, &[]))
+        });
+    }
+
+    /// Reads one cell, which takes a cone, or the whole grid, which takes a replay.
+    fn read_old_commit(&mut self, sim: &Simulation) {
+        let Some(newest) = sim.committed else { return };
+        let iteration = self.rng.u64(sim.oldest()..=newest);
+        let one_cell = Region { low: [0; 3], high: [1; 3] };
+        let region = if self.rng.bool() { one_cell } else { sim.definition.grid.whole() };
+        let read = Request::Read { sim: sim.id, iteration, region, field: None, if_stored: false };
+        self.persist(read, 3, Box::new(|_, _| {}));
+    }
+
+    /// Does what an operator does once the faulty machine is repaired: `stratus clear-failure`.
+    pub(crate) fn clear_hardware_failures(&mut self) {
+        let is_stopped = |sim: &&Simulation| {
+            sim.halt.as_ref().is_some_and(|it| self.oracle.wrong_bits.explains(sim.id, &it.message))
+        };
+        let stopped = self.ledger().simulations.values().filter(is_stopped);
+        for sim in Vec::from_iter(stopped.map(|sim| sim.id)) {
+            self.marks.insert("a wrong result stopped a simulation");
+            self.pass(REPAIR_TIME);
+            drop(self.call(Request::ClearFailure { sim }));
+        }
+    }
+}
