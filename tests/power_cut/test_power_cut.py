@@ -1,0 +1,118 @@
+"""All machines lose power at once, under load, and nothing that was confirmed is lost."""
+
+import os
+import re
+import secrets
+import time
+from collections.abc import Callable
+from pathlib import Path
+from random import Random
+
+import pytest
+
+import stratus
+from power_cut import workload
+from power_cut.supply import PowerSupply
+
+#: Turns a cluster that never recovers into a failure. It is no claim about speed.
+PROGRESS_TIMEOUT_S = 90
+#: A power cut is no damage, so a node that logs one of these has lost something that it flushed.
+ALARM = re.compile("(?:log is damaged|panicked|ledger differs).*")
+
+
+def wait_until(what: str, condition: Callable[[], bool]) -> None:
+    deadline = time.monotonic() + PROGRESS_TIMEOUT_S
+    while not condition():
+        assert time.monotonic() < deadline, f"timed out waiting until {what}"
+        time.sleep(0.02)
+
+
+def start_all(cluster: stratus.LocalCluster) -> None:
+    for node in cluster.nodes:
+        node.spawn(found=False)
+
+
+def check_recovery(cluster: stratus.LocalCluster, clients: workload.Clients) -> None:
+    """All that was confirmed is there, and the simulation goes on."""
+
+    def have_all_joined() -> bool:
+        for node in cluster.nodes:
+            alarms = ALARM.findall(node.log.read_text())
+            assert not alarms, f"node {node.index} logged: {alarms[0]}"
+            assert node.running, f"node {node.index} has exited; see {node.log}"
+        return all(node.health() == 200 for node in cluster.nodes)
+
+    wait_until("every node has joined", have_all_joined)
+    sim = cluster.open("forecast")
+    history = sim.history(0)
+    listed = {ack.id: ack for ack in history.batches}
+    assert [ack for id, ack in clients.acks.items() if listed.get(id) != ack] == []
+    digests = {commit.iteration: commit.digest for commit in history.commits}
+    assert [k for k, digest in clients.digests.items() if digests.get(k) != digest] == []
+    newest = max(clients.digests)
+    further = max([newest, *(ack.first_iteration for ack in history.batches)]) + 1
+    sim.run(further, timeout_s=PROGRESS_TIMEOUT_S)
+    sim.read(newest).load()
+
+
+def check_against_the_reference(sim: stratus.Simulation) -> None:
+    last = sim.status()["until"] + 1
+    sim.run(last, timeout_s=PROGRESS_TIMEOUT_S)
+    history = sim.history(0)
+    batches = [(ack.first_iteration, workload.batch(ack.id)) for ack in history.batches]
+    expected = stratus.reference(workload.model, workload.initial_state(), batches, until=last)
+    assert [commit.digest for commit in history.commits[1:]] == expected.attrs["digests"]
+    assert (sim.read(last).t.values == expected.t.values).all()
+
+
+def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_disks: int) -> None:
+    """The first cut, and half of the others, lose everything that was not flushed."""
+    print(f"seed {seed}")
+    random, clients = Random(seed), workload.Clients()
+    power = PowerSupply(folder, random)
+    options = {"threads": 1, "configure": power.connect, "timeout_s": PROGRESS_TIMEOUT_S}
+    with stratus.LocalCluster(nodes, folder / "cluster", **options) as cluster:
+        sim = cluster.simulation("forecast", workload.model, workload.initial_state())
+        sim.run(1)
+        assert power.writes > 0, "journal.c does not intercept the calls that the nodes write with"
+        # These clients give up at once, so that they can be stopped while the cluster is down.
+        impatient = stratus.connect(cluster.dir, timeout_s=0.5).open("forecast")
+        for cut in range(cuts):
+            acks, commits = len(clients.acks), len(clients.digests)
+            with clients.running(impatient):
+                wait_until("a batch is confirmed", lambda n=acks: len(clients.acks) > n)
+                wait_until("a commit is confirmed", lambda n=commits: len(clients.digests) > n)
+                time.sleep(random.uniform(0, 0.5))
+                power.fail_after(random.randrange(200))
+                power.cut(cluster.nodes, loses_all=cut % 2 == 0)
+            for node in random.sample(cluster.nodes, lost_disks * random.randrange(2)):
+                node.wipe()
+            if random.random() < 0.5:
+                power.fail_after(random.randrange(40 * nodes))
+                start_all(cluster)
+                power.cut(cluster.nodes, loses_all=random.random() < 0.5)
+            start_all(cluster)
+            check_recovery(cluster, clients)
+            if lost_disks:
+                sim.cancel()
+                cluster.wait()
+                wait_until("all is repaired", lambda: not cluster.status()["lacking_copies"])
+        check_against_the_reference(sim)
+    print(f"undone: {dict(power.undone)}")
+    assert power.undone, "no cut found anything that was not flushed"
+
+
+def test_power_cuts_lose_nothing_that_was_confirmed(tmp_path: Path) -> None:
+    cut_power_repeatedly(tmp_path.resolve(), seed=1, nodes=5, cuts=6, lost_disks=0)
+
+
+def test_power_cuts_that_also_destroy_a_disk_lose_nothing(tmp_path: Path) -> None:
+    cut_power_repeatedly(tmp_path.resolve(), seed=2, nodes=3, cuts=4, lost_disks=1)
+
+
+@pytest.mark.soak
+@pytest.mark.parametrize(("nodes", "lost_disks"), [(3, 0), (3, 1), (5, 0), (5, 2)])
+def test_many_power_cuts_lose_nothing(tmp_path: Path, nodes: int, lost_disks: int) -> None:
+    """`STRATUS_SEED` repeats the random choices. It cannot repeat the processes' timing."""
+    seed = int(os.environ.get("STRATUS_SEED", secrets.randbits(32)))
+    cut_power_repeatedly(tmp_path.resolve(), seed, nodes, cuts=30, lost_disks=lost_disks)
