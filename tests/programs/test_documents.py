@@ -1,5 +1,7 @@
 """The code in the documents runs, top to bottom, as a reader would run it."""
 
+import functools
+import inspect
 import os
 import re
 import subprocess
@@ -13,12 +15,19 @@ from stratus import cli
 
 DOCS = Path(__file__).parents[2] / "docs"
 BLOCK = re.compile(r"^```(python|sh)(?: file=(\S+))?\n(.*?)^```", re.MULTILINE | re.DOTALL)
+FENCE = re.compile(r"^[ \t>]*(?:```|~~~)(.*)$", re.MULTILINE)
+#: Blocks in these languages show output or a terminal, and are not run.
+SHOWN_ONLY = {"console", "text"}
 
 
 def as_script(document):
     """One Python script that also writes the document's files and runs its shell blocks."""
-    lines = []
-    for language, file, code in BLOCK.findall(document.read_text()):
+    text, lines = document.read_text(), []
+    blocks = BLOCK.findall(text)
+    runnable = [label for label in FENCE.findall(text)[::2] if label not in SHOWN_ONLY]
+    assert blocks, f"{document.name} has no code to run"
+    assert len(blocks) == len(runnable), f"{document.name} has a block that is not run: {runnable}"
+    for language, file, code in blocks:
         if file:
             lines.append(f"__import__('pathlib').Path({file!r}).write_text({code!r})")
         elif language == "sh":
@@ -54,18 +63,48 @@ def test_the_guide_to_models_runs(tmp_path):
     run(as_script(DOCS / "models.md"), tmp_path)
 
 
-@pytest.mark.parametrize("name", ["Cluster", "LocalCluster", "Simulation", "Grid"])
-def test_the_reference_names_every_method(name):
+@pytest.mark.parametrize(
+    "text", ["no code", "```py\nprint()\n```\n", "```sh\nls\n```\n- item\n  ```sh\n  ls\n  ```\n"]
+)
+def test_code_that_would_not_be_run_is_noticed(text, tmp_path):
+    (tmp_path / "page.md").write_text(text)
+    with pytest.raises(AssertionError, match="page"):
+        as_script(tmp_path / "page.md")
+
+
+@pytest.mark.parametrize(
+    ("name", "heading", "variable"),
+    [
+        ("Cluster", "Clusters", "cluster"),
+        ("LocalCluster", "Clusters", "cluster"),
+        ("Simulation", "Simulations", "sim"),
+        ("Grid", "Grids", "grid"),
+    ],
+)
+def test_the_reference_names_every_method(name, heading, variable):
+    """A name counts only in its class's section, and only if it is written as code."""
     import stratus
 
-    public = {member for member in vars(getattr(stratus, name)) if not member.startswith("_")}
-    words = set(re.findall(r"\w+", (DOCS / "reference.md").read_text()))
-    assert public - {"to_metadata", "from_metadata"} <= words
+    reference = (DOCS / "reference.md").read_text()
+    section = reference.split(f"\n## {heading}\n")[1].split("\n## ")[0]
+    calls = set(re.findall(r"`(\w+)\(", section))
+    attributes = set(re.findall(rf"\b(?:{variable}|{name})\.(\w+)", section))
+    bare = set(re.findall(r"`(\w+)`", section))
+
+    def is_named(member, value):
+        is_method = inspect.isroutine(value) and not isinstance(value, functools.cached_property)
+        return member in attributes or member in (calls if is_method else bare)
+
+    members = vars(getattr(stratus, name)).items()
+    missing = {member for member, value in members if not is_named(member, value)}
+    assert {it for it in missing if not it.startswith("_")} <= {"to_metadata", "from_metadata"}
 
 
 def test_the_operations_guide_uses_only_commands_and_options_that_exist():
     text = (DOCS / "operations.md").read_text().replace("\\\n", " ")
-    for line in re.findall(r"^(?:.*[(;] ?)?stratus ([a-z].*?)(?: -- .*| [#>].*)?$", text, re.M):
+    lines = re.findall(r"^(?:.*[(;] ?)?stratus ([a-z].*?)(?: -- .*| [#>].*)?$", text, re.M)
+    assert {"init", "node", "token"} <= {line.split()[0] for line in lines}
+    for line in lines:
         command, words = cli.stratus, line.split()
         path = []
         while isinstance(command, click.Group):
@@ -74,4 +113,5 @@ def test_the_operations_guide_uses_only_commands_and_options_that_exist():
         help = subprocess.check_output(
             [sys.executable, "-m", "stratus", *path, "--help"], text=True
         )
-        assert [word for word in words if word.startswith("--") and word not in help] == []
+        used = {word.split("=")[0] for word in words if word.startswith("--")}
+        assert used <= set(re.findall(r"--[\w-]+", help)), line

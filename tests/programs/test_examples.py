@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 EXAMPLES = sorted((Path(__file__).parents[2] / "examples").glob("*.py"))
+assert EXAMPLES, "pytest would skip a test that has no parameters"
 
 
 @pytest.mark.parametrize("script", EXAMPLES, ids=lambda script: script.stem)
