@@ -73,9 +73,9 @@ random-models: setup
 audit: setup
 	PYTHONPATH=tests $(BIN)/python -m audit $(ARGS)
 
-## Plant known bugs, one at a time, and require the simulations or the random models to catch each.
+## Plant known bugs, and require a test to catch each: make planted ARGS="mixed-read health-*"
 planted: setup
-	tests/planted/run $(ARGS)
+	PYTHONPATH=tests $(BIN)/python -m planted $(ARGS)
 
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
 launchers: PACKAGES += --extra ray
