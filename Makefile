@@ -29,6 +29,7 @@ help:
 ## Lint everything, then run the Rust and the Python tests.
 test: lint
 	cargo test --workspace --locked
+	cargo simulate-consensus a_seed_replays
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
 
 ## The unit tests and a few on real nodes: under two minutes on a built tree.
