@@ -3,10 +3,12 @@
 use std::time::{Duration, Instant};
 
 use stratus_node::Handle;
+use stratus_protocol::ledger::Call;
 use stratus_protocol::{Ledger, Request, Response};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
+use crate::caller::Caller;
 use crate::error::{Error, Kind, Result};
 
 /// Long enough for an election. After it, the client does better to try another node.
@@ -46,12 +48,22 @@ impl Cluster {
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {
+        debug_assert!(!request.is_change(), "a change must carry its client's call");
+        self.call(None, request).await
+    }
+
+    /// Makes a change, as an attempt of the call that `caller` named.
+    pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
+        self.call(caller.call, request).await
+    }
+
+    async fn call(&self, call: Option<Call>, request: Request) -> Result<Response> {
         let patience = match request {
             Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_PATIENCE,
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_PATIENCE,
         };
-        Ok(timeout(patience, self.node.request(request)).await.map_err(|_| no_answer())??)
+        Ok(timeout(patience, self.node.call(call, request)).await.map_err(|_| no_answer())??)
     }
 
     /// Looks at this node's ledger, which can be behind. The node waits, so `look` must be brief.

@@ -5,7 +5,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
 use serde_json::json;
-use stratus_protocol::Error as ProtocolError;
+use stratus_protocol::{Error as ProtocolError, Index};
 
 use crate::batch::{BadRows, Refusal};
 
@@ -20,6 +20,7 @@ pub(crate) enum Kind {
     WrongMethod = 405,
     Conflict = 409,
     Expired = 410,
+    StaleCall = 412,
     TooLarge = 413,
     Failed = 422,
     Busy = 429,
@@ -34,13 +35,16 @@ pub(crate) struct Error {
     pub message: String,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     reasons: Vec<BadRows>,
+    /// The index with which to repeat a stale call.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    index: Option<Index>,
 }
 
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Kind {
     pub fn says(self, message: impl Into<String>) -> Error {
-        Error { kind: self, message: message.into(), reasons: Vec::new() }
+        Error { kind: self, message: message.into(), reasons: Vec::new(), index: None }
     }
 }
 
@@ -55,6 +59,9 @@ impl From<ProtocolError> for Error {
             ProtocolError::TooLarge(_) => Kind::NoRoom,
             ProtocolError::Busy(_) => Kind::Busy,
             ProtocolError::Unavailable(_) => Kind::Unavailable,
+            ProtocolError::StaleCall(index) => {
+                return Error { index: Some(index), ..Kind::StaleCall.says(error.to_string()) };
+            }
         };
         kind.says(error.to_string())
     }
@@ -66,7 +73,9 @@ impl From<Refusal> for Error {
         match refusal {
             Refusal::Malformed(_) => Kind::Invalid.says(message),
             Refusal::TooLarge(_) => Kind::TooLarge.says(message),
-            Refusal::BadRows(reasons) => Error { kind: Kind::Invalid, message, reasons },
+            Refusal::BadRows(reasons) => {
+                Error { kind: Kind::Invalid, message, reasons, index: None }
+            }
         }
     }
 }

@@ -48,6 +48,10 @@ id! {
     Reader
 }
 id! {
+    /// A client that makes one change at a time, by a random number or a hash of its name.
+    CallerId
+}
+id! {
     /// One leader's time in office.
     Term
 }

@@ -1,5 +1,6 @@
 //! How other threads and tasks reach the driver.
 
+use stratus_protocol::ledger::Call;
 use stratus_protocol::{Counters, Error, Event, Ledger, NodeId, Request, Response, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -21,7 +22,7 @@ pub(crate) struct Client {
 
 pub(crate) enum Mail {
     Event(Event),
-    Request(Ticket, Request, Client),
+    Request(Ticket, Option<Call>, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
     /// The store's file has been deleted, replaced or truncated.
     FolderLost,

@@ -18,6 +18,8 @@ pub enum Request {
     Sync,
     /// Make a simulation, or find the same one again: [`Response::Simulation`].
     Create { name: String, definition: Definition },
+    /// End a call to create a simulation that already exists: [`Response::Simulation`].
+    Resume { sim: SimId },
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
@@ -67,6 +69,23 @@ pub enum Request {
     Status,
     /// The same, with the blocks of this simulation even if it is idle.
     Blocks { sim: SimId },
+}
+
+impl Request {
+    /// Whether a late duplicate could undo a later request, so that it needs a
+    /// [`Call`](crate::ledger::Call). Pieces and batches have names of their own, and leases lapse.
+    pub fn is_change(&self) -> bool {
+        use Request::*;
+        match self {
+            Create { .. } | Resume { .. } | Fork(_) | Delete { .. } => true,
+            Run { .. } | Cancel { .. } | ClearFailure { .. } => true,
+            SetRetention { .. } | Tag { .. } | Untag { .. } => true,
+            Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
+            Load { .. } | Observe { .. } | Pin { .. } | Release { .. } => false,
+            Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
+            Status | Blocks { .. } => false,
+        }
+    }
 }
 
 /// What a request gave. Those that name no other response give `Done`.

@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratus_protocol::{Error, Event, Request, Response, Ticket, inspect};
+use stratus_protocol::ledger::{Call, CallerId};
+use stratus_protocol::{Error, Event, Index, Request, Response, Ticket, inspect};
 
 use crate::World;
 use crate::check::Circumstances;
 use crate::ids::{HostId, ProcessId};
+use crate::late_requests::LateRequests;
 
 /// What came of a request: `None` if no reply did.
 pub type Reply = Option<Result<Response, Error>>;
+
+/// The caller of [`World::call`], which makes one call at a time.
+const SCRIPT: CallerId = CallerId(0);
 
 type Then = Box<dyn FnOnce(&mut World, Reply)>;
 
@@ -27,6 +32,11 @@ pub(crate) struct Clients {
     pub has_operator: bool,
     /// Numbers the names of simulations, batches and tags.
     pub last_name: u64,
+    last_caller: CallerId,
+    last_sequence: u64,
+    /// The index that the newest refusal of a stale call gave.
+    known_index: Index,
+    pub late: LateRequests,
 }
 
 struct Waiting {
@@ -40,10 +50,20 @@ impl Clients {
     pub fn are_idle(&self) -> bool {
         self.waiting.is_empty() && self.retrying == 0
     }
+
+    pub fn new_caller(&mut self) -> CallerId {
+        self.last_caller.0 += 1;
+        self.last_caller
+    }
+
+    fn new_call(&mut self, caller: CallerId) -> Call {
+        self.last_sequence += 1;
+        Call { caller, sequence: self.last_sequence, after: self.known_index }
+    }
 }
 
 fn is_final(reply: &Reply) -> bool {
-    !matches!(reply, None | Some(Err(Error::Busy(_) | Error::Unavailable(_))))
+    reply.as_ref().is_some_and(|result| !result.as_ref().is_err_and(Error::is_transient))
 }
 
 fn is_for_lack_of_space(error: &Error) -> bool {
@@ -59,7 +79,13 @@ impl World {
     pub fn call_once(&mut self, host: HostId, request: Request, patience: Duration) -> Reply {
         let outcome = std::rc::Rc::new(std::cell::Cell::new(None));
         let sink = outcome.clone();
-        self.request(host, request, patience, Box::new(move |_, reply| sink.set(Some(reply))));
+        self.request(
+            host,
+            None,
+            request,
+            patience,
+            Box::new(move |_, reply| sink.set(Some(reply))),
+        );
         loop {
             match outcome.take() {
                 Some(reply) => return reply,
@@ -70,50 +96,99 @@ impl World {
 
     /// Sends a request to one node, and ignores the answer.
     pub fn call_and_forget(&mut self, host: HostId, request: Request, timeout: Duration) {
-        self.request(host, request, timeout, Box::new(|_, _| {}));
+        self.request(host, None, request, timeout, Box::new(|_, _| {}));
     }
 
     /// Sends a request until it has a final answer, which it must before long.
     pub fn call(&mut self, request: Request) -> Result<Response, Error> {
         let outcome = std::rc::Rc::new(std::cell::RefCell::new(None));
         let (sink, what) = (outcome.clone(), inspect::describe_request(&request));
-        self.persist(request, u32::MAX, Box::new(move |_, reply| *sink.borrow_mut() = reply));
+        self.persist_as(
+            Some(SCRIPT),
+            request,
+            u32::MAX,
+            Box::new(move |_, reply| *sink.borrow_mut() = reply),
+        );
         self.until(&format!("{what} is answered"), |_| outcome.borrow().is_some());
         outcome.take().expect("it was waited for")
     }
 
     /// Sends a request to one node after another, up to `attempts` times.
     pub(crate) fn persist(&mut self, request: Request, attempts: u32, then: Then) {
-        let first = self.rng.usize(..self.hosts.len());
-        self.persist_from(first, request, attempts, then);
+        let caller = self.clients.new_caller();
+        self.persist_as(Some(caller), request, attempts, then);
     }
 
-    fn persist_from(&mut self, turn: usize, request: Request, attempts: u32, then: Then) {
+    /// The same, as the next call of `caller`. With no caller, the attempts share no identity.
+    pub(crate) fn persist_as(
+        &mut self,
+        caller: Option<CallerId>,
+        request: Request,
+        attempts: u32,
+        then: Then,
+    ) {
+        let call = caller.filter(|_| request.is_change()).map(|it| self.clients.new_call(it));
+        let first = self.rng.usize(..self.hosts.len());
+        self.persist_from(first, call, request, attempts, then);
+    }
+
+    fn persist_from(
+        &mut self,
+        turn: usize,
+        call: Option<Call>,
+        request: Request,
+        attempts: u32,
+        then: Then,
+    ) {
         let mut hosts = self.hosts();
         hosts.retain(|&host| Some(host) != self.clients.shunned);
         let host = hosts[turn % hosts.len()];
         let patience = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
         let retry = request.clone();
-        let next = move |world: &mut World, reply: Reply| match attempts {
-            2.. if !is_final(&reply) => {
+        let next = move |world: &mut World, reply: Reply| match (attempts, &reply) {
+            (_, &Some(Err(Error::StaleCall(index)))) => {
+                world.clients.known_index = index;
+                world.persist_as(call.map(|call| call.caller), retry, attempts, then);
+            }
+            (2.., _) if !is_final(&reply) => {
                 let pause = world.between(20..640);
                 world.clients.retrying += 1;
                 world.after(pause, move |world| {
                     world.clients.retrying -= 1;
-                    world.persist_from(turn + 1, retry, attempts - 1, then);
+                    world.persist_from(turn + 1, call, retry, attempts - 1, then);
                 });
             }
             _ => then(world, reply),
         };
-        self.request(host, request, patience, Box::new(next));
+        self.request(host, call, request, patience, Box::new(next));
     }
 
-    fn request(&mut self, host: HostId, request: Request, patience: Duration, then: Then) {
+    fn request(
+        &mut self,
+        host: HostId,
+        call: Option<Call>,
+        request: Request,
+        patience: Duration,
+        mut then: Then,
+    ) {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else {
             return self.after(self.pace.message, |world| then(world, None));
         };
-        let (ticket, circumstances) = (self.network.new_ticket(), self.witness(node, &request));
-        self.tell(node, Event::Requested { ticket, request: request.clone() });
+        let (ticket, mut circumstances) = (self.network.new_ticket(), self.witness(node, &request));
+        if request.is_change() {
+            call.into_iter().for_each(|call| self.clients.late.remember(call, &request));
+            // For the checker, an attempt without an identity is the only call of its caller.
+            let caller = self.clients.new_caller();
+            let call = call.unwrap_or_else(|| self.clients.new_call(caller));
+            circumstances = self.oracle.calls.attempt(call, &request, circumstances);
+            then = Box::new(move |world, reply| {
+                if is_final(&reply) {
+                    world.oracle.calls.close(call);
+                }
+                then(world, reply);
+            });
+        }
+        self.tell(node, Event::Requested { ticket, call, request: request.clone() });
         self.clients.waiting.insert(ticket, Waiting { node, request, circumstances, then });
         self.after(patience, move |world| world.give_up(ticket));
     }

@@ -13,6 +13,7 @@ use stratus_protocol::{Event, Ledger, Log, Term};
 
 use crate::World;
 use crate::check::Promise;
+use crate::check::Settings;
 use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -173,8 +174,10 @@ impl World {
         if self.tracing {
             self.trace(format_args!("log: {}", stratus_protocol::inspect::describe_entry(&entry)));
         }
+        let settings = Settings::of(self.ledger());
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
+        self.oracle.calls.check(&settings, &Settings::of(self.ledger()));
         self.check_entry();
     }
 

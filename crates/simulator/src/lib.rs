@@ -23,6 +23,7 @@ mod forks;
 mod host;
 mod ids;
 mod kernel;
+mod late_requests;
 pub mod model;
 mod nemesis;
 mod network;

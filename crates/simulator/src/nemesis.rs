@@ -53,6 +53,7 @@ enum Fault {
     Exodus,
     Shrink,
     ForkRace,
+    LateRequests,
 }
 
 pub(crate) struct Nemesis {
@@ -150,6 +151,7 @@ impl Nemesis {
             Drain if staying_machines(world, &[host]) >= 2 => drain(world, host),
             Remove => remove(world),
             ForkRace => crate::forks::race_with_replay(world),
+            LateRequests => world.duplicate_requests_late(),
             Flood => world.flood(),
             Shrink => self.shrink(world),
             Join | Drain => {}

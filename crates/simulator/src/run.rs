@@ -59,8 +59,7 @@ impl World {
         let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
         self.found((0..machines).chain(extra));
-        self.clients.active = true;
-        (0..self.rng.u32(1..5)).for_each(|_| self.run_client());
+        self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
         self.pass(calm);
         Nemesis::new(self).rage(self, storm);
@@ -73,8 +72,7 @@ impl World {
     /// Four machines need not come through the loss of two disks. They may stop, but the checkers
     /// still allow no wrong bit and no false acknowledgment, during the faults or after them.
     fn lose_more_than_is_survived(&mut self) {
-        self.clients.active = true;
-        (0..self.rng.u32(1..5)).for_each(|_| self.run_client());
+        self.start_clients();
         let (calm, storm) = (self.between(640..5120), self.between(5000..20_000));
         self.pass(calm);
         Nemesis::reckless(self).rage(self, storm);

@@ -1,7 +1,7 @@
 //! What clients ask for. They look at the true ledger only to choose requests that make sense.
 
 use stratus_grid::{Cells, Region};
-use stratus_protocol::ledger::{Ack, Definition, Simulation};
+use stratus_protocol::ledger::{Ack, CallerId, Definition, Simulation};
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
 use crate::check::Promise;
@@ -79,13 +79,27 @@ impl World {
         format!("{kind}{}", self.clients.last_name)
     }
 
+    /// Starts a few random clients.
+    pub(crate) fn start_clients(&mut self) {
+        self.clients.active = true;
+        for _ in 0..self.rng.u32(1..5) {
+            let caller = self.clients.new_caller();
+            self.run_client(caller);
+        }
+        if self.rng.bool() {
+            let caller = (!self.one_in(4)).then(|| self.clients.new_caller());
+            self.run_settings_client(caller);
+        }
+    }
+
     /// One client, which makes one request after another for as long as clients are active.
-    pub(crate) fn run_client(&mut self) {
+    fn run_client(&mut self, caller: CallerId) {
         let pause = self.between(5..1280);
-        self.after(pause, |world| {
+        self.after(pause, move |world| {
             if world.clients.active {
                 let (request, attempts) = (world.random_request(), world.rng.u32(1..6));
-                world.persist(request, attempts, Box::new(|world, _| world.run_client()));
+                let next = move |world: &mut World, _| world.run_client(caller);
+                world.persist_as(Some(caller), request, attempts, Box::new(next));
             }
         });
     }

@@ -28,6 +28,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a proposal was lost",
         "a read found rot",
         "a replay had to pass a fork's first commit",
+        "a request was duplicated late",
         "a simulation was forked",
         "a write failed",
         "a wrong result stopped a simulation",

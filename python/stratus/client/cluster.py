@@ -170,7 +170,7 @@ class Cluster:
         if retention is not ...:
             definition["retention"] = retention
         definition = fingerprinted(definition, existing, None if part else source)
-        description = self._transport.json("PUT", path, definition, kind="create")
+        description = self._transport.change("PUT", path, definition, kind="create")
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, progress)
@@ -197,7 +197,7 @@ class Cluster:
     def create_token(self, name: str, role: str = "write") -> str:
         """A new secret, shown only this once. `ada:laptop` belongs to the user `ada`."""
         request = {"name": name, "role": role}
-        return self._transport.json("POST", "/v1/tokens", request, repeatable=False)["secret"]
+        return self._transport.change("POST", "/v1/tokens", request, repeatable=False)["secret"]
 
     def tokens(self) -> list[dict[str, str]]:
         """Each token's name and role."""
@@ -205,11 +205,11 @@ class Cluster:
 
     def revoke_token(self, name: str) -> None:
         """Makes a token useless."""
-        # A retry may find the token gone, so only a first look can tell a misspelt name.
-        if name not in [token["name"] for token in self.tokens()]:
-            raise errors.NotFoundError(f"There is no token {name!r}. See `stratus token list`.")
-        with contextlib.suppress(errors.NotFoundError):
-            self._transport.json("DELETE", f"/v1/tokens/{segment(name)}")
+        try:
+            self._transport.change("DELETE", f"/v1/tokens/{segment(name)}")
+        except errors.NotFoundError:
+            message = f"There is no token {name!r}. See `stratus token list`."
+            raise errors.NotFoundError(message) from None
 
     def limits(self, user: str | None = None) -> dict[str, dict[str, int | None]]:
         """Each of a user's quotas, as its `limit` and what is `used`. By default, one's own."""
@@ -218,15 +218,15 @@ class Cluster:
 
     def set_limits(self, user: str, **limits: int | None) -> None:
         """Sets limits for all of a user's tokens, or the defaults with "*". `None` unsets one."""
-        self._transport.json("PUT", _limits_path(user), limits)
+        self._transport.change("PUT", _limits_path(user), limits)
 
     def drain(self, node_id: int) -> None:
         """Starts moving a node's work and data to the others."""
-        self._transport.json("POST", f"/v1/nodes/{int(node_id)}/drain")
+        self._transport.change("POST", f"/v1/nodes/{int(node_id)}/drain")
 
     def remove(self, node_id: int) -> None:
         """Stops expecting a node back."""
-        self._transport.json("DELETE", f"/v1/nodes/{int(node_id)}")
+        self._transport.change("DELETE", f"/v1/nodes/{int(node_id)}")
 
     def __repr__(self) -> str:
         return f"<Cluster: {self._summary()}>"

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Ack, Iteration, SimId};
+use crate::{Ack, Index, Iteration, SimId};
 
 /// What applying a command gave, or why it was refused.
 pub type Outcome = Result<Applied, Error>;
@@ -47,4 +47,14 @@ pub enum Error {
     /// The cluster cannot do it now. It may yet take effect; try again, here or at another node.
     #[error("{0}")]
     Unavailable(String),
+    /// The ledger cannot tell whether the call is a duplicate, and has not executed this attempt.
+    #[error("the call's index is out of date; send it again with the next sequence and index {0}")]
+    StaleCall(Index),
+}
+
+impl Error {
+    /// Whether the client is to try again.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Error::Busy(_) | Error::Unavailable(_) | Error::StaleCall(_))
+    }
 }

@@ -34,6 +34,7 @@ impl Cluster {
     }
 
     pub fn entry(&self, decisions: Vec<Decision>, commands: Vec<Command>) -> Entry {
+        let commands = commands.into_iter().map(Into::into).collect();
         Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }
     }
 

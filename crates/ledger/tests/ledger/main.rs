@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
+mod calls;
 mod checkpoints;
 mod cluster;
 mod feeds;

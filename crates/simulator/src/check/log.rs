@@ -33,15 +33,18 @@ impl World {
         // Forks come first, while their parents are still known as they were before the entry.
         for sim in ledger.simulations.values().rev() {
             let seen = self.oracle.simulations.get(&sim.id).cloned();
-            let seen = seen.unwrap_or_else(|| self.check_origin(sim));
+            let mut seen = seen.unwrap_or_else(|| self.check_origin(sim));
+            let due = sim.committed.unwrap_or(0).saturating_sub(sim.definition.retention);
+            seen.retained_from = seen.retained_from.max(due);
             let batches = self.check_batches(sim, &seen, owed);
             self.check_commits(sim, &seen, &batches, owed);
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
             let (halted, next_sequence) = (sim.halt.is_some(), sim.next_sequence);
-            self.oracle
-                .simulations
-                .insert(sim.id, Seen { committed, started, halted, batches, next_sequence });
+            self.oracle.simulations.insert(
+                sim.id,
+                Seen { committed, started, halted, batches, next_sequence, ..seen },
+            );
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
         for (id, _) in self.oracle.simulations.extract_if(.., is_gone) {
@@ -122,7 +125,7 @@ impl World {
         let how = format_args!("{name} started {} though asked for {asked}", sim.started);
         Promise::Acknowledged.require(sim.started <= asked.max(sim.base.iteration), how);
         let Some(newest) = sim.committed else { return };
-        let kept = newest.saturating_sub(sim.definition.retention).max(sim.base.iteration);
+        let kept = seen.retained_from.max(sim.base.iteration);
         Promise::Durable.require(sim.oldest() <= kept, format_args!("{name} expired {kept} early"));
         for iteration in seen.committed.map_or(0, |done| done + 1)..=newest {
             if iteration > 0 {

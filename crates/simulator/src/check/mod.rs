@@ -6,11 +6,13 @@
 //! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
 //! | `drains.rs` | the copies that are left when a node has drained |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
+//! | `changes.rs` | every change of a tag, retention, goal, token or limit, against the open calls |
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
 mod bounds;
+mod changes;
 mod disks;
 mod drains;
 mod forks;
@@ -27,6 +29,7 @@ use stratus_grid::Cells;
 use stratus_protocol::ledger::{Ack, Definition, Fork, Member, Simulation, StoredModule};
 use stratus_protocol::{Iteration, SimId, StateId};
 
+pub(crate) use changes::{GUEST, Settings};
 pub(crate) use replies::Circumstances;
 
 /// What a checker can find broken.
@@ -44,6 +47,8 @@ pub(crate) enum Promise {
     Progress,
     /// A node catches up before it answers, and claims only what it has.
     CaughtUp,
+    /// A client's changes take effect once each, and in the order in which it made them.
+    CallOrder,
     /// Queues are bounded, and nothing leaks.
     Bounds,
 }
@@ -53,6 +58,7 @@ pub(crate) enum Promise {
 pub(crate) struct Oracle {
     pub disks: disks::Disks,
     pub drains: drains::Drains,
+    pub calls: changes::OpenCalls,
     /// Every state that was ever committed, as the reference computes it.
     states: BTreeMap<StateId, Cells>,
     /// Every simulation that there ever was, as it began.
@@ -85,6 +91,8 @@ struct Seen {
     committed: Option<Iteration>,
     started: Iteration,
     halted: bool,
+    /// Each commit before this has been past the retention at some time.
+    retained_from: Iteration,
     batches: Batches,
     next_sequence: u64,
 }

@@ -9,6 +9,7 @@ use crate::World;
 use crate::ids::ProcessId;
 
 /// What the log had committed when a request was sent.
+#[derive(Clone)]
 pub(crate) struct Circumstances {
     index: Index,
     committed: Option<Iteration>,
@@ -83,6 +84,7 @@ impl World {
         let now = sim.and_then(|sim| self.ledger().simulations.get(&sim));
         let response = match result {
             Ok(response) => response,
+            Err(Error::StaleCall(_)) => return self.marks.extend(["a call was stale"]),
             Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,
             Err(Error::Conflict(_)) if matches!(request, Request::Read { if_stored: true, .. }) => {
                 return;
@@ -164,7 +166,7 @@ impl World {
         };
         match error {
             Error::Busy(_) | Error::Unavailable(_) | Error::TooLarge(_) => true,
-            Error::Invalid(_) | Error::Conflict(_) => false,
+            Error::Invalid(_) | Error::Conflict(_) | Error::StaleCall(_) => false,
             Error::Failed(why) if self.oracle.wrong_bits.explains(sim.id, why) => true,
             Error::Failed(_) => {
                 sim.halt.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)
@@ -172,7 +174,7 @@ impl World {
             Error::NotFound(_) => then.committed.is_none() || iteration > then.committed,
             Error::Expired(_) => iteration.is_some_and(|k| {
                 let kept_its_tag = |(tag, at): &(String, _)| *at == k && sim.tags.contains_key(tag);
-                let is_old = Some(k + sim.definition.retention) < sim.committed;
+                let is_old = k < self.oracle.simulations[&sim.id].retained_from;
                 (is_old || k < sim.base.iteration) && !then.tags.iter().any(kept_its_tag)
             }),
         }

@@ -68,7 +68,7 @@ fn time_to_apply_entries(ledger: &Ledger) -> Duration {
     let mut time = |_| {
         let began = Instant::now();
         for _ in 0..100 {
-            let (basis, commands) = (ledger.index, vec![Command::Sync]);
+            let (basis, commands) = (ledger.index, vec![Command::Sync.into()]);
             ledger.apply(Entry { mark: (Term(0), 0), basis, decisions: Vec::new(), commands });
         }
         began.elapsed()

@@ -1,8 +1,8 @@
 //! The rules that close known holes in the design, each driven into its hole by hand.
 
 use crate::scene::{SECOND, Scene, each_seed};
+use stratus_protocol::ledger::Fork;
 use stratus_protocol::ledger::{Cause, Presence};
-use stratus_protocol::ledger::{Command, Entry, FOR_EVER, Fork, Ledger};
 use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::model::{ENDLESS, POISON, with_last_value};
 use stratus_simulator::{HostId, Slowness};
@@ -296,20 +296,4 @@ fn rule_4_a_node_that_is_removed_while_it_drains_joins_again_and_hands_over() {
             member.incarnation != before && member.presence == Presence::Gone
         });
     });
-}
-
-#[test]
-fn a_delayed_repeat_of_a_retention_change_does_not_undo_a_later_one() {
-    let scene = Scene::new(0, 3, |_| {});
-    let (sim, mut ledger) = (scene.sim, scene.world.ledger().clone());
-    let shorten = Command::SetRetention { sim, retention: 5, saw: ledger.index };
-    let apply = |ledger: &mut Ledger, command| {
-        let (mark, basis) = Default::default();
-        ledger.apply(Entry { mark, basis, decisions: Vec::new(), commands: vec![command] })
-    };
-    apply(&mut ledger, shorten.clone());
-    let saw = ledger.index;
-    apply(&mut ledger, Command::SetRetention { sim, retention: FOR_EVER, saw });
-    assert!(matches!(apply(&mut ledger, shorten)[..], [Err(Error::Conflict(_))]));
-    assert_eq!(ledger.simulations[&sim].definition.retention, FOR_EVER);
 }

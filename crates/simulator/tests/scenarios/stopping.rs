@@ -23,7 +23,7 @@ fn start_slow_steps(scene: &mut Scene) {
 }
 
 fn grant(world: &mut World, name: &str) {
-    let token = Token { role: Role::Write, hash: [name.len() as u8; 32], revoked: false };
+    let token = Token { role: Role::Write, hash: [name.len() as u8; 32] };
     world.call(Request::Grant { name: name.into(), token }).unwrap();
 }
 

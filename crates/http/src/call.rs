@@ -1,0 +1,26 @@
+//! The `Stratus-Call` header, with which a client has its changes applied once and in order.
+
+use axum::http::HeaderMap;
+use stratus_protocol::Index;
+use stratus_protocol::ledger::{Call, CallerId};
+
+use crate::caller::hash;
+use crate::error::{Kind, Result};
+
+const CALL_HEADER: &str = "stratus-call";
+
+/// The call that a request of `user` belongs to, if the request names one.
+pub(crate) fn call_of(user: &str, headers: &HeaderMap) -> Result<Option<Call>> {
+    let Some(value) = headers.get(CALL_HEADER) else { return Ok(None) };
+    let call = value.to_str().ok().and_then(|value| parse(user, value));
+    call.map(Some).ok_or_else(|| {
+        Kind::Invalid.says("the header is 'Stratus-Call: CALLER SEQUENCE INDEX'; see docs/http.md")
+    })
+}
+
+fn parse(user: &str, value: &str) -> Option<Call> {
+    let [name, sequence, after] = Vec::from_iter(value.split_whitespace()).try_into().ok()?;
+    // The id includes the user, so that one user cannot supersede the calls of another.
+    let caller = CallerId(u64::from_le_bytes(*hash(&format!("{user} {name}")).first_chunk()?));
+    Some(Call { caller, sequence: sequence.parse().ok()?, after: Index(after.parse().ok()?) })
+}

@@ -1,0 +1,104 @@
+//! Applies each client's changes once, in the order in which the client made them.
+//!
+//! A request can be delayed or duplicated anywhere between a client and the log. So every change
+//! carries a [`Call`], and the ledger keeps each caller's newest sequence number with its outcome.
+//! These are the client sessions of Raft (Ongaro's dissertation, section 6.3). A duplicate gets
+//! the recorded outcome, and a call with a lower number is refused.
+//!
+//! The table is bounded: the caller that has been idle for longest is evicted. A call also names a
+//! log index that its caller knew beforehand. If that index is below the index of an evicted call,
+//! the call may be a duplicate of the evicted one, so it is refused as stale.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CallerId, Command, Error, Index, Ledger, Outcome};
+
+/// How many callers the ledger remembers. Evicting a caller costs its next call one round trip.
+pub const MAX_CALLERS: usize = 1024;
+
+/// The identity of one change. Every attempt to make the change carries the same identity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Call {
+    /// A client that makes one call at a time.
+    pub caller: CallerId,
+    /// Higher than that of each earlier call of the caller.
+    pub sequence: u64,
+    /// Zero, or an index that the log had reached before the first attempt.
+    pub after: Index,
+}
+
+/// A command, with the call that it belongs to if a client asked for it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the comment above covers the fields")]
+pub struct Proposal {
+    pub call: Option<Call>,
+    pub command: Command,
+}
+
+impl From<Command> for Proposal {
+    fn from(command: Command) -> Proposal {
+        Proposal { call: None, command }
+    }
+}
+
+/// The newest call of each recent caller.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sessions {
+    by_caller: BTreeMap<CallerId, Session>,
+    /// The highest `applied_at` of any evicted session.
+    evicted_through: Index,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Session {
+    sequence: u64,
+    applied_at: Index,
+    /// `None` after a transient error, so that the next attempt is executed.
+    outcome: Option<Outcome>,
+}
+
+impl Sessions {
+    /// The outcome of a call that must not be executed by the entry at `index`.
+    fn answer(&self, call: Call, index: Index) -> Option<Outcome> {
+        let stale = Some(Err(Error::StaleCall(index)));
+        match self.by_caller.get(&call.caller) {
+            // The caller has its index from another cluster, or from before a restore.
+            _ if call.after >= index => stale,
+            None if call.after < self.evicted_through => stale,
+            Some(newest) if call.sequence == newest.sequence => newest.outcome.clone(),
+            Some(newest) if call.sequence < newest.sequence => Some(Err(Error::Conflict(format!(
+                "call {} came after its caller's call {}, and was ignored",
+                call.sequence, newest.sequence
+            )))),
+            _ => None,
+        }
+    }
+
+    fn record(&mut self, call: Call, applied_at: Index, outcome: &Outcome) {
+        let is_final = !outcome.as_ref().is_err_and(Error::is_transient);
+        let outcome = is_final.then(|| outcome.clone());
+        let session = Session { sequence: call.sequence, applied_at, outcome };
+        self.by_caller.insert(call.caller, session);
+        if self.by_caller.len() > MAX_CALLERS {
+            let sessions = self.by_caller.iter().map(|(&caller, it)| (it.applied_at, caller));
+            let (applied_at, caller) = sessions.min().expect("the table is full");
+            self.by_caller.remove(&caller);
+            self.evicted_through = applied_at;
+        }
+    }
+}
+
+impl Ledger {
+    /// Executes a proposal's command, unless its call is a duplicate, out of order or stale.
+    pub(crate) fn apply_proposal(&mut self, Proposal { call, command }: Proposal) -> Outcome {
+        let Some(call) = call else { return self.obey(command) };
+        if let Some(outcome) = self.sessions.answer(call, self.index) {
+            return outcome;
+        }
+        let outcome = self.obey(command);
+        self.sessions.record(call, self.index, &outcome);
+        outcome
+    }
+}

@@ -1,0 +1,75 @@
+//! Logs the requests that change something, each under its [`Call`], which the ledger applies once.
+
+use std::rc::Rc;
+
+use super::{Gateway, check_name, create, fork, patiently, read};
+use crate::ledger::{Call, CallerId, Command, Proposal};
+use crate::peers::propose;
+use crate::request::Outcome;
+use crate::{Error, Request};
+
+/// Carries out a request for which [`Request::is_change`] holds.
+pub(super) async fn respond(cx: &Rc<Gateway>, call: Option<Call>, request: Request) -> Outcome {
+    let tagged = match request {
+        Request::Tag { sim, iteration, .. } => Some((sim, iteration)),
+        _ => None,
+    };
+    let response = match call {
+        Some(call) => decide(cx, call, request).await?,
+        None => decide(cx, new_call(cx), request).await.map_err(|error| match error {
+            Error::StaleCall(_) => Error::Unavailable("this node was behind; try again".into()),
+            error => error,
+        })?,
+    };
+    if let Some((sim, iteration)) = tagged {
+        read::await_copies(cx, sim, iteration).await?;
+    }
+    Ok(response)
+}
+
+/// An identity for a request that came without one, since this node may propose it twice.
+fn new_call(cx: &Gateway) -> Call {
+    let serial = cx.calls_made.replace(cx.calls_made.get() + 1);
+    let caller = CallerId(cx.config.process ^ serial.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    Call { caller, sequence: 0, after: cx.ledger().index }
+}
+
+/// Gives the call's one outcome. This node can refuse a request without proposing it, so a refusal
+/// is logged too: otherwise another attempt could succeed after the client was told of a failure.
+async fn decide(cx: &Rc<Gateway>, call: Call, request: Request) -> Outcome {
+    match attempt(cx, call, request).await {
+        Err(error) if !error.is_transient() => log_call(cx, call, Command::Refuse(error)).await,
+        outcome => outcome,
+    }
+}
+
+async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> Outcome {
+    let command = match request {
+        Request::Create { name, definition } => {
+            return create::create(cx, call, name, definition).await;
+        }
+        Request::Fork(request) => return fork(cx, call, request).await,
+        Request::Resume { sim } => Command::Resume(sim),
+        Request::Run { sim, until } => Command::Run { sim, until },
+        Request::Cancel { sim } => Command::Cancel(sim),
+        Request::SetRetention { sim, retention } => Command::SetRetention { sim, retention },
+        Request::Tag { sim, tag, iteration } => {
+            check_name("tag", &tag)?;
+            Command::Tag { sim, tag, iteration }
+        }
+        Request::Untag { sim, tag } => Command::Untag { sim, tag },
+        Request::Delete { sim } => Command::Delete(sim),
+        Request::ClearFailure { sim } => Command::ClearFailure(sim),
+        Request::Drain { node } => Command::Drain(node),
+        Request::Remove { node } => Command::Remove(node),
+        Request::Grant { name, token } => Command::Grant { name, token },
+        Request::Revoke { name } => Command::Revoke(name),
+        Request::SetLimits { user, changes } => Command::SetLimits(user, changes),
+        _ => unreachable!("the request changes nothing"),
+    };
+    log_call(cx, call, command).await
+}
+
+pub(super) async fn log_call(cx: &Rc<Gateway>, call: Call, command: Command) -> Outcome {
+    patiently(cx, propose(&cx.peers, Proposal { call: Some(call), command })).await?
+}
