@@ -52,6 +52,11 @@ def test_a_missing_cluster_is_an_error_that_says_what_to_do(tmp_path):
     assert "stratus up" in command("status", "--cluster", tmp_path, status=1)
 
 
+@pytest.mark.parametrize("option", ["--nodes", "--machines"])
+def test_up_refuses_a_cluster_that_could_never_commit(tmp_path, option):
+    assert option in command("up", option, 1, "--cluster", tmp_path, status=2)
+
+
 def test_a_stopped_local_cluster_gets_only_a_brief_try(tmp_path, monkeypatch):
     stratus.LocalCluster(2, tmp_path).close()
     tries = []

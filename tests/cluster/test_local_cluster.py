@@ -99,7 +99,7 @@ def test_clusters_that_start_at_once_get_ports_of_their_own():
 
 
 def test_a_running_cluster_cannot_be_started_twice(cluster):
-    with pytest.raises(stratus.LaunchError, match="already running"):
+    with pytest.raises(stratus.LaunchError, match=r"already running.*`close\(\)`"):
         stratus.LocalCluster(dir=cluster.dir)
     assert len(stratus.connect(cluster.dir).status()["nodes"]) == 4
 

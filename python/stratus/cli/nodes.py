@@ -12,10 +12,15 @@ from stratus.errors import InvalidError, NotFoundError
 from stratus.folder import ClusterFolder
 from stratus.status import render
 
+#: A commit needs two machines, so a smaller cluster would refuse every job.
+TWO_OR_MORE = click.IntRange(min=2)
+
 
 @click.command()
-@click.option("--nodes", "-n", type=int, help="How many.  [default: as before, or 4]")
-@click.option("--machines", type=int, help="Machines to simulate.  [default: one for each node]")
+@click.option("--nodes", "-n", type=TWO_OR_MORE, help="How many.  [default: as before, or 4]")
+@click.option(
+    "--machines", type=TWO_OR_MORE, help="Machines to simulate.  [default: one for each node]"
+)
 @login.where("The cluster folder. On the same one, the cluster comes back with its data.")
 @click.option("--threads", type=int, help="For each node.  [default: 1.5 equal shares]")
 @click.option("--memory", metavar="BYTES", help="For each node, such as 4GiB.")
