@@ -42,8 +42,7 @@ t = np.where(random.random(len(x)) < 0.04, 85, truth + random.normal(0, 0.5, len
 with stratus.LocalCluster(nodes=4) as cluster:
     sim = cluster.simulation("town", model, {"median": 0, "mean": 0}, shape=(120, 160))
     sim.observe({"y": y, "x": x, "t": t}, id="thermometers")
-    sim.run(until=1)
-    state = sim.read().load()
+    state = sim.run(until=1).load()
 
 figure, axes = plt.subplots(1, 2, figsize=(11, 4), layout="constrained")
 for ax, name in zip(axes, ["mean", "median"], strict=True):

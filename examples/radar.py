@@ -21,8 +21,7 @@ with stratus.LocalCluster(nodes=3) as cluster:
     model = stratus.models.cressman(radius=4000, spacing=grid.spacing)
     sim = cluster.simulation("kbmx", model, dict.fromkeys(model.state, 0), grid=grid)
     sim.observe(gates.table, id="kbmx-20150102-0205")
-    sim.run(until=1)
-    state = sim.read(1)
+    state = sim.run(until=1)
     plot.slice(state.where(state.dbz_weight > 0), "dbz", z=1, cmap="turbo", vmin=0, vmax=55)
 
 plt.savefig("radar.png")

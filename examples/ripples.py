@@ -45,8 +45,8 @@ with stratus.LocalCluster(nodes=4) as cluster:
     sim = cluster.simulation("pond", model, still, shape=(200, 320), periodic=True)
     for number, (y, x, size) in enumerate(drops):
         sim.observe({"y": [y], "x": [x], "size": [size]}, id=f"drop-{number}")
-        sim.run(until=35 * (number + 1))
-    height = sim.read()["height"].load()
+        state = sim.run(until=35 * (number + 1))
+    height = state["height"].load()
 
 figure, ax = plt.subplots(figsize=(8, 5.3), layout="constrained")
 ax.imshow(height, origin="lower", vmin=-0.15, vmax=0.15, cmap="Blues_r")

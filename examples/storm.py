@@ -17,10 +17,10 @@ with stratus.LocalCluster(nodes=4) as cluster:
     sim = cluster.simulation("storm", stratus.models.storm, storm.initial, grid=grid)
     for cycle, ax in enumerate(axes):
         sim.ingest((f"scan-{cycle}-{n}", storm.batch(cycle, n)) for n in range(storm.batches))
-        sim.run(until=50 * (cycle + 1))
+        state = sim.run(until=50 * (cycle + 1))
         # The Dataset is lazy, so only the cells that are drawn are read.
         y, x = map(round, storm.centre(0))
-        near = sim.read().isel(y=slice(y - 40, y + 40), x=slice(x - 40, x + 40))
+        near = state.isel(y=slice(y - 40, y + 40), x=slice(x - 40, x + 40))
         plot.slice(near, z=1, ax=ax, cmap="turbo", vmin=0, vmax=60)
 
 figure.savefig("storm.png")

@@ -35,9 +35,9 @@ def run(nodes: int, seed: int, picture: Path) -> None:
         print(f"Analysing {OBSERVATIONS:,} observations from four synthetic radars.")
         start = time.monotonic()
         acks = sim.ingest((f"scan-{index}", batch) for index, batch in enumerate(batches))
-        sim.run(until=ITERATIONS, progress=True)
+        state = sim.run(until=ITERATIONS, progress=True)
         print(f"{ITERATIONS} iterations, each on two disks, in {time.monotonic() - start:.1f} s.")
-        state = sim.read(ITERATIONS).load()
+        state.load()
 
         print("Computing it again in one process, with no blocks and no network.")
         sent = sorted(zip(acks, batches, strict=True), key=lambda pair: pair[0].sequence)

@@ -39,6 +39,35 @@ def test_history_lists_each_commit_with_its_digest_and_inputs(played):
     assert "8 of 8" in repr(simulation)
 
 
+def test_run_gives_the_commit_that_it_asked_for_when_a_script_runs_again(played):
+    simulation, sent = played
+    for iteration in 9, 3, 8:
+        state = simulation.run(until=iteration)
+        assert_same_bits(state, CASE.expected(nudging(), sent, iteration))
+        assert state.identical(simulation.read(iteration))
+    assert simulation.run(until=3, wait=False) is None
+
+
+def test_run_passes_over_an_expired_commit_whose_values_are_then_refused(cluster, name):
+    simulation = cluster.simulation(name, nudging(), CASE.initial, retention=0)
+    digest = simulation.run(until=1).stratus_digest
+    simulation.run(until=51)
+    eventually(lambda: simulation.status()["oldest"] == 50)
+    expired = simulation.run(until=1)
+    assert expired.stratus_digest == digest
+    with pytest.raises(stratus.ExpiredError):
+        expired.load()
+
+
+def test_the_coordinates_in_a_netcdf_file_have_no_fill_value(cluster, name, tmp_path):
+    grid = stratus.Grid.around(51.5, -0.1, shape=(2, 8, 8), spacing=1000)
+    model = stratus.models.storm
+    simulation = cluster.simulation(name, model, dict.fromkeys(model.state, 0), grid=grid)
+    simulation.read().to_netcdf(tmp_path / "state.nc")
+    with xr.open_dataset(tmp_path / "state.nc", decode_cf=False) as written:
+        assert not [axis for axis in written.dims if "_FillValue" in written[axis].attrs]
+
+
 def test_superseded_commits_are_recomputed(played):
     simulation, sent = played
     for iteration in 5, 0, 2:

@@ -24,20 +24,20 @@ class Wait:
     def __init__(
         self, transport: Transport, status: dict[str, Any], until: int, *, asked: bool
     ) -> None:
-        self._transport, self._status, self._until, self._asked = transport, status, until, asked
+        self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
 
     def finish(self, timeout_s: float | None, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
         started = moved = time.monotonic()
-        seen, until = committed(self._status), self._until
+        seen, until = committed(self.status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
             while seen < until:
                 self._check_can_reach()
                 if timeout_s is not None and time.monotonic() - started > timeout_s:
                     raise self._timed_out(timeout_s, seen)
                 self._poll(until if shown.disable else seen + 1)
-                if (now := committed(self._status)) > seen:
+                if (now := committed(self.status)) > seen:
                     shown.set_postfix_str("", refresh=False)
                     shown.update(min(now, until) - seen)
                     seen, moved = now, time.monotonic()
@@ -46,18 +46,18 @@ class Wait:
         return seen
 
     def _poll(self, iteration: int) -> None:
-        if self._status["until"] < iteration:
+        if self.status["until"] < iteration:
             # Nobody has asked for that iteration yet, so the node answers at once.
             time.sleep(0.02)
         path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
         try:
-            self._status = self._transport.json("GET", path, held_s=POLL_S, patient=True)
+            self.status = self._transport.json("GET", path, held_s=POLL_S, patient=True)
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(f"{self._name} is unharmed. `run` waits again; `cancel` stops it.")
             raise
 
     def _check_can_reach(self) -> None:
-        status = self._status
+        status = self.status
         if failure := status["failure"]:
             batch = failure["batch"]
             changes = (
@@ -78,7 +78,7 @@ class Wait:
 
     def _timed_out(self, timeout_s: float, seen: int) -> errors.UnavailableError:
         advice = "It goes on; wait again, or `cancel` it"
-        if self._status["until"] < self._until:
+        if self.status["until"] < self._until:
             advice = f"Nobody has asked for that iteration; `run({self._until})` does"
         return errors.UnavailableError(
             f"After {timeout_s:g} s, {self._name} is at iteration {seen} of {self._until}"
