@@ -4,6 +4,8 @@ import re
 import urllib.error
 import urllib.request
 
+import pytest
+
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
 
@@ -28,8 +30,9 @@ def commit_and_cut_power(cluster):
     return simulation, state
 
 
-def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost():
-    with stratus.LocalCluster(3, threads=1) as cluster:
+@pytest.mark.parametrize("machines", [2, 3])
+def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
+    with stratus.LocalCluster(machines, threads=1) as cluster:
         simulation, before = commit_and_cut_power(cluster)
         gone, *rest = cluster.nodes
         for node in rest:
@@ -41,6 +44,10 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost():
             node.kill()
             node.arguments += ["--lost-voter", voter]
             node.start()
+        if machines == 2:
+            gone.wipe()
+            gone.start()
+            cluster.wait()
         simulation.run(6)
         assert_same_bits(simulation.read(3), before)
 

@@ -60,6 +60,7 @@ impl Consensus {
 
     /// Makes the leader work towards these voters for the rest of `term`, replacing any whose
     /// disk is lost. If it is not among them it hands over, and its successor must be told again.
+    /// An address that is listed twice keeps a seat for a voter whose address another has taken.
     pub fn set_voters(&self, term: u64, wanted: Vec<SocketAddr>) {
         if !wanted.is_empty() {
             self.ask(Some(term), |proposals| proposals.wanted = Some(wanted));

@@ -65,7 +65,7 @@ impl<'a> Reshape<'a> {
     /// Seats the vacant nodes that answer, each under a fresh id, and makes them learners.
     pub fn recruit(
         self,
-        vacant: Vec<SocketAddr>,
+        vacant: BTreeSet<SocketAddr>,
         roll: &Roll,
         recruits: &mut u64,
         since: Option<LogId>,

@@ -105,14 +105,13 @@ impl<'a> Roll<'a> {
                 return leads
                     .then(|| if self.is_lost(id, at) { Answer::Lost } else { Answer::Proven });
             }
-            let Some(Heard { report, .. }) = self.heard.get(&at) else {
-                return self.me.answer_if_silent(id);
-            };
+            let Heard { report, .. } = self.heard.get(&at)?;
             self.asked_of(id, at).filter(|asked| *asked > since)?;
             Some(Answer::to_leader(report, (self.me.peers.cluster, id), last, self.vote))
         };
         let members = self.me.peers.locate_all(membership).into_iter();
-        let answers = members.filter_map(|(id, at)| Some((id, answer(id, at)?))).collect();
-        Tally { membership, answers }.has_quorum()
+        let answers =
+            members.filter_map(|(id, at)| Some((id, self.me.answer(id, answer(id, at))?)));
+        Tally { membership, answers: answers.collect() }.has_quorum()
     }
 }

@@ -6,7 +6,8 @@ use std::net::SocketAddr;
 use crate::quorum::majority;
 use crate::types::VoterId;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// The more useful voter sorts first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Health {
     /// Answers, is proven and keeps up.
     Ready,
@@ -34,15 +35,15 @@ pub(crate) enum Step {
 }
 
 /// The wanted addresses that need a recruit.
-pub(crate) fn vacancies(members: &[Member], wanted: &BTreeSet<SocketAddr>) -> Vec<SocketAddr> {
+pub(crate) fn vacancies(members: &[Member], wanted: &[SocketAddr]) -> BTreeSet<SocketAddr> {
     let held = |at| members.iter().any(|m| m.address == at && m.health != Health::Lost);
     wanted.iter().copied().filter(|&at| !held(at)).collect()
 }
 
-/// No voter leaves before its successor is ready, and no change makes a set that cannot commit.
+/// The voters become fewer only if fewer are wanted, and no change makes a set that cannot commit.
 pub(crate) fn next_step(
     members: &[Member],
-    wanted: &BTreeSet<SocketAddr>,
+    wanted: &[SocketAddr],
     leader: VoterId,
 ) -> Option<Step> {
     let is_wanted = |m: &Member| wanted.contains(&m.address) && m.health != Health::Lost;
@@ -50,16 +51,18 @@ pub(crate) fn next_step(
         return Some(Step::Dismiss(learner.id));
     }
     let fills_seat = |m: &Member| is_wanted(m) && (m.votes || m.health == Health::Ready);
-    let filled = BTreeSet::from_iter(members.iter().filter(|m| fills_seat(m)).map(|m| m.address));
-    let complete = filled == *wanted;
-    let stays =
-        |m: &Member| m.votes && (m.id == leader || !(complete || filled.contains(&m.address)));
-    let target = Vec::from_iter(members.iter().filter(|m| fills_seat(m) || stays(m)));
+    let (mut target, mut others): (Vec<&Member>, Vec<_>) =
+        members.iter().partition(|m| fills_seat(m) || m.votes && m.id == leader);
+    others.retain(|m| m.votes);
+    others.sort_by_key(|m| m.health);
+    let min_voters = wanted.len().min(members.iter().filter(|m| m.votes).count());
+    target.extend(others.iter().take(min_voters.saturating_sub(target.len())));
 
     let ids = BTreeSet::from_iter(target.iter().map(|m| m.id));
     if members.iter().all(|m| m.votes == ids.contains(&m.id)) {
+        let is_filled = |at: &_| members.iter().any(|m| m.address == *at && fills_seat(m));
         let leader_unwanted = members.iter().any(|m| m.id == leader && !is_wanted(m));
-        return (complete && leader_unwanted).then_some(Step::HandOver);
+        return (wanted.iter().all(is_filled) && leader_unwanted).then_some(Step::HandOver);
     }
     let ready = target.iter().filter(|m| m.health == Health::Ready).count();
     (ready >= majority(target.len())).then_some(Step::SetVoters(ids))
@@ -83,7 +86,11 @@ mod tests {
             votes,
             health,
         });
-        next_step(&Vec::from_iter(members), &wanted.iter().map(|&port| at(port)).collect(), id(0))
+        next_step(
+            &Vec::from_iter(members),
+            &Vec::from_iter(wanted.iter().map(|&port| at(port))),
+            id(0),
+        )
     }
 
     fn voters(serials: &[u64]) -> Option<Step> {
@@ -96,6 +103,13 @@ mod tests {
             |health| [(1, true, Ready), (2, true, Ready), (3, true, Lost), (3, false, health)];
         assert_eq!(step(&with(Behind), &[1, 2, 3]), None);
         assert_eq!(step(&with(Ready), &[1, 2, 3]), voters(&[0, 1, 3]));
+    }
+
+    #[test]
+    fn a_voter_keeps_its_seat_when_another_voter_takes_its_address() {
+        let members = [(1, true, Ready), (2, true, Lost), (2, true, Ready)];
+        assert_eq!(step(&members, &[1, 2, 2]), None);
+        assert_eq!(step(&members, &[1, 2]), voters(&[0, 2]));
     }
 
     #[test]

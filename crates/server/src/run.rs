@@ -38,7 +38,8 @@ pub struct Options {
     #[arg(long)]
     found: bool,
     /// Voters whose disks are gone for good, by the ids that /v1/health gives while the cluster
-    /// waits for them. Each counts as a destroyed disk. Give it to every other voter.
+    /// waits for them. Each counts as a destroyed disk. Give it to every other voter, and only
+    /// until the cluster has replaced them.
     #[arg(long, value_name = "ID", value_delimiter = ',')]
     lost_voter: Vec<VoterId>,
     /// Compute threads [default: the cores that this process may use].

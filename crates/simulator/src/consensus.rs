@@ -9,7 +9,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_protocol::{Event, Ledger, Log, Term};
+use stratus_protocol::ledger::{Member, Presence};
+use stratus_protocol::{Event, Ledger, Log, NodeId, Term};
 
 use crate::World;
 use crate::check::Promise;
@@ -22,15 +23,25 @@ const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
 pub(crate) struct Consensus {
     pub log: Log,
     term: Term,
-    /// Whether each voter still has the disk that it votes with.
-    voters: BTreeMap<HostId, bool>,
+    voters: BTreeMap<HostId, Voter>,
     /// Those who believe that they lead. Only the one of the present term does.
     reigns: BTreeMap<Term, Reign>,
     /// Proposed in the present term, and not yet committed.
     pending: VecDeque<Bytes>,
     /// The voters that the present leader has asked for.
-    wanted: BTreeSet<HostId>,
+    wanted: Vec<SocketAddr>,
     election_at: Duration,
+    /// Whether the operator has named every lost voter with `--lost-voter`.
+    pub are_losses_declared: bool,
+    /// How many machines may lose their disks at once, by `docs/guarantees.md`.
+    pub max_lost_disks: usize,
+}
+
+struct Voter {
+    /// Whether it still has the disk that it votes with.
+    has_disk: bool,
+    /// Where a leader last found it.
+    address: SocketAddr,
 }
 
 struct Reign {
@@ -42,13 +53,13 @@ struct Reign {
 }
 
 impl Consensus {
-    pub fn seat(&mut self, host: HostId) {
-        self.voters.insert(host, true);
+    pub fn seat(&mut self, host: HostId, address: SocketAddr) {
+        self.voters.insert(host, Voter { has_disk: true, address });
     }
 
     /// Its disk is no longer the one that it voted with.
     pub fn unseat(&mut self, host: HostId) {
-        self.voters.entry(host).and_modify(|seated| *seated = false);
+        self.voters.entry(host).and_modify(|voter| voter.has_disk = false);
     }
 
     /// Whether a majority would be left if the disks of `hosts` were lost.
@@ -58,7 +69,30 @@ impl Consensus {
 
     /// Whether the voters are those that the leader wants, each with its disk.
     pub fn is_whole(&self) -> bool {
-        self.voters.keys().eq(&self.wanted) && self.seated().count() == self.voters.len()
+        self.seats() == self.wanted && !self.has_lost_voter()
+    }
+
+    pub fn has_lost_voter(&self) -> bool {
+        self.voters.values().any(|voter| !voter.has_disk)
+    }
+
+    fn seats(&self) -> Vec<SocketAddr> {
+        let mut seats = Vec::from_iter(self.voters.values().map(|voter| voter.address));
+        seats.sort_unstable();
+        seats
+    }
+
+    /// A cluster's limit applies from when its status has shown all its voters. Only a drain or a
+    /// removal lowers it, whatever becomes of the voters.
+    fn review_limit(&mut self, enrolled_before: &[NodeId]) {
+        let ledger = self.log.ledger();
+        let limit = |machines: usize| [0, 0, 1, 1, 1, 2][machines];
+        if enrolled_before.iter().any(|&node| ledger.member(node).presence == Presence::Gone) {
+            self.max_lost_disks = 0;
+        }
+        let shown = count_machines(ledger, |it| it.stays() && ledger.voters.contains(&it.address));
+        let enrolled = count_machines(ledger, Member::is_enrolled);
+        self.max_lost_disks = self.max_lost_disks.max(limit(shown)).min(limit(enrolled));
     }
 
     /// Whether it counts towards the size of a majority, with its disk or without.
@@ -67,8 +101,14 @@ impl Consensus {
     }
 
     pub fn seated(&self) -> impl Iterator<Item = HostId> {
-        self.voters.iter().filter(|(_, seated)| **seated).map(|(&voter, _)| voter)
+        self.voters.iter().filter(|(_, voter)| voter.has_disk).map(|(&host, _)| host)
     }
+}
+
+/// Up to five.
+fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
+    let machines = ledger.members.iter().filter(|it| counts(it)).map(|it| &it.machine);
+    machines.collect::<BTreeSet<_>>().len().min(5)
 }
 
 impl World {
@@ -92,29 +132,33 @@ impl World {
         self.after(delay, move |world| world.replicate(term));
     }
 
-    /// Five voters may become fewer only once one of them has been drained, removed or replaced.
+    /// The voters must be as many as the enrolled machines call for, but that a machine which is
+    /// down cannot be recruited.
     pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[SocketAddr]) {
         if term != self.consensus.term {
             return;
         }
-        self.consensus.wanted = wanted.iter().copied().map(HostId::at).collect();
+        self.consensus.wanted = wanted.to_vec();
         let seats = self.consensus.reigns.get(&term).map_or(Vec::new(), |it| it.told_seats.clone());
-        let has_five = |ledger: &Ledger| {
-            ledger.has_machines(5, |member| member.is_enrolled() && seats.contains(&member.address))
+        let is_too_few = |ledger: &Ledger| {
+            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::is_enrolled)];
+            let has_seat =
+                |it: &Member| it.presence != Presence::Gone && seats.contains(&it.address);
+            wanted.len() < promised.min(count_machines(ledger, |it| it.stays() || has_seat(it)))
         };
         // The leader may not have heard of the newest entries, but its replica is older still.
-        if wanted.len() < 5 && has_five(self.ledger()) {
-            let knew = self.process(leader).is_some_and(|it| has_five(&it.node.ledger()));
-            Promise::Durable.require(!knew, format_args!("five voters are to become {wanted:?}"));
+        if is_too_few(self.ledger()) {
+            let knew = self.process(leader).is_some_and(|it| is_too_few(&it.node.ledger()));
+            Promise::Durable.require(!knew, format_args!("the voters are to be only {wanted:?}"));
         }
     }
 
     pub(crate) fn hand_over(&mut self, from: ProcessId) {
         if self.confirmed_leader() == Some(from) {
-            let Consensus { wanted, .. } = &self.consensus;
+            let is_wanted = |it: &HostId| self.consensus.wanted.contains(&self[*it].address);
             let others = self.consensus.seated().filter(|&voter| voter != from.host);
             let ready: Vec<_> = others.filter(|&voter| self.linked(from.host, voter)).collect();
-            let staying: Vec<_> = ready.iter().copied().filter(|it| wanted.contains(it)).collect();
+            let staying: Vec<_> = ready.iter().copied().filter(is_wanted).collect();
             self.elect_among(if staying.is_empty() { ready } else { staying });
         }
     }
@@ -135,7 +179,7 @@ impl World {
         self.end_reigns();
         for voter in self.consensus.seated().collect::<Vec<_>>() {
             let leader = self.leader().filter(|&leader| self.linked(voter, leader));
-            let hint = leader.map(HostId::address);
+            let hint = leader.map(|leader| self[leader].address);
             if let Some(process) = self[voter].process.as_mut().filter(|it| it.leader_hint != hint)
             {
                 process.leader_hint = hint;
@@ -147,7 +191,9 @@ impl World {
 
     fn has_majority(&self, host: HostId) -> bool {
         let reached = self.consensus.seated().filter(|&voter| self.linked(host, voter));
-        reached.count() > self.consensus.voters.len() / 2
+        let (reached, all) = (reached.count(), self.consensus.voters.len());
+        let is_remaining_half = 2 * reached == all && reached == self.consensus.seated().count();
+        2 * reached > all || is_remaining_half && self.consensus.are_losses_declared
     }
 
     fn confirmed_leader(&self) -> Option<ProcessId> {
@@ -175,9 +221,12 @@ impl World {
             self.trace(format_args!("log: {}", stratus_protocol::inspect::describe_entry(&entry)));
         }
         let settings = Settings::of(self.ledger());
+        let enrolled = self.ledger().members.iter().filter(|it| it.is_enrolled()).map(|it| it.id);
+        let enrolled = Vec::from_iter(enrolled);
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
         self.oracle.calls.check(&settings, &Settings::of(self.ledger()));
+        self.consensus.review_limit(&enrolled);
         self.check_entry();
     }
 
@@ -225,24 +274,55 @@ impl World {
         }
     }
 
-    /// The wanted voters come into force a little after the new ones, and a majority of them all,
-    /// can be reached.
-    fn reconfigure(&mut self, leader: ProcessId) {
-        let wanted = self.consensus.wanted.clone();
-        let (reached, silent): (Vec<_>, Vec<_>) =
-            wanted.iter().partition(|&&voter| self.linked(leader.host, voter));
-        let can_change =
-            reached.len() > silent.len() && silent.iter().all(|&it| self.consensus.counts(it));
-        if can_change && self.one_in(3) {
-            reached.into_iter().for_each(|voter| self.consensus.seat(voter));
-            if !wanted.contains(&leader.host) {
-                return self.hand_over(leader);
+    /// Seats the wanted nodes that answer. Other voters leave only while enough remain, and only if
+    /// a majority of the new set answers.
+    fn change_voters(&mut self, leader: ProcessId) {
+        let Consensus { wanted, voters, .. } = &self.consensus;
+        let answers = |host: HostId| self.linked(leader.host, host);
+        let holder = |&address: &SocketAddr| {
+            let silent = voters.iter().find(|(host, it)| it.address == address && !answers(**host));
+            Some(self.host_at(address)).filter(|&it| answers(it)).or(silent.map(|(&it, _)| it))
+        };
+        let filled = Vec::from_iter(wanted.iter().filter_map(holder));
+        let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
+        let mut others = Vec::from_iter(voters.keys().copied());
+        others.sort_by_key(|host| !(voters[host].has_disk && answers(*host)));
+        let mut target = BTreeSet::from_iter(filled.iter().copied().chain([leader.host]));
+        for host in others {
+            if target.len() < wanted.len().min(voters.len()) {
+                target.insert(host);
             }
-            self.consensus.voters.retain(|voter, _| wanted.contains(voter));
         }
-        let answering = self.consensus.seated().filter(|&voter| self.linked(leader.host, voter));
-        let voters: Vec<_> = answering.map(HostId::address).collect();
-        let seats: Vec<_> = self.consensus.voters.keys().copied().map(HostId::address).collect();
+        let is_ready =
+            |host: &&HostId| answers(**host) && (filled.contains(host) || voters[host].has_disk);
+        let ready = Vec::from_iter(target.iter().filter(is_ready).copied());
+        if 2 * ready.len() > target.len() {
+            self.consensus.voters.retain(|voter, _| target.contains(voter));
+            ready
+                .into_iter()
+                .for_each(|host| self.consensus.seat(host, self.hosts[host.0].address));
+            if is_leader_unwanted {
+                self.hand_over(leader);
+            }
+        }
+    }
+
+    /// The wanted voters come into force a little after they are asked for.
+    fn reconfigure(&mut self, leader: ProcessId) {
+        let answering = |world: &World| {
+            Vec::from_iter(world.consensus.seated().filter(|&it| world.linked(leader.host, it)))
+        };
+        for host in answering(self) {
+            self.consensus.seat(host, self.hosts[host.0].address);
+        }
+        if !self.consensus.wanted.is_empty() && self.one_in(3) {
+            self.change_voters(leader);
+        }
+        if self.confirmed_leader() != Some(leader) {
+            return;
+        }
+        let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
+        let seats = self.consensus.seats();
         let reign = self.consensus.reigns.get_mut(&self.consensus.term).expect("it leads");
         let told_voters = std::mem::replace(&mut reign.told_voters, voters.clone());
         if std::mem::replace(&mut reign.told_seats, seats.clone()) != seats {
@@ -257,6 +337,8 @@ impl World {
 impl fmt::Display for Consensus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let leader = self.reigns.get(&self.term).map(|reign| reign.leader.to_string());
-        write!(f, "led by {leader:?}, voters {:?}, wanted {:?}", self.voters, self.wanted)
+        let voters =
+            Vec::from_iter(self.voters.iter().map(|(id, it)| (id.0, it.has_disk, it.address)));
+        write!(f, "led by {leader:?}, voters {voters:?}, wanted {:?}", self.wanted)
     }
 }

@@ -73,6 +73,13 @@ impl World {
         self.start(new);
     }
 
+    /// Kills the processes on two hosts, each of which will start at the other's address.
+    pub fn swap_addresses(&mut self, first: HostId, second: HostId) {
+        self.kill(first);
+        self.kill(second);
+        (self[first].address, self[second].address) = (self[second].address, self[first].address);
+    }
+
     /// Flips `count` bits on the disk of `host`, most of them where records begin.
     pub fn flip_bits(&mut self, host: HostId, count: usize) {
         self.leave_ghost(host);

@@ -115,7 +115,7 @@ impl Race {
     fn hide(self, world: &mut World, fork: SimId) {
         let ledger = world.ledger();
         let Some(base) = ledger.simulations.get(&fork).map(|sim| sim.base) else { return };
-        let host = |&node: &_| HostId::at(ledger.member(node).address);
+        let host = |&node: &_| HostId::of(ledger.member(node));
         let holders = ledger.checkpoints[&base].all_holders();
         let hosts = holders.map(|nodes| Vec::from_iter(nodes.iter().map(host)));
         let choices = Vec::from_iter(hosts.filter(|hosts| world.consensus.survives(hosts)));

@@ -21,6 +21,7 @@ use crate::{World, kernel, model};
 /// What outlives a process.
 pub struct Host {
     pub(crate) machine: usize,
+    pub(crate) address: SocketAddr,
     pub(crate) disk: SimulatedDisk,
     pub(crate) process: Option<Process>,
     pub(crate) starts: u64,
@@ -86,6 +87,7 @@ impl World {
     pub(crate) fn install(&mut self, machine: usize) -> HostId {
         self.hosts.push(Host {
             machine,
+            address: HostId(self.hosts.len()).address(),
             disk: SimulatedDisk::new(self.rng.u64(..)),
             process: None,
             starts: 0,
@@ -102,6 +104,11 @@ impl World {
     /// The hosts that have not been destroyed or drained.
     pub fn hosts(&self) -> Vec<HostId> {
         (0..self.hosts.len()).map(HostId).filter(|&host| !self[host].retired).collect()
+    }
+
+    /// The host that has `address` now.
+    pub(crate) fn host_at(&self, address: SocketAddr) -> HostId {
+        HostId(self.hosts.iter().position(|it| it.address == address).expect("a host has it"))
     }
 
     /// Whether the node on `host` has said that it has joined and caught up.
@@ -148,7 +155,7 @@ impl World {
         }
         let processor = Processor::new(self.rng.usize(1..4));
         let config = Config {
-            address: host.address(),
+            address: self[host].address,
             url: id.to_string(),
             machine: format!("m{}", self[host].machine),
             disk: DiskId(store.disk_id()),
@@ -291,7 +298,7 @@ impl World {
             self.trace(format_args!("{id} > {}", inspect::describe_effect(&effect)));
         }
         match effect {
-            Effect::Ask { op, to, lane, parts } => self.ask(id, op, HostId::at(to), lane, &parts),
+            Effect::Ask { op, to, lane, parts } => self.ask(id, op, self.host_at(to), lane, &parts),
             Effect::Answer { ticket, parts } => self.answer(ticket, &parts),
             Effect::Respond { ticket, result } => self.respond(ticket, result),
             Effect::Compute { op, priority, job } => self.queue_job(id, op, priority, job),
@@ -305,7 +312,7 @@ impl World {
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
             Effect::HandOver => self.hand_over(id),
-            Effect::LeaderIsGone(address) => self.suspect_leader(HostId::at(address)),
+            Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
             Effect::Remember(_) => {}
             Effect::Ready => self.mark_ready(id),
             Effect::Stop(outcome) => self.stop(id, outcome),
@@ -330,7 +337,7 @@ impl World {
             Promise::Progress.require(!can_go && !is_gone, format_args!("{id} gave up draining"));
         }
         self.kill(id.host);
-        let mut members = self.ledger().members.iter().filter(|it| it.address == id.host.address());
+        let mut members = self.ledger().members.iter().filter(|it| HostId::of(it) == id.host);
         if members.any(|member| member.presence != Presence::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
             // It had nobody to hand over to, and says so. Its operator starts it again.

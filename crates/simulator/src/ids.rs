@@ -3,6 +3,8 @@
 use std::fmt;
 use std::net::{Ipv4Addr, SocketAddr};
 
+use stratus_protocol::ledger::Member;
+
 /// The id that every disk of the simulated cluster carries.
 pub(crate) const CLUSTER: u64 = 1;
 
@@ -18,7 +20,7 @@ pub(crate) struct ProcessId {
 }
 
 impl HostId {
-    /// Where other nodes reach it.
+    /// Where other nodes reach it, unless it has swapped addresses with another host.
     pub fn address(self) -> SocketAddr {
         SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
     }
@@ -26,6 +28,11 @@ impl HostId {
     /// The inverse of [`HostId::address`].
     pub fn at(address: SocketAddr) -> HostId {
         HostId(address.port().into())
+    }
+
+    /// The host from which `member` joined, whatever its address is now.
+    pub fn of(member: &Member) -> HostId {
+        ProcessId::from_url(&member.url).host
     }
 }
 

@@ -54,6 +54,7 @@ enum Fault {
     Shrink,
     ForkRace,
     LateRequests,
+    SwapAddresses,
 }
 
 pub(crate) struct Nemesis {
@@ -109,7 +110,8 @@ impl Nemesis {
             (0..world.rng.u32(..300)).for_each(|_| world.step());
             let wanted = world.ledger().copies_wanted();
             let is_limited = !self.damaged.is_empty() || world.oracle.disks.least_wanted < wanted;
-            if is_limited && world.now > self.harmful_until && world.is_repaired() {
+            let is_over = world.now > self.harmful_until && !world.consensus.has_lost_voter();
+            if is_limited && is_over && world.is_repaired() {
                 self.damaged.clear();
                 world.oracle.disks.least_wanted = wanted;
             }
@@ -135,6 +137,7 @@ impl Nemesis {
             WrongBits => world.recompute_wrongly(host),
             Reset => world.reset_connections(host),
             Exodus => exodus(world, host),
+            SwapAddresses => swap_addresses(world, host),
             EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads
             | EmptiedFolder => {
                 self.damage(world, fault, host);
@@ -195,11 +198,13 @@ impl Nemesis {
             world.hosts().into_iter().filter(|&it| !world[it].leaving).map(|it| world[it].machine);
         let machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
         let is_large = machines.len() >= 5 && world.oracle.disks.least_wanted >= 3;
-        let survivable = if is_large || self.is_reckless { 2 } else { 1 };
-        if damaged.len() > survivable
-            || !world.consensus.survives(&victims)
-            || staying_machines(world, &victims) < 1
-        {
+        let is_allowed = if self.is_reckless {
+            // Without a log nothing would happen, and there would be nothing to check.
+            damaged.len() <= 2 && world.consensus.survives(&victims)
+        } else {
+            damaged.len() <= world.consensus.max_lost_disks.min(if is_large { 2 } else { 1 })
+        };
+        if !is_allowed || staying_machines(world, &victims) < 1 {
             return;
         }
         self.damaged = damaged;
@@ -297,6 +302,14 @@ fn exodus(world: &mut World, first: HostId) {
     }
 }
 
+fn swap_addresses(world: &mut World, host: HostId) {
+    let other = world.pick(world.hosts()).unwrap_or(host);
+    world.swap_addresses(host, other);
+    for victim in [host, other] {
+        later(world, move |world| world.start(victim));
+    }
+}
+
 /// Gives `host` a fault that does not end by itself.
 pub(crate) fn afflict(world: &mut World, host: HostId) {
     let (kind, all) = (world.rng.u32(..11), world.hosts());
@@ -369,7 +382,7 @@ fn drain(world: &mut World, host: HostId) {
 /// Has the cluster forget a node that does not report, and that may well come back.
 fn remove(world: &mut World) {
     let silent = world.ledger().members.iter().filter(|it| !it.responds());
-    let staying = silent.filter(|it| !world[HostId::at(it.address)].leaving).map(|it| it.id);
+    let staying = silent.filter(|it| !world[HostId::of(it)].leaving).map(|it| it.id);
     if let Some(node) = world.pick(staying.collect::<Vec<_>>()) {
         world.persist(Request::Remove { node }, 1, Box::new(|_, _| {}));
     }

@@ -87,6 +87,7 @@ impl World {
         (self.clients.active, self.clients.has_operator) = (false, true);
         self.every(Duration::from_secs(1), World::notice_paused_runs);
         self.heal();
+        self.consensus.are_losses_declared = true;
         while staying_machines(self, &[]) < 2 {
             self.add_host(self.hosts.len() + 20);
         }
@@ -96,7 +97,9 @@ impl World {
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
         // Two machines cannot make a third copy, which batches and drains wait for.
-        self.remove_destroyed_machines(3);
+        // A voter's drain also waits while five machines are enrolled and fewer are left to vote.
+        let is_draining = self.hosts().into_iter().any(|host| self[host].leaving);
+        self.remove_destroyed_machines(if is_draining { 5 } else { 3 });
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
@@ -105,6 +108,7 @@ impl World {
         self.await_repair();
         self.remove_destroyed_machines(5);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
+        self.consensus.are_losses_declared = false;
         self.hear_from_every_node();
         if staying_machines(self, &[]) >= 3 {
             let victims = [self.pick(self.hosts()), self.leader()];
@@ -131,7 +135,7 @@ impl World {
     fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
             let mut members = world.ledger().members.iter().filter(|it| it.is_enrolled());
-            members.find(|it| world[crate::HostId::at(it.address)].retired).map(|it| it.id)
+            members.find(|it| world[crate::HostId::of(it)].retired).map(|it| it.id)
         };
         while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {
@@ -209,18 +213,20 @@ impl World {
             let member = self.ledger().member_with(DiskId(process.store.disk_id()));
             // The leader does not call a node that is gone: removed, drained or ousted.
             let is_called =
-                |it: &Member| it.address == host.address() && it.presence != Presence::Gone;
+                |it: &Member| it.address == self[host].address && it.presence != Presence::Gone;
             (!member.is_some_and(is_called)).then_some(process.seeds)
         };
         // The leader calls every address that a member has, whatever disk is there now.
         let mut members = self.ledger().members.iter();
-        if members.any(|it| it.address == host.address() && it.presence != Presence::Gone) {
+        if members.any(|it| it.address == self[host].address && it.presence != Presence::Gone) {
             return;
         }
         // Seeds are the hosts up to some number, and so are the seeds' seeds.
         let Some(mut reach) = seeds_of_stranger(host) else { return };
-        for seed in self.hosts() {
-            if seed.0 < reach {
+        let mut seeds = self.hosts();
+        seeds.sort_by_key(|&seed| self[seed].address);
+        for seed in seeds {
+            if crate::HostId::at(self[seed].address).0 < reach {
                 let Some(further) = seeds_of_stranger(seed) else { return };
                 reach = reach.max(further);
             }
@@ -236,7 +242,7 @@ impl World {
     }
 
     fn is_draining(&self, host: crate::HostId) -> bool {
-        let mut members = self.ledger().members.iter().filter(|it| it.address == host.address());
+        let mut members = self.ledger().members.iter().filter(|it| crate::HostId::of(it) == host);
         members.any(|member| member.draining && member.is_alive())
     }
 

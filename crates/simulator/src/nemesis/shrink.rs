@@ -33,7 +33,7 @@ fn holders_of_any_value(world: &mut World) -> Vec<HostId> {
     let files = ledger.files.values().map(|file| &file.holders);
     let values = files.chain(ledger.parcels.values().map(|parcel| &parcel.holders));
     let hosts = values.map(|holders| {
-        let hosts = holders.iter().map(|&node| HostId::at(ledger.member(node).address));
+        let hosts = holders.iter().map(|&node| HostId::of(ledger.member(node)));
         Vec::from_iter(hosts.filter(|&host| !world[host].retired))
     });
     world.pick(Vec::from_iter(hosts)).unwrap_or_default()

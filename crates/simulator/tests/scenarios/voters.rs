@@ -56,3 +56,36 @@ fn a_voter_drains_while_another_that_is_down_keeps_its_seat() {
         assert_eq!(voters(&scene).len(), 4);
     });
 }
+
+#[test]
+fn a_drain_waits_while_it_would_leave_five_machines_with_fewer_voters() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        let seated = voters(&scene);
+        let spare = (0..6).map(HostId).find(|host| !seated.contains(host)).unwrap();
+        switch_off(&mut scene, spare);
+        let node = scene.member(seated[2]).id;
+        scene.world.drain(seated[2]);
+        scene.world.pass(30 * SECOND);
+        assert_eq!(voters(&scene), seated);
+        scene.world.start(spare);
+        scene.world.until("it has left", |it| it.ledger().member(node).presence == Presence::Gone);
+        assert_eq!(voters(&scene).len(), 5);
+    });
+}
+
+#[test]
+fn a_machine_stays_enrolled_when_another_member_takes_its_address() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        let displaced = scene.member(HostId(2)).id;
+        scene.world.swap_addresses(HostId(1), HostId(2));
+        scene.world.start(HostId(1));
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.ledger().member(displaced).presence, Presence::Down);
+        assert_eq!(voters(&scene).len(), 4);
+        scene.world.recover();
+    });
+}
