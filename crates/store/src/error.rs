@@ -18,7 +18,9 @@ pub enum Error {
     #[error("the disk failed: {0}")]
     Failed(io::Error),
     /// The file is no longer the one that was opened. The store takes no more writes.
-    #[error("the file of records was deleted, replaced or truncated while it was open")]
+    #[error(
+        "the file of records was deleted, replaced, truncated or overwritten while it was open"
+    )]
     Lost,
     /// Another process has the store open.
     #[error("another process is using this folder: stop it, or give this node its own folder")]

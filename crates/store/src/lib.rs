@@ -7,7 +7,8 @@
 //! - [`Store::open`] and [`Store::read`] give only bytes that were written under that name.
 //! - A flipped bit costs at most the record that it hits.
 //! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
-//! - No write succeeds once the file has been deleted, replaced or truncated.
+//! - No write succeeds once the file has been deleted, replaced, truncated or overwritten, even by
+//!   an older copy of itself.
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
 //! records that nobody expects. A name stands for one value, which makes that harmless.

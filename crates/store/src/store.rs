@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -21,7 +22,10 @@ const KEPT_PAGES: u64 = 4096;
 /// Named, immutable records. Calls block; only writers ever wait for another thread's I/O.
 pub struct Store {
     disk: Box<dyn Disk>,
+    /// As it was when the store was opened.
     superblock: Superblock,
+    /// The generation of the last group that was flushed. Only a writer changes it.
+    generation: AtomicU64,
     budget_pages: u64,
     /// Held from a group's first write to its flush, and taken before `index`. The system reports
     /// a failed write to one flush only, so that flush has to be the writer's own.
@@ -87,6 +91,7 @@ impl Store {
         let store = Store {
             disk: Box::new(disk),
             superblock,
+            generation: superblock.generation.into(),
             budget_pages: budget_bytes / PAGE_BYTES as u64,
             writer: Mutex::new(Writer { next, buffer: Buffer::reused() }),
             index: Mutex::new(Index { places, space, scrubbed: None, peak_pages: end }),
@@ -124,7 +129,8 @@ impl Store {
 
         let written = layout
             .write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
-            .and_then(|()| self.superblock.check(&*self.disk));
+            .and_then(|()| self.flushed_superblock().flush_next_generation(&*self.disk))
+            .map(|flushed| self.generation.store(flushed.generation, SeqCst));
         if written.is_err() {
             layout.abandon(&mut lock(&self.index).space);
             // After a failure the file system's own record of the new pages is in doubt as well.
@@ -140,11 +146,15 @@ impl Store {
         Ok(())
     }
 
-    /// Gives [`Error::Lost`] if the file has been deleted, replaced or truncated. Every write checks
-    /// this; call it now and then, so that an idle node notices too.
+    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated or overwritten.
+    /// Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
         self.disk.check()?;
-        self.superblock.check(&*self.disk)
+        self.flushed_superblock().check(&*self.disk)
+    }
+
+    fn flushed_superblock(&self) -> Superblock {
+        Superblock { generation: self.generation.load(SeqCst), ..self.superblock }
     }
 
     /// The payload of the record called `name`, verified.
@@ -210,12 +220,12 @@ impl Store {
     }
 
     fn tidy(&self) {
-        // A repair would disguise a file that has been overwritten.
-        let is_damaged = Superblock::is_damaged(&*self.disk) && self.check().is_ok();
+        let is_damaged = Superblock::is_damaged(&*self.disk);
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::reused();
-        if is_damaged {
-            self.superblock.repair(&*self.disk);
+        // A repair would disguise a file that has been overwritten.
+        if is_damaged && self.check().is_ok() {
+            self.flushed_superblock().repair(&*self.disk);
         }
         let mut index = lock(&self.index);
         let used_pages = index.space.used_pages();

@@ -82,7 +82,7 @@ impl Layout {
         self.writes.into_iter().for_each(|(extent, _)| space.give_back(extent));
     }
 
-    /// Writes and flushes the `records` that it was made for.
+    /// Writes the `records` that it was made for. The caller flushes the disk.
     pub fn write(
         &self,
         records: &[Record],
@@ -109,6 +109,6 @@ impl Layout {
             assert_eq!(page, extent.end(), "the pieces do not fill their extent");
             disk.write(extent.first, bytes)?;
         }
-        Ok(disk.flush()?)
+        Ok(())
     }
 }

@@ -154,3 +154,23 @@ fn no_write_succeeds_once_the_file_is_deleted_replaced_or_truncated() {
         assert!(matches!(store.check(), Err(Error::Lost)), "harm {number}");
     }
 }
+
+#[test]
+fn an_older_copy_written_over_an_open_file_is_noticed_whether_or_not_the_store_is_idle() {
+    for is_idle in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("records");
+        open(&path).unwrap().0.write(&[record(1, 100_000)]).unwrap();
+        let store = open(&path).unwrap().0;
+        // The next record takes the room of this one, so the file's length stays the same.
+        store.release(&record(1, 0).name);
+        let old = std::fs::read(&path).unwrap();
+        store.write(&[record(2, 100)]).unwrap();
+        assert_eq!(path.metadata().unwrap().len(), old.len() as u64);
+        std::fs::write(&path, old).unwrap();
+        assert!(!is_idle || matches!(store.check(), Err(Error::Lost)));
+        assert!(matches!(store.write(&[record(3, 100)]), Err(Error::Lost)));
+        store.scrub(u64::MAX);
+        assert!(matches!(store.check(), Err(Error::Lost)));
+    }
+}
