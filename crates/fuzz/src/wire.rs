@@ -45,6 +45,7 @@ pub(crate) fn messages(input: &[u8]) {
         threads: 1,
         memory_bytes: 1 << 30,
         disk_bytes: 1 << 30,
+        epoch: None,
         last_crash: None,
         checker: stratus_kernel::check,
         loader: Arc::new(stratus_kernel::load),

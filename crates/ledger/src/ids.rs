@@ -44,6 +44,10 @@ id! {
     DiskId
 }
 id! {
+    /// The time from one start of the whole cluster to the next, by a random number.
+    EpochId
+}
+id! {
     /// One holder of a lease, by a random number of its own choosing.
     Reader
 }

@@ -6,6 +6,11 @@
 //!
 //! An empty folder takes the first id that it hears, and flushes it before it acts on the message.
 //! The id is the name of an empty file, so it has no contents that could be torn or damaged.
+//!
+//! A restore from a backup also makes two histories, under one cluster id. So the header has the
+//! sender's latest epoch too, and two nodes talk only if the epochs of one include the latest of
+//! the other. Only the node that is further on can check that. If that is the caller, its first
+//! request is refused, and it sends the request again with the epoch that it has checked.
 
 use std::fs::{self, File};
 use std::io;
@@ -17,13 +22,30 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratus_protocol::ledger::EpochId;
 use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
+use stratus_store::FileDisk;
+use twox_hash::XxHash3_64;
+
+use crate::StartError;
+use crate::epoch_file::EpochFile;
 
 const FILE_PREFIX: &str = "cluster-";
-/// The id, or zero from a node that has none yet.
-const HEADER_BYTES: usize = size_of::<u64>();
 /// How often a conflict is logged while it lasts, and for how long it is reported after it ends.
 const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
+
+/// Precedes every message.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    cluster: Option<NonZeroU64>,
+    /// The sender's latest epoch.
+    epoch: Option<EpochId>,
+    /// In a request, an earlier epoch of the sender that the receiver last reported as its latest.
+    ancestor: Option<EpochId>,
+    /// In a response, whether the request was dropped.
+    is_refusal: bool,
+}
 
 /// The cluster id of a node's folder. Clones share it.
 #[derive(Clone)]
@@ -31,7 +53,8 @@ pub(crate) struct Binding(Arc<Shared>);
 
 struct Shared {
     dir: PathBuf,
-    header: OnceLock<Bytes>,
+    id: OnceLock<NonZeroU64>,
+    epochs: Arc<EpochFile>,
     /// Held while the id is being saved.
     saving: Mutex<()>,
     /// The last node that answered for another cluster, and when that was logged.
@@ -39,74 +62,80 @@ struct Shared {
 }
 
 impl Binding {
-    pub fn load(dir: &Path) -> io::Result<Self> {
-        let header = OnceLock::new();
-        // A new folder does not exist yet, and the store reports any other trouble with it.
-        for entry in fs::read_dir(dir).into_iter().flatten() {
-            let name = entry?.file_name();
-            let digits = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX));
-            let id = digits.filter(|it| it.len() == 16).and_then(parse_id);
-            if id.is_some_and(|id| header.set(header_of(id)).is_err()) {
-                let why = format!("{} holds the files of two clusters", dir.display());
-                return Err(io::Error::other(why + ": give the node one folder's files, or none"));
-            }
+    pub fn load(dir: &Path, epochs: Arc<EpochFile>) -> io::Result<Self> {
+        let id = OnceLock::new();
+        if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
+            let why = format!("{} holds the files of two clusters", dir.display());
+            return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
         let (saving, conflict) = Default::default();
-        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), header, saving, conflict })))
+        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), id, epochs, saving, conflict })))
     }
 
     pub fn is_bound(&self) -> bool {
-        self.0.header.get().is_some()
+        self.0.id.get().is_some()
     }
 
     /// Does nothing if the folder is bound already. It blocks for a flush, once in a folder's life.
     pub fn bind(&self, id: NonZeroU64) -> io::Result<()> {
         let _saving = self.0.saving.lock();
         if !self.is_bound() {
-            let path = self.0.dir.join(format!("{FILE_PREFIX}{id:016x}"));
+            let path = id_file(&self.0.dir, id);
             let saved = File::create(&path).and_then(|file| file.sync_all());
             let saved = saved.and_then(|()| File::open(&self.0.dir)?.sync_all());
             // A later attempt may be for another id.
             saved.inspect_err(|_| drop(fs::remove_file(&path)))?;
-            self.0.header.get_or_init(|| header_of(id));
+            self.0.id.get_or_init(|| id);
         }
         Ok(())
     }
 
-    /// Puts this node's id before a message.
+    /// Puts this node's header before a response.
     pub fn wrap(&self, parts: impl IntoIterator<Item = Bytes>) -> Payload {
-        let header = self.0.header.get().cloned().unwrap_or(Bytes::from_static(&[0; HEADER_BYTES]));
-        std::iter::once(header).chain(parts).collect()
+        with_header(&self.header(), parts)
     }
 
-    /// The message after its header, unless it comes from another cluster.
-    fn unwrap(&self, mut message: Bytes) -> Result<Bytes, LinkError> {
-        let header = *message.first_chunk().ok_or(LinkError::Gone)?;
-        if let Some(id) = NonZeroU64::new(u64::from_le_bytes(header)) {
+    fn header(&self) -> Header {
+        let (cluster, epoch) = (self.0.id.get().copied(), self.0.epochs.latest());
+        Header { cluster, epoch, ancestor: None, is_refusal: false }
+    }
+
+    /// The header and the rest of a message, unless it comes from another cluster.
+    fn unwrap(&self, message: &Bytes) -> Result<(Header, Bytes), LinkError> {
+        let (header, rest) =
+            postcard::take_from_bytes::<Header>(message).map_err(|_| LinkError::Gone)?;
+        if let Some(id) = header.cluster {
             if !self.is_bound() {
                 self.bind(id).map_err(|error| {
                     tracing::error!(%error, "cannot save the cluster's id, and so cannot join");
                     LinkError::Unanswered
                 })?;
             }
-            if self.0.header.get().is_some_and(|own| *own != header[..]) {
+            if self.0.id.get() != Some(&id) {
                 return Err(LinkError::Gone);
             }
         }
-        Ok(message.split_off(HEADER_BYTES))
+        Ok((header, message.slice_ref(rest)))
     }
 
-    /// Passes on a question from this cluster. Another cluster is told only this node's id.
-    pub fn accept(&self, question: Bytes, responder: Responder) -> Option<(Bytes, Responder)> {
-        match self.unwrap(question) {
-            Ok(question) => return Some((question, responder)),
-            Err(LinkError::Gone) => responder.answer(self.wrap([])),
+    fn shares_history(&self, sender: &Header) -> bool {
+        self.0.epochs.includes(sender.epoch) || sender.ancestor == self.0.epochs.latest()
+    }
+
+    /// Passes on a request from this cluster and history. Any other gets only this node's header.
+    pub fn accept(&self, request: Bytes, responder: Responder) -> Option<(Bytes, Responder)> {
+        match self.unwrap(&request) {
+            Ok((header, rest)) if self.shares_history(&header) => return Some((rest, responder)),
+            Ok(_) | Err(LinkError::Gone) => {
+                responder.answer(with_header(&Header { is_refusal: true, ..self.header() }, []));
+            }
             Err(_) => {}
         }
         None
     }
 
-    /// If another cluster's node answers, the process that was meant is [`LinkError::Gone`].
+    /// If a node of another cluster or history answers, the process that was meant is
+    /// [`LinkError::Gone`].
     pub fn call<Parts: IntoIterator<Item = Bytes>>(
         &self,
         link: &Link,
@@ -114,13 +143,27 @@ impl Binding {
         lane: Lane,
         parts: Parts,
     ) -> impl Future<Output = Result<Bytes, LinkError>> + Send + use<Parts> {
-        let (binding, call) = (self.clone(), link.call(to, lane, self.wrap(parts)));
+        let (binding, link, parts) = (self.clone(), link.clone(), Vec::from_iter(parts));
+        let mut call = link.call(to, lane, self.wrap(parts.iter().cloned()));
         async move {
-            let answer = binding.unwrap(call.await?);
-            if matches!(answer, Err(LinkError::Gone)) {
-                binding.note_conflict(to);
+            let mut ancestor = None;
+            loop {
+                ancestor = match binding.unwrap(&call.await?) {
+                    Ok((header, response)) if !header.is_refusal => return Ok(response),
+                    Ok((Header { epoch, .. }, _))
+                        if epoch != ancestor && binding.0.epochs.includes(epoch) =>
+                    {
+                        epoch
+                    }
+                    Ok(_) | Err(LinkError::Gone) => {
+                        binding.note_conflict(to);
+                        return Err(LinkError::Gone);
+                    }
+                    Err(error) => return Err(error),
+                };
+                let header = Header { ancestor, ..binding.header() };
+                call = link.call(to, lane, with_header(&header, parts.iter().cloned()));
             }
-            answer
         }
     }
 
@@ -139,18 +182,58 @@ impl Binding {
     }
 }
 
+/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
+///
+/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
+/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
+/// id they ignore every folder that was not restored under the same name, from their first message.
+pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
+    let old_ids = cluster_ids(dir)?;
+    if old_ids.is_empty() {
+        let why = format!("{} is not the folder of a node that has joined", dir.display());
+        return Err(io::Error::other(why).into());
+    }
+    // The store's lock shows that no node is using the folder.
+    let _lock = FileDisk::open(&dir.join("records"))
+        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
+    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
+    // In this order, a crash leaves a folder with two ids, which no node opens.
+    File::create(id_file(dir, new_id))?.sync_all()?;
+    for id in old_ids.into_iter().filter(|&id| id != new_id) {
+        fs::remove_file(id_file(dir, id))?;
+    }
+    Ok(File::open(dir)?.sync_all()?)
+}
+
+fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
+    let mut ids = Vec::new();
+    // A new folder does not exist yet, and the store reports any other trouble with it.
+    for entry in fs::read_dir(dir).into_iter().flatten() {
+        let name = entry?.file_name();
+        let digits = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX));
+        ids.extend(digits.filter(|it| it.len() == 16).and_then(parse_id));
+    }
+    Ok(ids)
+}
+
+fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
+    dir.join(format!("{FILE_PREFIX}{id:016x}"))
+}
+
 fn parse_id(digits: &str) -> Option<NonZeroU64> {
     NonZeroU64::new(u64::from_str_radix(digits, 16).ok()?)
 }
 
-fn header_of(id: NonZeroU64) -> Bytes {
-    Bytes::copy_from_slice(&id.get().to_le_bytes())
+fn with_header(header: &Header, parts: impl IntoIterator<Item = Bytes>) -> Payload {
+    let header = postcard::to_stdvec(header).expect("a header is plain data");
+    std::iter::once(header.into()).chain(parts).collect()
 }
 
 fn describe_conflict(with: SocketAddr) -> String {
     format!(
-        "the node at {with} belongs to another cluster, which was founded with the same \
-         certificates, and is ignored. If --found was given by mistake, stop the nodes of the new \
-         cluster, empty their folders and start them with --join"
+        "the node at {with} belongs to another cluster, which has the same certificates, and is \
+         ignored. If --found was given by mistake, stop the nodes of the new cluster, empty their \
+         folders and start them with --join. If the cluster was restored from a backup, do the \
+         same for the nodes whose folders were not restored"
     )
 }

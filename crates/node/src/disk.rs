@@ -8,6 +8,7 @@ use std::time::Duration;
 use stratus_protocol::{DiskError, Event, Op};
 use stratus_store::{Error, Record, Store, Usage};
 
+use crate::epoch_file::EpochFile;
 use crate::inbox::{Inbox, Mail};
 use crate::pool::{Pool, task};
 
@@ -38,6 +39,7 @@ enum Reading {
 }
 
 pub(crate) struct Disk {
+    pub epochs: Arc<EpochFile>,
     store: Arc<Store>,
     /// What the cluster may count on, if the file system has that much.
     budget_bytes: u64,
@@ -49,13 +51,18 @@ pub(crate) struct Disk {
 }
 
 impl Disk {
-    pub fn new(store: Store, budget_bytes: u64, inbox: Inbox) -> io::Result<Self> {
+    pub fn new(
+        store: Store,
+        epochs: Arc<EpochFile>,
+        budget_bytes: u64,
+        inbox: Inbox,
+    ) -> io::Result<Self> {
         let store = Arc::new(store);
         let (sender, changes) = mpsc::channel();
-        let writer = Writer::new(store.clone(), inbox.clone());
+        let writer = Writer::new(store.clone(), epochs.clone(), inbox.clone());
         std::thread::Builder::new().name("write".into()).spawn(move || writer.run(&changes))?;
         let readers = Pool::new("read", READERS_MAX, 0);
-        Ok(Self { store, budget_bytes, writer: sender, held: Vec::new(), readers, inbox })
+        Ok(Self { epochs, store, budget_bytes, writer: sender, held: Vec::new(), readers, inbox })
     }
 
     /// Holds a write until [`Self::dispatch`].
@@ -115,6 +122,7 @@ fn explain(error: &Error) -> DiskError {
 
 struct Writer {
     store: Arc<Store>,
+    epochs: Arc<EpochFile>,
     inbox: Inbox,
     ops: Vec<Op>,
     records: Vec<Record>,
@@ -123,9 +131,9 @@ struct Writer {
 }
 
 impl Writer {
-    fn new(store: Arc<Store>, inbox: Inbox) -> Self {
+    fn new(store: Arc<Store>, epochs: Arc<EpochFile>, inbox: Inbox) -> Self {
         let (ops, records, names) = Default::default();
-        Self { store, inbox, ops, records, names, failing: false }
+        Self { store, epochs, inbox, ops, records, names, failing: false }
     }
 
     fn run(mut self, queue: &mpsc::Receiver<(Vec<Change>, Duration)>) {
@@ -171,7 +179,8 @@ impl Writer {
     }
 
     fn write(&mut self, ops: &[Op], records: &[Record]) {
-        let result = self.store.write(records);
+        let result =
+            self.epochs.flush().map_err(Error::from).and_then(|()| self.store.write(records));
         // A part may still fit, and may be what lets the cluster free the rest.
         if matches!(result, Err(Error::Full)) && ops.len() > 1 {
             let half = ops.len() / 2;
@@ -201,8 +210,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let file = FileDisk::open(&folder.path().join("records")).unwrap();
         let (inbox, mut mail) = Inbox::new();
+        let epochs = EpochFile::load(folder.path()).unwrap().into();
         let mut disk =
-            Disk::new(Store::open(file, 1, budget_bytes).unwrap().0, budget_bytes, inbox).unwrap();
+            Disk::new(Store::open(file, 1, budget_bytes).unwrap().0, epochs, budget_bytes, inbox)
+                .unwrap();
         for (op, &(name, bytes)) in (0..).zip(changes) {
             let Some(bytes) = bytes else {
                 disk.release(name.into());

@@ -211,7 +211,7 @@ async fn an_idle_node_whose_folder_is_deleted_stops_and_says_why() {
 #[tokio::test]
 async fn a_folder_with_somebody_elses_files_is_refused_and_left_as_it_was() {
     let authority = Authority::generate().unwrap();
-    for name in ["records", "seeds", "crash"] {
+    for name in ["records", "seeds", "crash", "epochs"] {
         let dir = tempfile::tempdir().unwrap();
         let (path, text) = (dir.path().join(name), "thirty years of rainfall\n");
         std::fs::write(&path, text).unwrap();
@@ -219,4 +219,95 @@ async fn a_folder_with_somebody_elses_files_is_refused_and_left_as_it_was() {
         assert!(matches!(Node::start(wrong).await, Err(StartError::OtherFile(_))));
         assert_eq!(std::fs::read_to_string(path).unwrap(), text);
     }
+}
+
+fn copy_folder(from: &Path, to: &Path) {
+    std::fs::remove_dir_all(to).ok();
+    std::fs::create_dir_all(to).unwrap();
+    for file in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        std::fs::copy(file.path(), to.join(file.file_name())).unwrap();
+    }
+}
+
+async fn crash_all(nodes: Vec<Node>) -> Vec<Config> {
+    let mut configs = Vec::new();
+    for node in nodes {
+        configs.push(node.crash().await);
+    }
+    // The threads that a node leaves behind may still be writing.
+    for config in &configs {
+        while stratus_store::FileDisk::open(&config.dir.join("records")).is_err() {}
+    }
+    configs
+}
+
+async fn restart_all(configs: &[Config]) -> Vec<Node> {
+    futures_util::future::join_all(configs.iter().cloned().map(Node::restart)).await
+}
+
+/// Backs up three nodes, adds two voters, stops all five, and puts the three copies back.
+async fn restored_and_newer_folders(dir: &Path) -> (Vec<Config>, Vec<Config>) {
+    let configs = crash_all(cluster(dir, 3).await).await;
+    configs.iter().for_each(|it| copy_folder(&it.dir, &it.dir.with_extension("backup")));
+    let mut nodes = restart_all(&configs).await;
+    let join = Vec::from_iter(configs.iter().map(|it| it.listen.to_string()));
+    for name in ["3", "4"] {
+        let joiner = Config { join: join.clone(), ..config(dir, name, &configs[0].authority) };
+        nodes.push(Node::start(joiner).await.unwrap());
+    }
+    nodes[4].until(|view| (view.ledger.voters.len() == 5).then_some(())).await;
+    let mut restored = crash_all(nodes).await;
+    let newer = restored.split_off(3);
+    restored.iter().for_each(|it| copy_folder(&it.dir.with_extension("backup"), &it.dir));
+    (restored, newer)
+}
+
+async fn assert_restore_stands(restored: &[Node], newer: &[Node]) {
+    for node in newer {
+        while node.handle.conflict().is_none() {
+            assert!(!node.handle.ready(), "a newer folder joined");
+            assert!(!node.thread.is_finished(), "a newer folder was sent the restored ledger");
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    for node in restored {
+        assert_eq!(node.until(|view| view.id.map(|_| view.ledger.members.len())).await, 3);
+    }
+}
+
+#[tokio::test]
+async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
+    let dir = tempfile::tempdir().unwrap();
+    let (restored, newer) = restored_and_newer_folders(dir.path()).await;
+    crash_all(restart_all(&restored).await).await;
+    // No leader is in office when the newer voters call.
+    let newer = restart_all(&newer).await;
+    assert_restore_stands(&restart_all(&restored).await, &newer).await;
+}
+
+#[tokio::test]
+async fn folders_marked_as_restored_ignore_newer_voters_that_were_started_first() {
+    let dir = tempfile::tempdir().unwrap();
+    let (restored, newer) = restored_and_newer_folders(dir.path()).await;
+    let mark = |config: &Config| stratus_node::mark_restored(&config.dir, "first");
+    restored.iter().chain(&restored).for_each(|config| mark(config).unwrap());
+    let newer = restart_all(&newer).await;
+    let nodes = restart_all(&restored).await;
+    assert_restore_stands(&nodes, &newer).await;
+    assert!(matches!(mark(&restored[0]), Err(StartError::Folder(..))), "its node is running");
+}
+
+#[tokio::test]
+async fn a_node_that_missed_a_start_of_the_whole_cluster_is_called_and_joins() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut configs = crash_all(cluster(dir.path(), 4).await).await;
+    let late = configs.remove(3);
+    crash_all(restart_all(&configs).await).await;
+    let _voters = restart_all(&configs).await;
+    // Without seeds it finds the cluster only by accepting a request from a later epoch.
+    std::fs::remove_file(late.dir.join("seeds")).ok();
+    assert_eq!(
+        Node::restart(late).await.until(|view| view.id.map(|_| view.ledger.members.len())).await,
+        4
+    );
 }

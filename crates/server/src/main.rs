@@ -24,6 +24,15 @@ enum Command {
     },
     /// Run a node. SIGTERM drains it first; SIGINT stops it at once.
     Run(Box<run::Options>),
+    /// Mark node folders that were put back from a backup, so that they ignore all newer ones.
+    Restore {
+        /// The same for every folder of this restore, and never used before.
+        #[arg(long)]
+        name: String,
+        /// The folders, whose nodes must be stopped.
+        #[arg(required = true)]
+        dirs: Vec<PathBuf>,
+    },
     /// Compile a model for the node that started this process.
     #[command(name = stratus_node::COMPILE_SUBCOMMAND, hide = true)]
     Compile,
@@ -41,6 +50,9 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
+        Command::Restore { name, dirs } => {
+            dirs.iter().try_for_each(|dir| Ok(stratus_node::mark_restored(dir, &name)?))
+        }
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),

@@ -47,6 +47,11 @@ struct Waiting {
 }
 
 impl Clients {
+    /// Forgets what a restore from a backup has made untrue.
+    pub fn forget_history(&mut self) {
+        (self.known_index, self.late) = Default::default();
+    }
+
     pub fn are_idle(&self) -> bool {
         self.waiting.is_empty() && self.retrying == 0
     }

@@ -19,7 +19,7 @@ use crate::ids::{HostId, ProcessId};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_millis(1200);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Consensus {
     pub log: Log,
     term: Term,
@@ -37,6 +37,7 @@ pub(crate) struct Consensus {
     pub max_lost_disks: usize,
 }
 
+#[derive(Clone)]
 struct Voter {
     /// Whether it still has the disk that it votes with.
     has_disk: bool,
@@ -44,6 +45,7 @@ struct Voter {
     address: SocketAddr,
 }
 
+#[derive(Clone)]
 struct Reign {
     leader: ProcessId,
     /// When it will find out that it no longer leads, unless a majority confirms it first.
@@ -55,6 +57,11 @@ struct Reign {
 impl Consensus {
     pub fn seat(&mut self, host: HostId, address: SocketAddr) {
         self.voters.insert(host, Voter { has_disk: true, address });
+    }
+
+    /// Goes back to `backup`, in a new term, so that what was scheduled for an earlier one is void.
+    pub fn restore(&mut self, backup: Consensus) {
+        *self = Consensus { term: Term(self.term.0 + 1), ..backup };
     }
 
     /// Its disk is no longer the one that it voted with.

@@ -70,6 +70,7 @@ impl World {
         self.destroy(host);
         let new = self.install(machine);
         (self[new].disk, self[new].leaving) = (disk, self[host].leaving);
+        self[new].epoch = self[host].epoch;
         self.start(new);
     }
 

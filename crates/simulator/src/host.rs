@@ -5,7 +5,7 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use stratus_protocol::ledger::Crash;
-use stratus_protocol::ledger::Presence;
+use stratus_protocol::ledger::{EpochId, Presence};
 use stratus_protocol::{
     ArchiveConfig, Config, Counters, DiskId, Effect, Event, Found, Node, Quit, SimId, inspect,
 };
@@ -23,6 +23,8 @@ pub struct Host {
     pub(crate) machine: usize,
     pub(crate) address: SocketAddr,
     pub(crate) disk: SimulatedDisk,
+    /// The latest epoch that a node here has saved. It stays if only the disk is replaced.
+    pub(crate) epoch: Option<EpochId>,
     pub(crate) process: Option<Process>,
     pub(crate) starts: u64,
     /// A machine with power refuses connections to a dead process. One without says nothing.
@@ -89,6 +91,7 @@ impl World {
             machine,
             address: HostId(self.hosts.len()).address(),
             disk: SimulatedDisk::new(self.rng.u64(..)),
+            epoch: None,
             process: None,
             starts: 0,
             powered: true,
@@ -159,6 +162,7 @@ impl World {
             url: id.to_string(),
             machine: format!("m{}", self[host].machine),
             disk: DiskId(store.disk_id()),
+            epoch: self[host].epoch,
             process: self.rng.u64(..),
             seeds: (0..self.hosts.len()).map(|seed| HostId(seed).address()).collect(),
             threads: processor.threads,
@@ -315,6 +319,8 @@ impl World {
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
             Effect::Remember(_) => {}
             Effect::Ready => self.mark_ready(id),
+            Effect::SaveEpochs(epochs) => self[id.host].epoch = epochs.latest(),
+            Effect::Stop(Err(Quit::AbandonedHistory)) => self.refuse_folder(id),
             Effect::Stop(outcome) => self.stop(id, outcome),
         }
     }

@@ -28,6 +28,7 @@ pub mod model;
 mod nemesis;
 mod network;
 mod processor;
+mod restore;
 mod run;
 mod sweep;
 mod workload;

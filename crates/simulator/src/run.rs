@@ -62,6 +62,9 @@ impl World {
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));
         self.pass(calm);
+        if self.one_in(6) {
+            self.abandon_a_history();
+        }
         Nemesis::new(self).rage(self, storm);
         self.recover();
         if staying_machines(self, &[]) == 4 {

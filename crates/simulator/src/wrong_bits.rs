@@ -26,7 +26,7 @@ const REPAIR_TIME: Duration = Duration::from_secs(5);
 type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 
 /// What the checkers know of this fault.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct WrongBits {
     /// Only one machine is ever faulty, because two wrong results of one byte could be equal.
     machine: Option<usize>,

@@ -17,6 +17,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "a backup step won",
         "a client was held back",
         "a deposed leader proposed",
+        "a folder of an abandoned history was refused",
         "a model failed",
         "a node drained and left",
         "a node found its folder emptied",

@@ -69,6 +69,14 @@ def node(arguments: tuple[str, ...]) -> None:
     os.execv(program, [program, "run", *arguments])
 
 
+@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def restore(arguments: tuple[str, ...]) -> None:
+    """Mark node folders that were put back from a backup."""
+    program = str(binary.path())
+    os.execv(program, [program, "restore", *arguments])
+
+
 @click.command()
 @click.argument("folder")
 @click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
@@ -120,4 +128,4 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-COMMANDS = (up, down, node, init, status, drain, remove)
+COMMANDS = (up, down, node, init, status, drain, remove, restore)

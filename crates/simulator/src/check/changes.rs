@@ -15,7 +15,7 @@ use super::{Circumstances, Promise};
 pub(crate) const GUEST: &str = "guest";
 
 /// The open calls by caller and sequence, each with what was true at its first attempt.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct OpenCalls(BTreeMap<(CallerId, u64), (Request, Circumstances)>);
 
 /// The parts of a ledger that only clients change.

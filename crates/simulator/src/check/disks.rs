@@ -24,7 +24,7 @@ use crate::model::FIELD_BYTES;
 /// Payloads by what they hold and the number of earlier iterations that they were coded against.
 type Records = BTreeMap<(Name, u8), Bytes>;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Disks {
     surveys: BTreeMap<HostId, Survey>,
     ghosts: Vec<Ghost>,
@@ -36,7 +36,7 @@ pub(crate) struct Disks {
     pub least_wanted: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Survey {
     is_fresh: bool,
     disk: Option<DiskId>,
@@ -45,6 +45,7 @@ struct Survey {
     released: BTreeSet<(Name, u8)>,
 }
 
+#[derive(Clone)]
 struct Ghost {
     process: ProcessId,
     disk: Option<DiskId>,

@@ -13,7 +13,7 @@ use super::Promise;
 use crate::World;
 use crate::ids::ProcessId;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Drains {
     /// When each disk was lost, and the last process that had it.
     pub lost_disks: Vec<(Duration, ProcessId)>,

@@ -54,7 +54,7 @@ pub(crate) enum Promise {
 }
 
 /// What is known to be true.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Oracle {
     pub disks: disks::Disks,
     pub drains: drains::Drains,
