@@ -5,8 +5,8 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use stratus_protocol::{DiskError, Event, Op};
-use stratus_store::{Error, Record, Store, Usage};
+use stratus_protocol::{DiskError, Event, Found, Op};
+use stratus_store::{Entry, Error, Record, Store, Usage};
 
 use crate::epoch_file::EpochFile;
 use crate::inbox::{Inbox, Mail};
@@ -35,6 +35,7 @@ enum Change {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Reading {
     Record(Op),
+    Deferred,
     Scrub,
 }
 
@@ -99,6 +100,16 @@ impl Disk {
         })]);
     }
 
+    /// Verifies the records that were left unread at the start.
+    pub fn verify_deferred(&self) {
+        let (store, inbox) = (self.store.clone(), self.inbox.clone());
+        self.readers.run([task(Reading::Deferred, move || {
+            let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
+            tracing::info!(records = records.len(), "verified the archives' pages");
+            inbox.report(Event::Verified(records));
+        })]);
+    }
+
     /// Verifies the next few records, so that rot is found while other copies still exist. Also
     /// measures the room on the file system, which others may be filling.
     pub fn scrub(&self) {
@@ -114,6 +125,10 @@ impl Disk {
             }
         })]);
     }
+}
+
+pub(crate) fn found(Entry { name, label, bytes }: Entry) -> Found {
+    Found { name, label, bytes }
 }
 
 fn explain(error: &Error) -> DiskError {

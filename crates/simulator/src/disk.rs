@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stratus_protocol::{DiskError, Event, Op};
-use stratus_store::{Error, Failure, Record};
+use stratus_protocol::{DiskError, Event, Found, Op};
+use stratus_store::{Entry, Error, Failure, Record};
 
 use crate::World;
 use crate::check::Promise;
@@ -40,6 +40,10 @@ impl Change {
         let (Change::Write(_, Record { name, .. }) | Change::Release(name)) = self;
         name
     }
+}
+
+pub(crate) fn found(entries: Vec<Entry>) -> Vec<Found> {
+    entries.into_iter().map(|Entry { name, label, bytes }| Found { name, label, bytes }).collect()
 }
 
 impl World {
@@ -149,6 +153,29 @@ impl World {
             world.tell(id, Event::Loaded { op, result });
         };
         self.after_disk(id, delay, Box::new(read));
+    }
+
+    /// Takes as long as an archive of any age might. The node hears of the result a little later.
+    pub(crate) fn verify_deferred(&mut self, id: ProcessId) {
+        let Some(is_empty) = self.process(id).map(|it| it.store.usage().used_bytes == 0) else {
+            return;
+        };
+        let delay = if is_empty {
+            Duration::ZERO
+        } else {
+            self.pace.verification.unwrap_or_else(|| self.between(1..4096))
+        };
+        let verify = move |world: &mut World| {
+            let Some(entries) = world.process(id).map(|it| it.store.verify_deferred()) else {
+                return;
+            };
+            world
+                .marks
+                .extend((!entries.is_empty()).then_some("pages were verified after joining"));
+            let delay = world.about(world.pace.flush);
+            world.after(delay, move |world| world.tell(id, Event::Verified(found(entries))));
+        };
+        self.after_disk(id, delay, Box::new(verify));
     }
 
     pub(crate) fn scrub_later(&mut self, id: ProcessId) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use stratus_protocol::Event;
+use stratus_protocol::{Event, Name};
 use stratus_store::{Disk, Failure, PAGE_BYTES, SimulatedDisk};
 
 use crate::World;
@@ -88,6 +88,20 @@ impl World {
             let (page, bit) = (self.rng.u64(..1 << 20), self.rng.u64(..PAGE_BYTES as u64 * 8));
             let bit = if self.one_in(5) { bit } else { bit % 800 };
             self[host].disk.flip_bit(page * PAGE_BYTES as u64 * 8 + bit);
+        }
+    }
+
+    /// Flips one bit in every copy of the record `name` on the disk of `host`.
+    pub fn flip_bit_of(&mut self, host: HostId, name: Name) {
+        /// Where a piece's header has its record's name.
+        const NAME_OFFSET: usize = 63;
+        self.leave_ghost(host);
+        let name = postcard::to_stdvec(&name).expect("a name can be encoded");
+        let (disk, mut bytes) = (self[host].disk.copy(0), [0; PAGE_BYTES]);
+        for page in 0..disk.pages().unwrap_or(0) {
+            if disk.read(page, &mut bytes).is_ok() && bytes[NAME_OFFSET..].starts_with(&name) {
+                self[host].disk.flip_bit((page * PAGE_BYTES as u64 + NAME_OFFSET as u64) * 8);
+            }
         }
     }
 

@@ -7,13 +7,13 @@ use std::time::Duration;
 use stratus_protocol::ledger::Crash;
 use stratus_protocol::ledger::{EpochId, Presence};
 use stratus_protocol::{
-    ArchiveConfig, Config, Counters, DiskId, Effect, Event, Found, Node, Quit, SimId, inspect,
+    ArchiveConfig, Config, Counters, DiskId, Effect, Event, Node, Quit, SimId, inspect,
 };
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
 use crate::check::Promise;
 use crate::clock::Clock;
-use crate::disk::DiskQueue;
+use crate::disk::{DiskQueue, found};
 use crate::ids::{CLUSTER, HostId, ProcessId};
 use crate::processor::Processor;
 use crate::{World, kernel, model};
@@ -168,12 +168,13 @@ impl World {
             threads: processor.threads,
             memory_bytes: self.pace.memory_bytes,
             disk_bytes: self.pace.disk_bytes,
-            // Small enough that a few batches are sealed and merged, in files of several pages.
+            // Small enough that a few batches are sealed and merged, in several files of several pages.
             archive: ArchiveConfig {
                 seal_batches: 5,
                 seal_begun_batches: 2,
                 seal_commits: 20,
                 page_bytes: 64,
+                max_file_bytes: 512,
                 max_segments: 2,
             },
             min_prefetch_bytes: 2,
@@ -181,11 +182,9 @@ impl World {
             checker: |_| Ok(()),
             loader: kernel::loader(processor.gauge.clone()),
         };
-        let found =
-            entries.into_iter().map(|it| Found { name: it.name, label: it.label, bytes: it.bytes });
         self[host].process = Some(Process {
             id,
-            node: Node::new(config, found.collect()),
+            node: Node::new(config, found(entries)),
             store,
             clock: Clock::new(self.now, 0.98 + 0.04 * self.rng.f64()),
             processor,
@@ -209,7 +208,8 @@ impl World {
         let is_unreadable =
             disk.failure() == Some(Failure::Reads) && disk.pages().is_ok_and(|pages| pages > 0);
         let version = disk.version();
-        let opened = Store::open(disk.clone(), CLUSTER, u64::MAX);
+        let opened =
+            Store::open_deferring(disk.clone(), CLUSTER, u64::MAX, stratus_protocol::is_deferred);
         if is_unreadable {
             self.marks.insert("a node was started on an unreadable disk");
             // This flushes whatever the attempt wrote.
@@ -330,6 +330,7 @@ impl World {
         process.ready = true;
         let caught_up = process.node.ledger().index > process.index_at_start;
         Promise::CaughtUp.require(caught_up, format_args!("{id} is ready with an old ledger"));
+        self.verify_deferred(id);
     }
 
     fn stop(&mut self, id: ProcessId, outcome: Result<(), Quit>) {

@@ -51,6 +51,8 @@ pub(crate) struct Pace {
     pub flush: Duration,
     /// For each cell that a kernel reads or writes.
     pub cell: Duration,
+    /// For the deferred records of a disk. `None` for a random time at each start.
+    pub verification: Option<Duration>,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
 }
@@ -63,6 +65,7 @@ impl World {
             message: Duration::from_micros(50 << rng.u32(..9)),
             flush: Duration::from_micros(300 << rng.u32(..9)),
             cell: Duration::from_nanos(50 << rng.u32(..9)),
+            verification: None,
             memory_bytes: 1 << [17, 20, 30][rng.usize(..3)],
             disk_bytes: 1 << [19, 21, 34][rng.usize(..3)],
         };
@@ -92,6 +95,11 @@ impl World {
     /// Sets the typical time of a flush, and of a kernel's work on one cell.
     pub fn set_times(&mut self, flush: Duration, cell: Duration) {
         self.pace = Pace { flush, cell, ..self.pace };
+    }
+
+    /// Sets how long a node takes to verify its deferred records, from its next start.
+    pub fn set_verification_time(&mut self, time: Duration) {
+        self.pace.verification = Some(time);
     }
 
     /// The bytes that the store on `host` has in use, or 0 if no node runs there.

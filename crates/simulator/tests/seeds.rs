@@ -40,6 +40,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "more was damaged than is survived",
         "new work was refused for lack of space",
         "observations were divided",
+        "pages were verified after joining",
         "scrubbing found rot",
         "the newest commit was recomputed",
         "two machines were damaged",

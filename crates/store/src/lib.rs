@@ -15,10 +15,13 @@
 //!
 //! # Layout
 //!
-//! One file of 4 KiB pages: two that hold copies of the superblock, then *pieces*, each a header
-//! and a part of one record's payload. There is no index or log on the disk to keep in step with
-//! the data; `open` finds the pieces as it verifies them. Released pages are overwritten in place,
-//! so in the steady state a flush has no file system metadata to write.
+//! One file of 4 KiB pages: two that hold copies of the superblock, one for the scan map, and then
+//! *pieces*, each a header and a part of one record's payload. There is no index or log on the
+//! disk; `open` finds the pieces as it verifies them. Released pages are overwritten in place, so
+//! in the steady state a flush has no file system metadata to write.
+//!
+//! The scan map says where records that are not [deferred](Store::open_deferring) may be, so that
+//! the time to open a store does not depend on how many are.
 //!
 //! ```
 //! use stratus_store::{FileDisk, Record, Store};
@@ -39,6 +42,7 @@ mod guarded;
 mod piece;
 mod record;
 mod recovery;
+mod scan_map;
 #[cfg(feature = "simulated")]
 mod simulated;
 mod space;

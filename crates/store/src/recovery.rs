@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use crate::disk::Buffer;
 use crate::piece::{self, Piece, Place, Stamp};
 use crate::space::Extent;
-use crate::{Disk, Entry, PAGE_BYTES, superblock};
+use crate::{Disk, Entry, PAGE_BYTES};
 
 /// Twice the longest piece, so that a piece cut by one window is whole in the next.
 const WINDOW_PAGES: u64 = 2 * piece::MAX_PAGES;
@@ -30,8 +30,8 @@ struct Writing {
     extents: BTreeMap<u64, Extent>,
 }
 
-/// Reads the first `end` pages of `disk`.
-pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
+/// Finds the records that lie wholly within `extents`, no two of which touch.
+pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |piece: Piece, extent| {
         let mut writings = writings.lock().expect("no thread panics");
@@ -44,11 +44,23 @@ pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
         writing.extents.insert(piece.offset, extent);
     };
     // A piece belongs to the thread in whose range it begins.
-    let (first, pages) = (superblock::PAGES, end - superblock::PAGES);
+    let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
     let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
     let scan = |thread: u64| {
-        let [from, to] = [thread, thread + 1].map(|cut| first + pages * cut / threads);
-        each_piece(disk, secret, from..to, end, found);
+        let (cuts, mut before) = ([thread, thread + 1].map(|cut| pages * cut / threads), 0);
+        let mut buffer = Buffer::default();
+        for extent in extents {
+            let page = |cut: u64| extent.first + cut.saturating_sub(before).min(extent.pages);
+            each_piece(
+                disk,
+                secret,
+                page(cuts[0])..page(cuts[1]),
+                extent.end(),
+                &mut buffer,
+                found,
+            );
+            before += extent.pages;
+        }
     };
     std::thread::scope(|scope| {
         for thread in 1..threads {
@@ -68,15 +80,15 @@ pub fn recover(disk: &dyn Disk, secret: u128, end: u64) -> Recovered {
     Recovered { records, next_sequence }
 }
 
-/// Finds the pieces that begin in `range`, on a disk of `end` pages.
+/// Finds the pieces that begin in `range`, and that end by page `end`.
 fn each_piece(
     disk: &dyn Disk,
     secret: u128,
     range: Range<u64>,
     end: u64,
+    buffer: &mut Buffer,
     found: impl Fn(Piece, Extent),
 ) {
-    let mut buffer = Buffer::default();
     let mut page = range.start;
     while page < range.end {
         let window = Extent { first: page, pages: WINDOW_PAGES.min(end - page) };

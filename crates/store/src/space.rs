@@ -30,15 +30,31 @@ pub struct Space {
 
 impl Space {
     /// Pages `start..end`, all free but for `taken`.
-    pub fn new(start: u64, end: u64, mut taken: Vec<Extent>) -> Space {
+    pub fn new(start: u64, end: u64, taken: Vec<Extent>) -> Space {
         let mut space = Space { holes: BTreeMap::new(), free_pages: 0, end };
-        taken.sort_by_key(|extent| extent.first);
-        let mut next = start;
-        for extent in taken.into_iter().chain([Extent { first: end, pages: 0 }]) {
-            space.give_back(Extent { first: next, pages: extent.first - next });
-            next = extent.end();
-        }
+        space.give_back_except(&[Extent { first: start, pages: end - start }], taken);
         space
+    }
+
+    /// Takes every free page.
+    pub fn take_holes(&mut self) -> Vec<Extent> {
+        self.free_pages = 0;
+        let holes = std::mem::take(&mut self.holes);
+        holes.into_iter().map(|(first, pages)| Extent { first, pages }).collect()
+    }
+
+    /// Frees `extents`, which are in order, but for the parts that are `taken`.
+    pub fn give_back_except(&mut self, extents: &[Extent], mut taken: Vec<Extent>) {
+        taken.sort_by_key(|extent| extent.first);
+        let mut taken = taken.into_iter().peekable();
+        for extent in extents {
+            let mut next = extent.first;
+            while let Some(kept) = taken.next_if(|kept| kept.first < extent.end()) {
+                self.give_back(Extent { first: next, pages: kept.first - next });
+                next = kept.end();
+            }
+            self.give_back(Extent { first: next, pages: extent.end() - next });
+        }
     }
 
     /// One past the last page.
@@ -56,7 +72,7 @@ impl Space {
     pub fn take(&mut self, min: u64, wanted: u64, limit: u64) -> Option<Extent> {
         let holes = || self.holes.iter().map(|(&first, &pages)| Extent { first, pages });
         let room = limit.saturating_sub(self.end);
-        let is_riddled = self.free_pages > self.end / 4;
+        let is_riddled = self.free_pages >= self.end / 4;
         let hole = holes().find(|hole| hole.pages >= wanted).or_else(|| {
             let largest = holes().max_by_key(|hole| hole.pages).filter(|hole| hole.pages >= min)?;
             (largest.pages >= WORTHWHILE_PAGES || is_riddled || room < min).then_some(largest)

@@ -11,13 +11,16 @@ use bytes::Bytes;
 use crate::disk::Buffer;
 use crate::piece::{Piece, Place, Stamp};
 use crate::recovery::recover;
-use crate::space::Space;
-use crate::superblock::{self, Superblock};
+use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
+use crate::space::{Extent, Space};
+use crate::superblock::Superblock;
 use crate::writer::Layout;
 use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Record};
 
 /// Free pages that are never worth returning to the file system.
 const KEPT_PAGES: u64 = 4096;
+
+type LabelTest = fn(&[u8]) -> bool;
 
 /// Named, immutable records. Calls block; only writers ever wait for another thread's I/O.
 pub struct Store {
@@ -27,19 +30,33 @@ pub struct Store {
     /// The generation of the last group that was flushed. Only a writer changes it.
     generation: AtomicU64,
     budget_pages: u64,
+    is_deferred: LabelTest,
     /// Held from a group's first write to its flush, and taken before `index`. The system reports
     /// a failed write to one flush only, so that flush has to be the writer's own.
     writer: Mutex<Writer>,
+    /// Held while the rest of the disk is read. Taken after `writer` and before `index`.
+    deferred: Mutex<Deferred>,
     index: Mutex<Index>,
 }
 
 struct Writer {
     next: Stamp,
     buffer: Buffer,
+    /// The scan map on the disk, if this opening has flushed it and no write has failed since.
+    map: Option<ScanMap>,
+}
+
+struct Deferred {
+    /// The pages that may hold deferred records. Nothing is written there until they are read.
+    unread: Vec<Extent>,
+    /// The records that were found there, until they are asked for.
+    found: Vec<Entry>,
 }
 
 struct Index {
     places: BTreeMap<Vec<u8>, Place>,
+    /// The extents of the records that are not deferred, by their first pages.
+    covered: BTreeMap<u64, Extent>,
     space: Space,
     /// The last name that this round of scrubbing has reached.
     scrubbed: Option<Vec<u8>>,
@@ -76,27 +93,84 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
-        let superblock = Superblock::establish(&disk, cluster)?;
-        if Superblock::is_damaged(&disk) {
-            superblock.repair(&disk);
+        Store::open_with(Box::new(disk), cluster, budget_bytes, None)
+    }
+
+    /// As [`Store::open`], but neither reads nor lists the records whose labels satisfy
+    /// `is_deferred`, which has to be the same at every opening. They are missing until
+    /// [`Store::verify_deferred`].
+    pub fn open_deferring(
+        disk: impl Disk,
+        cluster: u64,
+        budget_bytes: u64,
+        is_deferred: LabelTest,
+    ) -> Result<(Store, Vec<Entry>), Error> {
+        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred))
+    }
+
+    fn open_with(
+        disk: Box<dyn Disk>,
+        cluster: u64,
+        budget_bytes: u64,
+        deferring: Option<LabelTest>,
+    ) -> Result<(Store, Vec<Entry>), Error> {
+        let superblock = Superblock::establish(&*disk, cluster)?;
+        if Superblock::is_damaged(&*disk) {
+            superblock.repair(&*disk);
         }
-        let end = disk.pages()?.max(superblock::PAGES);
-        let recovered = recover(&disk, superblock.secret, end);
+        let end = disk.pages()?.max(FIRST_RECORD_PAGE);
+        let (extents, min_sequence) = match deferring
+            .and_then(|_| ScanMap::read(&*disk, superblock.disk_id))
+        {
+            Some((map, next_sequence)) => (map.extents(end), next_sequence),
+            None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
+        };
+        let is_deferred = deferring.unwrap_or(|_| false);
+        let recovered = recover(&*disk, superblock.secret, &extents);
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
+            .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
             .unzip();
-        let taken = places.values().flat_map(|place| place.extents.clone()).collect();
-        let space = Space::new(superblock::PAGES, end, taken);
-        let next = Stamp { sequence: recovered.next_sequence, opening: disk.random()? };
+        let taken = Vec::from_iter(places.values().flat_map(|place| place.extents.clone()));
+        let covered = taken.iter().map(|&extent| (extent.first, extent)).collect();
+        let mut space = Space::new(FIRST_RECORD_PAGE, end, taken);
+        let unread = deferring.map(|_| space.take_holes()).unwrap_or_default();
+        let sequence = recovered.next_sequence.max(min_sequence);
+        let next = Stamp { sequence, opening: disk.random()? };
         let store = Store {
-            disk: Box::new(disk),
+            disk,
             superblock,
             generation: superblock.generation.into(),
             budget_pages: budget_bytes / PAGE_BYTES as u64,
-            writer: Mutex::new(Writer { next, buffer: Buffer::reused() }),
-            index: Mutex::new(Index { places, space, scrubbed: None, peak_pages: end }),
+            is_deferred,
+            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
+            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
+            index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
         };
         Ok((store, entries))
+    }
+
+    /// Reads the rest of the disk, and lists the deferred records whose every byte verifies and
+    /// that have not been written again. Other threads can use the store meanwhile.
+    pub fn verify_deferred(&self) -> Vec<Entry> {
+        std::mem::take(&mut self.read_the_rest().found)
+    }
+
+    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
+        let mut deferred = lock(&self.deferred);
+        let unread = std::mem::take(&mut deferred.unread);
+        let recovered = recover(&*self.disk, self.superblock.secret, &unread);
+        let (mut index, mut taken) = (lock(&self.index), Vec::new());
+        for (name, (entry, place)) in recovered.records {
+            // Any other record here was released or was never confirmed.
+            if (self.is_deferred)(&entry.label) && !index.places.contains_key(&name) {
+                taken.extend(&place.extents);
+                index.places.insert(name, place);
+                deferred.found.push(entry);
+            }
+        }
+        index.space.give_back_except(&unread, taken);
+        deferred
     }
 
     /// A random number, drawn when the disk was first used. A copy of the disk has the same.
@@ -124,14 +198,30 @@ impl Store {
         writer.next.sequence += records.len() as u64;
         let limit_pages = self.limit_pages()?;
         let end = lock(&self.index).space.end();
-        let layout = Layout::new(records, first, &mut lock(&self.index).space, limit_pages);
-        let layout = layout.inspect_err(|_| lock(&self.index).space.shrink_towards(end))?;
+        let lay_out = || {
+            let space = &mut lock(&self.index).space;
+            Layout::new(records, first, space, limit_pages)
+                .inspect_err(|_| space.shrink_towards(end))
+        };
+        // There may be room among the pages that have not been read.
+        let layout = lay_out().or_else(|_| {
+            drop(self.read_the_rest());
+            lay_out()
+        })?;
+        let placed = records.iter().zip(&layout.places);
+        let prompt = placed.filter(|(record, _)| !(self.is_deferred)(&record.label));
+        let prompt = Vec::from_iter(prompt.map(|(_, place)| &place.extents));
+        let has_deferred = prompt.len() < records.len();
+        let covered = Vec::from_iter(prompt.into_iter().flatten().copied());
 
-        let written = layout
-            .write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
+        let written = (self.update_map(&mut writer, &covered, has_deferred))
+            .and_then(|()| {
+                layout.write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
+            })
             .and_then(|()| self.flushed_superblock().flush_next_generation(&*self.disk))
             .map(|flushed| self.generation.store(flushed.generation, SeqCst));
         if written.is_err() {
+            writer.map = None;
             layout.abandon(&mut lock(&self.index).space);
             // After a failure the file system's own record of the new pages is in doubt as well.
             self.shrink_towards(end, &writer);
@@ -139,9 +229,32 @@ impl Store {
         }
         let mut index = lock(&self.index);
         index.peak_pages = index.peak_pages.max(index.space.used_pages());
+        index.covered.extend(covered.into_iter().map(|extent| (extent.first, extent)));
         for (record, place) in records.iter().zip(layout.places) {
             index.remove(&record.name);
             index.places.insert(record.name.clone(), place);
+        }
+        Ok(())
+    }
+
+    /// Makes the scan map cover `new`, as of the next flush. Bits are cleared only when deferred
+    /// records are written, so a steady churn of others soon stops changing the map.
+    fn update_map(
+        &self,
+        writer: &mut Writer,
+        new: &[Extent],
+        has_deferred: bool,
+    ) -> Result<(), Error> {
+        let index = lock(&self.index);
+        let end = index.space.end();
+        writer.map.take_if(|map| has_deferred || !map.spans(end));
+        let mut has_changed = writer.map.is_none();
+        let map =
+            writer.map.get_or_insert_with(|| ScanMap::new(end, index.covered.values().copied()));
+        drop(index);
+        new.iter().for_each(|&extent| has_changed |= map.cover(extent));
+        if has_changed {
+            map.write(&*self.disk, self.superblock.disk_id, writer.next.sequence)?;
         }
         Ok(())
     }
@@ -190,7 +303,7 @@ impl Store {
         let used_pages = index.space.used_pages();
         let available_pages = limit_pages.max(index.space.end()) - used_pages;
         Usage {
-            used_bytes: (used_pages - superblock::PAGES) * PAGE_BYTES as u64,
+            used_bytes: (used_pages - FIRST_RECORD_PAGE) * PAGE_BYTES as u64,
             available_bytes: available_pages * PAGE_BYTES as u64,
         }
     }
@@ -278,6 +391,7 @@ impl Index {
 
     fn remove(&mut self, name: &[u8]) {
         for extent in self.places.remove(name).into_iter().flat_map(|place| place.extents) {
+            self.covered.remove(&extent.first);
             self.space.give_back(extent);
         }
     }

@@ -86,7 +86,7 @@ fn a_flipped_bit_anywhere_costs_at_most_one_record() {
         damaged.flip_bit(byte * 8 + byte % 8);
         let (reopened, found) = open(&damaged);
         assert_eq!(reopened.disk_id(), store.disk_id());
-        assert!(found.len() >= if byte < 2 * PAGE { 3 } else { 2 }, "byte {byte}");
+        assert!(found.len() >= if byte < 3 * PAGE { 3 } else { 2 }, "byte {byte}");
         assert_eq!(records.iter().filter(|it| holds(&reopened, it)).count(), found.len());
     }
 }
@@ -97,8 +97,8 @@ fn rot_is_reported_once_and_the_record_can_be_written_again() {
     let store = open(&disk).0;
     let records = [record(1, 3000), record(2, 3000), record(3, 3000)];
     store.write(&records).unwrap();
-    disk.flip_bit((2 * PAGE + 2000) * 8);
-    disk.flip_bit((4 * PAGE + 2000) * 8);
+    disk.flip_bit((3 * PAGE + 2000) * 8);
+    disk.flip_bit((5 * PAGE + 2000) * 8);
     assert!(matches!(store.read(&records[0].name), Err(Error::Corrupt)));
     assert!(matches!(store.read(&records[0].name), Err(Error::Missing)));
     assert!(store.scrub(1).lost.is_empty());
@@ -166,7 +166,7 @@ fn a_payload_that_is_an_image_of_the_disk_yields_no_records() {
     let store = open(&disk).0;
     store.write(&[record(1, 100)]).unwrap();
     let mut image = Aligned([0; PAGE_BYTES]);
-    disk.read(2, &mut image.0).unwrap();
+    disk.read(3, &mut image.0).unwrap();
     store.release(&record(1, 0).name);
     // One of these shifts puts the image at the start of a page.
     for shift in PAGE_BYTES - 200..PAGE_BYTES {
@@ -175,7 +175,7 @@ fn a_payload_that_is_an_image_of_the_disk_yields_no_records() {
         let store = open(&copy).0;
         store.release(&record(1, 0).name);
         store.write(&[record(2, 0), Record { payload, ..record(0, 0) }]).unwrap();
-        copy.flip_bit(3 * PAGE * 8);
+        copy.flip_bit(4 * PAGE * 8);
         assert_eq!(open(&copy).1.len(), 1);
     }
 }
@@ -192,7 +192,7 @@ fn another_clusters_disk_is_refused_and_left_alone() {
 
 #[test]
 fn scattered_holes_take_a_large_record_when_the_budget_is_spent() {
-    let store = Store::open(SimulatedDisk::new(1), CLUSTER, 102 * PAGE).unwrap().0;
+    let store = Store::open(SimulatedDisk::new(1), CLUSTER, 103 * PAGE).unwrap().0;
     let small: Vec<_> = (0..100).map(|number| record(number, 100)).collect();
     store.write(&small).unwrap();
     assert_eq!(store.usage().available_bytes, 0);

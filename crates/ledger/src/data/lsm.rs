@@ -1,14 +1,17 @@
 //! A simulation's archive: the records of its batches and expired commits, kept on disk.
 //!
 //! It is three log-structured merge trees. New records are in the ledger. They are *sealed* into a
-//! segment, which is a file sorted by key, and segments are merged so that the ledger lists only a
-//! few. A fork lists the same segments as its parent.
+//! segment, which is sorted by key, and segments are merged so that the ledger lists only a few. A
+//! fork lists the same segments as its parent.
+//!
+//! A large segment is divided into files of a bounded size. Each has holders of its own, so an old
+//! archive is spread over the cluster, and a drain or a repair moves only one node's share.
 
 use std::ops::{Index, IndexMut, Range, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, FileId, Iteration, Ledger, NewFile, SimId, Simulation};
+use crate::{Error, FileId, Iteration, Ledger, NewFile, ParcelId, SimId, Simulation};
 
 /// One of an archive's trees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,14 +43,16 @@ pub struct Segments {
     inherited: usize,
 }
 
-/// A file of records in the order of their keys. Keys are hashes or consecutive numbers, so giving
+/// Pages of records in the order of their keys. Keys are hashes or consecutive numbers, so giving
 /// each page an equal range of keys fills the pages evenly, and no index is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Segment {
-    /// The file.
+    /// Its first file. The others have the serial numbers that follow.
     pub file: FileId,
     /// Its number of pages.
     pub pages: u32,
+    /// How many of them are in each file but the last.
+    pub pages_per_file: u32,
     /// Its lowest and highest keys.
     pub keys: RangeInclusive<u64>,
     /// The size of its records.
@@ -69,7 +74,7 @@ pub enum ArchiveChange {
 }
 
 /// A segment that has been stored, to be recorded.
-pub type NewSegment = (Segment, NewFile);
+pub type NewSegment = (Segment, Vec<NewFile>);
 
 impl Table {
     /// Every table.
@@ -108,8 +113,25 @@ impl Archive {
 
 impl Segment {
     /// One whose records are all visible.
-    pub fn new(file: FileId, pages: u32, keys: RangeInclusive<u64>, bytes: u64) -> Segment {
-        Segment { file, pages, last_visible_key: *keys.end(), keys, bytes }
+    pub fn new(
+        file: FileId,
+        pages: u32,
+        pages_per_file: u32,
+        keys: RangeInclusive<u64>,
+        bytes: u64,
+    ) -> Segment {
+        Segment { file, pages, pages_per_file, last_visible_key: *keys.end(), keys, bytes }
+    }
+
+    /// The file that has one of its pages, and the page's number within that file.
+    pub fn locate(&self, page: u32) -> (FileId, u32) {
+        let serial = self.file.0.serial + u64::from(page / self.pages_per_file);
+        (FileId(ParcelId { serial, ..self.file.0 }), page % self.pages_per_file)
+    }
+
+    /// Its files, in order.
+    pub fn files(&self) -> impl Iterator<Item = FileId> {
+        (0..self.pages).step_by(self.pages_per_file as usize).map(|page| self.locate(page).0)
     }
 
     /// The keys of the records that belong to the simulation.
@@ -167,8 +189,12 @@ impl Segments {
 impl Simulation {
     /// The files that it needs.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
-        let segments = self.archive.tables.iter().flat_map(|table| &table.all);
-        segments.map(|segment| segment.file).chain([self.module_file])
+        self.segments().flat_map(Segment::files).chain([self.module_file])
+    }
+
+    /// The segments of all its tables.
+    pub fn segments(&self) -> impl Iterator<Item = &Segment> {
+        self.archive.tables.iter().flat_map(|table| &table.all)
     }
 
     /// Drops the records of sealed commits, but for those that can still be read.
@@ -186,7 +212,7 @@ impl Ledger {
         match change {
             ArchiveChange::SealBatches { sequences, ids, batches } => {
                 if sequences.start == archive.batches_end {
-                    self.add_files(&[&ids.1, &batches.1])?;
+                    self.add_files(&Vec::from_iter(ids.1.iter().chain(&batches.1)))?;
                     let sim = self.simulation_mut(id)?;
                     sim.archive[Table::Ids].all.push(ids.0);
                     sim.archive[Table::Batches].all.push(batches.0);
@@ -196,7 +222,7 @@ impl Ledger {
             }
             ArchiveChange::SealCommits { iterations, commits } => {
                 if iterations.start == archive.commits_end {
-                    self.add_files(&[&commits.1])?;
+                    self.add_files(&Vec::from_iter(&commits.1))?;
                     let sim = self.simulation_mut(id)?;
                     sim.archive[Table::Commits].all.push(commits.0);
                     sim.archive.commits_end = iterations.end;
@@ -205,7 +231,7 @@ impl Ledger {
             }
             ArchiveChange::Merge { table, inputs, output } => {
                 if let Some(first) = archive[table].position(inputs) {
-                    self.add_files(&[&output.1])?;
+                    self.add_files(&Vec::from_iter(&output.1))?;
                     self.replace_segments(id, table, first, inputs, &output.0);
                 }
             }

@@ -19,6 +19,9 @@ pub struct ArchiveConfig {
     pub seal_commits: u64,
     /// The size of a page of ids, which is read to check one id. Other pages are larger.
     pub page_bytes: u64,
+    /// A segment is divided into files of about this size at most. A file is the least that a
+    /// node can be given to hold, and each costs about 50 bytes of the ledger.
+    pub max_file_bytes: u64,
     /// Segments are merged when a table has more than this many. Checking an id reads one page of
     /// each; with fewer segments, each record is rewritten more often.
     pub max_segments: usize,
@@ -31,6 +34,7 @@ impl Default for ArchiveConfig {
             seal_begun_batches: 32,
             seal_commits: 100,
             page_bytes: 64 << 10,
+            max_file_bytes: 64 << 20,
             max_segments: 6,
         }
     }

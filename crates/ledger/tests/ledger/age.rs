@@ -68,7 +68,7 @@ impl Forecast {
 
     fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
         let file = self.file();
-        (Segment::new(file.id, 1, keys.start..=keys.end - 1, bytes), file)
+        (Segment::new(file.id, 1, 1, keys.start..=keys.end - 1, bytes), vec![file])
     }
 
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {

@@ -250,9 +250,10 @@ impl World {
             parcel.holders.iter().map(move |&node| (ledger.member(node), Name::Parcel(id)))
         });
         let pages = ledger.files.iter().flat_map(|(&id, file)| {
-            let pages =
-                move |&node| (0..file.pages).map(move |n| (ledger.member(node), Name::Page(id, n)));
-            file.holders.iter().flat_map(pages)
+            (0..file.pages).flat_map(move |page| {
+                let holders = file.holders_of(page).into_iter();
+                holders.map(move |node| (ledger.member(node), Name::Page(id, page)))
+            })
         });
         let blocks = ledger.checkpoints.iter().flat_map(|(state, checkpoint)| {
             let names =
