@@ -42,6 +42,30 @@ def times(forecasts: Sequence[Forecast]) -> list[dict[str, float]]:
     return results
 
 
+def bytes_read_before_joining(forecast: Forecast) -> int:
+    """The most that any node reads at its start, as the kernel counts it.
+
+    Each node is started alone, so that it cannot join. The voter's log is set aside: its size is
+    bounded, but it rises and falls with each snapshot.
+    """
+    for node in forecast.nodes:
+        node.kill()
+    read_bytes = []
+    for node in forecast.nodes:
+        log = node.dir / "raft.redb"
+        aside = log.rename(log.with_suffix(".aside"))
+        node.spawn(found=False)
+        while node.health() != 503:
+            assert node.running, node.log
+            time.sleep(0.01)
+        counts = Path(f"/proc/{node.pid}/io").read_text()
+        read_bytes.append(int(re.findall(r"rchar: (\d+)", counts)[0]))
+        node.kill()
+        aside.replace(log)
+    _start(forecast.nodes)
+    return max(read_bytes)
+
+
 def _iteration(forecast: Forecast) -> float:
     return forecast.run(ITERATIONS) / ITERATIONS
 

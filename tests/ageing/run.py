@@ -17,6 +17,9 @@ CYCLES, FORKS, DEPARTURES = 2000, 1000, 5000
 HERD = 1000
 NODES = 5
 MAX_GROWTH = 1.2
+#: What a node reads at its start varies by less than this with the records that happen to be live.
+#: Each of three nodes gains over a hundred times as much of the archive.
+NOISE = {"bytes_read_before_joining": 1e6}
 
 
 def age(folder: Path, scale: float, keep_forks: bool = False) -> dict[str, Any]:
@@ -31,6 +34,8 @@ def age(folder: Path, scale: float, keep_forks: bool = False) -> dict[str, Any]:
         report: dict[str, Any] = {"age": old.age()}
         _age_one_tenth(young, scale, keep_forks)
         early, late = measure.times([young, old])
+        for costs, forecast in [(early, young), (late, old)]:
+            costs["bytes_read_before_joining"] = measure.bytes_read_before_joining(forecast)
         old.check()
     report["large_restart"] = herd.grow_and_restart(
         str(folder), max(round(HERD * scale), NODES + PASSING_NODES)
@@ -41,6 +46,7 @@ def age(folder: Path, scale: float, keep_forks: bool = False) -> dict[str, Any]:
 def violations(report: dict[str, Any]) -> list[str]:
     early, late = report["early"], report["late"]
     grown = [name for name in early if late[name] >= early[name] * MAX_GROWTH]
+    grown = [name for name in grown if late[name] - early[name] >= NOISE.get(name, 0)]
     found = [f"{name} grew from {early[name]:.3g} to {late[name]:.3g}" for name in grown]
     if (peak := report["large_restart"]["largest_bytes"]) >= herd.MAX_LEADER_BYTES:
         found.append(f"a node took {peak / 1e6:.0f} MB in the large restart")

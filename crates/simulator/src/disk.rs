@@ -157,14 +157,12 @@ impl World {
 
     /// Takes as long as an archive of any age might. The node hears of the result a little later.
     pub(crate) fn verify_deferred(&mut self, id: ProcessId) {
-        let Some(is_empty) = self.process(id).map(|it| it.store.usage().used_bytes == 0) else {
-            return;
-        };
-        let delay = if is_empty {
-            Duration::ZERO
-        } else {
-            self.pace.verification.unwrap_or_else(|| self.between(1..4096))
-        };
+        let Some(process) = self.process(id) else { return };
+        if process.store.usage().used_bytes == 0 {
+            process.node.handle(Event::Verified(Vec::new()));
+            return self.wake(id, Duration::ZERO);
+        }
+        let delay = self.pace.verification.unwrap_or_else(|| self.between(1..4096));
         let verify = move |world: &mut World| {
             let Some(entries) = world.process(id).map(|it| it.store.verify_deferred()) else {
                 return;
