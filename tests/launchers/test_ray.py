@@ -1,5 +1,6 @@
 """A private Ray cluster, with a raylet on an address of its own for each machine."""
 
+import secrets
 import subprocess
 import sys
 import tempfile
@@ -30,19 +31,24 @@ class Ray:
         command += [f"--node-ip-address={ip}", "--num-cpus=1", "--object-store-memory=100000000"]
         log = self.home / f"{ip}.log"
         with log.open("w") as file:
-            self.machines[ip] = subprocess.Popen(command, stdout=file, stderr=file)
-        eventually(lambda: "runtime started" in log.read_text())
+            process = self.machines[ip] = subprocess.Popen(command, stdout=file, stderr=file)
+        eventually(lambda: "runtime started" in log.read_text() or process.poll() is not None)
+        assert process.poll() is None, log.read_text()
         if not ray.is_initialized():
             ray.init(address=self.address, _node_ip_address=ip)
 
     def cut_power(self, ip):
         machine = self.machines.pop(ip)
-        cycle.kill_tree(machine.pid)
+        if machine.poll() is None:
+            cycle.kill_tree(machine.pid)
         machine.wait()
 
 
 @pytest.fixture
 def machines(monkeypatch):
+    # Ray requires a token. Without this one it would look for one in the home folder.
+    monkeypatch.setenv("RAY_AUTH_MODE", "token")
+    monkeypatch.setenv("RAY_AUTH_TOKEN", secrets.token_hex(32))
     import ray
 
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
