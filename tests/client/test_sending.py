@@ -7,7 +7,7 @@ import pyarrow as pa
 
 import stratus
 from stratus.client import batches
-from stratus.client.overlap import overlapped
+from stratus.client.bounded_map import bounded_map
 
 
 def test_a_large_table_is_sent_from_its_own_memory():
@@ -27,4 +27,4 @@ def test_one_slow_request_does_not_hold_back_those_after_it():
             sixth_began.set()
         return item if item or sixth_began.wait(60) else None
 
-    assert list(overlapped(work, range(20), threads=2)) == list(range(20))
+    assert list(bounded_map(work, range(20), threads=2)) == list(range(20))

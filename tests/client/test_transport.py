@@ -9,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 
 import stratus
-from stratus.client.roster import REGULARS, Pace, Roster
+from stratus.client.endpoints import REGULARS, Endpoints, LatencyTracker
 from stratus.client.transport import Request, Transport
 
 
@@ -97,23 +97,23 @@ def test_a_request_that_is_not_repeatable_is_sent_once(stack):
 
 
 def test_hedging_backs_off_when_every_answer_is_slow_but_not_for_one():
-    pace = Pace()
+    latencies = LatencyTracker()
     for took_s in 0.5, 0.5, 60:
-        pace.record("batch", 1000, took_s)
-    assert pace.hedge_after_s("batch", 1000) == 1.5
+        latencies.record("batch", 1000, took_s)
+    assert latencies.hedge_after_s("batch", 1000) == 1.5
     for _ in range(3):
-        pace.record("batch", 1000, 60)
-    assert pace.hedge_after_s("batch", 1000) == 180
+        latencies.record("batch", 1000, 60)
+    assert latencies.hedge_after_s("batch", 1000) == 180
 
 
 def test_a_client_keeps_to_a_few_nodes_of_many_until_those_fail():
     urls = [f"http://node-{number}" for number in range(1000)]
-    roster = Roster(urls[:1])
+    endpoints = Endpoints(urls[:1])
     regulars = set()
     for _ in range(3):
-        roster.learn(well=urls, unwell=[])
-        regulars |= {roster.choose(tried=[], busy=[]) for _ in range(100)}
+        endpoints.learn(well=urls, unwell=[])
+        regulars |= {endpoints.choose(tried=[], busy=[]) for _ in range(100)}
     assert len(regulars) == REGULARS
     for url in regulars:
-        roster.shun(url)
-    assert roster.choose(tried=[], busy=[]) not in regulars
+        endpoints.avoid(url)
+    assert endpoints.choose(tried=[], busy=[]) not in regulars

@@ -20,8 +20,8 @@ from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, split_units
 
-MOST_ROWS = 1 << 24
-MOST_BYTES = 256 << 20
+MAX_ROWS = 1 << 24
+MAX_BYTES = 256 << 20
 PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
 #: A smaller table is copied into one piece, which costs less than a send for each column.
@@ -110,7 +110,7 @@ def divide(paths: Iterable[Path], batch_rows: int) -> Iterator[tuple[str, Any]]:
     """Files as batches with ids. A large file is read a batch at a time."""
     for path in paths:
         file = _open(path)
-        if file.metadata.num_rows <= batch_rows and path.stat().st_size <= MOST_BYTES:
+        if file.metadata.num_rows <= batch_rows and path.stat().st_size <= MAX_BYTES:
             yield path.name, path
             continue
         first = 0
@@ -143,9 +143,9 @@ def _open(path: Path) -> Any:
 
 
 def _check_size(rows: int, size_bytes: int) -> None:
-    if rows > MOST_ROWS or size_bytes > MOST_BYTES:
+    if rows > MAX_ROWS or size_bytes > MAX_BYTES:
         raise InvalidError(
-            f"A batch holds at most {MOST_ROWS:,} rows and {MOST_BYTES >> 20} MiB, and this has "
+            f"A batch holds at most {MAX_ROWS:,} rows and {MAX_BYTES >> 20} MiB, and this has "
             f"{rows:,} rows and {size_bytes >> 20} MiB. `sim.ingest` sends it as many batches."
         )
 

@@ -14,7 +14,7 @@ from collections import deque
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
-MOST_IDLE = 64
+MAX_IDLE = 64
 
 #: Bytes, or several runs of bytes that are sent one after another.
 Body = bytes | memoryview | tuple[memoryview, ...]
@@ -34,7 +34,7 @@ class Answer:
 
 
 class Pool:
-    """Idle connections. Beyond `MOST_IDLE`, the one unused for longest is closed."""
+    """Idle connections. Beyond `MAX_IDLE`, the one unused for longest is closed."""
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         self._tls = tls
@@ -70,7 +70,7 @@ class Pool:
         """Keeps a connection that has finished its request."""
         with self._lock:
             self._idle.append((url, connection))
-            if len(self._idle) > MOST_IDLE:
+            if len(self._idle) > MAX_IDLE:
                 self._idle.popleft()[1].close()
 
     def close(self) -> None:

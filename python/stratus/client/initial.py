@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from stratus.client import coordinates
-from stratus.client.overlap import overlapped
+from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
@@ -143,7 +143,7 @@ class Initial:
         def digest(box: Box) -> bytes:
             return hashlib.sha256(self.cells(box).reshape(-1).view("u1").data).digest()
 
-        return hashlib.sha256(b"".join(overlapped(digest, boxes, THREADS))).hexdigest()[:16]
+        return hashlib.sha256(b"".join(bounded_map(digest, boxes, THREADS))).hexdigest()[:16]
 
 
 def _samples(shape: Sequence[int]) -> list[Box]:

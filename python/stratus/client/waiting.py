@@ -51,7 +51,7 @@ class Wait:
             time.sleep(0.02)
         path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
         try:
-            self.status = self._transport.json("GET", path, held_s=POLL_S, patient=True)
+            self.status = self._transport.json("GET", path, held_s=POLL_S, long_timeout=True)
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(f"{self._name} is unharmed. `run` waits again; `cancel` stops it.")
             raise

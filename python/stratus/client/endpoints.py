@@ -9,23 +9,23 @@ from collections.abc import Collection, Hashable, Iterable
 #: A client takes turns among this many nodes. A node that serves a read connects to all that hold
 #: a part of it, so in a large cluster one that has done so before is much the quicker.
 REGULARS = 16
-SHUN_S = 20.0
-LEAST_HEDGE_S = 0.2
+AVOID_S = 20.0
+MIN_HEDGE_S = 0.2
 FIRST_HEDGE_S = 1.0
-SLOWEST_BYTES_PER_S = 10e6
+MIN_BYTES_PER_S = 10e6
 
 # Seeding the global generator, as scripts do, must not send every client to the same node.
 _random = random.SystemRandom()
 
 
-class Roster:
+class Endpoints:
     """The nodes that a client knows of. Threads share it without a lock: it only holds hints."""
 
     def __init__(self, seeds: Iterable[str]) -> None:
         self.seeds = list(seeds)
         self._urls: list[str] = []
         self.unwell: set[str] = set()
-        self._shunned_until: dict[str, float] = {}
+        self._avoided_until: dict[str, float] = {}
         self._last_good: str | None = None
         self._turn = _random.randrange(1 << 30)
         self._salt = _random.random()
@@ -55,7 +55,7 @@ class Roster:
         regulars, start = min(len(urls), REGULARS), self._turn
         for step in range(1, len(urls) + 1):
             url = urls[(start + step) % regulars if step <= regulars else step - 1]
-            faults = (url in tried, self._shunned_until.get(url, 0) > now, url in self.unwell)
+            faults = (url in tried, self._avoided_until.get(url, 0) > now, url in self.unwell)
             if url not in busy and (best is None or faults < best[0]):
                 best, self._turn = (faults, url), start + step
                 if not any(faults):
@@ -64,12 +64,12 @@ class Roster:
 
     def answered(self, url: str) -> None:
         """Notes that a node gave an answer."""
-        self._shunned_until.pop(url, None)
+        self._avoided_until.pop(url, None)
         self._last_good = url
 
-    def shun(self, url: str) -> None:
+    def avoid(self, url: str) -> None:
         """Notes that a node failed, or was overtaken."""
-        self._shunned_until[url] = time.monotonic() + SHUN_S
+        self._avoided_until[url] = time.monotonic() + AVOID_S
         if self._last_good == url:
             self._last_good = None
 
@@ -78,7 +78,7 @@ class Roster:
         self._urls = sorted(set(urls), key=lambda url: hash((self._salt, url)))
 
 
-class Pace:
+class LatencyTracker:
     """How long requests of each kind and size have lately taken."""
 
     def __init__(self) -> None:
@@ -91,5 +91,5 @@ class Pace:
     def hedge_after_s(self, kind: str, size_bytes: int) -> float:
         """When a request is late. Following the median keeps a busy cluster from more load."""
         if recent_s := self._recent_s[kind, size_bytes.bit_length()].copy():
-            return max(LEAST_HEDGE_S, 3 * statistics.median(recent_s))
-        return FIRST_HEDGE_S + size_bytes / SLOWEST_BYTES_PER_S
+            return max(MIN_HEDGE_S, 3 * statistics.median(recent_s))
+        return FIRST_HEDGE_S + size_bytes / MIN_BYTES_PER_S

@@ -12,7 +12,7 @@ Result = TypeVar("Result")
 MAX_AHEAD = 4
 
 
-def overlapped(
+def bounded_map(
     work: Callable[[Item], Result], items: Iterable[Item], threads: int
 ) -> Iterator[Result]:
     """`map` on threads, holding only a few items at a time. Ctrl-C does not wait for them.
