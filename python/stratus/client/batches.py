@@ -24,7 +24,7 @@ MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
 PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
-#: A smaller table is copied into one piece, which costs less than a send for each column.
+#: A smaller table is copied into one buffer, which is cheaper than one send for each column.
 MIN_UNCOPIED_BYTES = 256 << 10
 
 #: A batch's body, in pieces.
@@ -32,7 +32,7 @@ Pieces = tuple[memoryview, ...]
 
 
 class _Collector(io.RawIOBase):
-    """A file that keeps references to what is written. Arrow gives it the columns' own memory."""
+    """A file that keeps references to the buffers written to it, so that no column is copied."""
 
     def __init__(self) -> None:
         self.pieces: list[memoryview] = []
@@ -46,7 +46,7 @@ class _Collector(io.RawIOBase):
 
 
 def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
-    """One batch's body. Columns are sent from where they are, and files from the page cache."""
+    """Encodes one batch's body, without copying the columns or a Parquet file."""
     if isinstance(observations, str | os.PathLike):
         file = _open(Path(observations))
         _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
@@ -64,7 +64,7 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
 
 
 def content_id(body: Pieces) -> str:
-    """The id of a batch that was given none."""
+    """The default id of a batch: a hash of its body."""
     digest = hashlib.sha256()
     for piece in body:
         digest.update(piece)
@@ -88,7 +88,7 @@ def first_rows(body: Pieces, count: int) -> pa.Table:
 
 
 def files(source: Any) -> list[Path] | None:
-    """The Parquet files that a path, a folder or a list of them names; `None` for other things."""
+    """The Parquet files named by a path, a folder or a list of those. Otherwise `None`."""
     paths = [source] if isinstance(source, str | os.PathLike) else source
     if not isinstance(paths, Sequence) or not all(isinstance(p, str | os.PathLike) for p in paths):
         return None
@@ -115,13 +115,13 @@ def divide(paths: Iterable[Path], batch_rows: int) -> Iterator[tuple[str, Any]]:
             continue
         first = 0
         for rows in file.iter_batches(batch_rows):
-            # The id names the rows, so the same call always makes the same batches.
+            # The id contains the first row's number, so repeating the call sends the same batches.
             yield f"{path.name}#{first}", rows
             first += rows.num_rows
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
-    """A node's refusal, and what the grid takes if a position was off it."""
+    """A node's refusal, with the grid's valid range added if a position was outside it."""
     if not any(reason["reason"] == "off_grid" for reason in refusal.reasons):
         return refusal
     axes = zip(AXES[-len(grid.shape) :], grid.shape, grid.periodic, strict=True)
@@ -161,7 +161,8 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
             columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
         else:
             columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
-    # The node never sees the other columns, among which is the one that was misspelt.
+    # Report a missing column here. Only the client can list the other columns, one of which may be
+    # a misspelling.
     for name in fields:
         if name not in columns and name not in AXES[: -len(grid.shape)]:
             other = " Or give `latitude` and `longitude`." if name in AXES else ""
@@ -174,7 +175,7 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
 
 
 def _check_units(name: str, column: Any) -> None:
-    """A model gives no units for its observations, so a quantity cannot be converted to them."""
+    """Refuses a column that would need converting: a model declares no units to convert to."""
     plain, units = split_units(column)
     if name in AXES and units and conversion(units, "m"):
         raise InvalidError(
@@ -213,13 +214,14 @@ def _columns(observations: Any, fields: Sequence[str]) -> dict[str, Any]:
 def _flattened(labelled: Any, fields: Sequence[str]) -> list[tuple[str, Any]]:
     """A Dataset's variables as columns, with their units.
 
-    Only those that are used are broadcast: another's dimension would repeat every observation.
+    Only the variables that the model uses are broadcast. An extra dimension of an unused variable
+    would otherwise repeat every observation.
     """
     import xarray as xr
 
     dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
     dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
-    # A dimension without coordinates counts in cells, unless the places are given.
+    # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
     wanted = [*fields, *(PLACE if placed else ())]
@@ -241,7 +243,7 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
         if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
             return pa.array(values)
-        # `pa.array` would import pandas, and make a cycle's first batch a second late.
+        # Avoid `pa.array`: it imports pandas, which delays the first batch by a second.
         buffer = pa.py_buffer(np.ascontiguousarray(values))
         return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
     except (TypeError, ValueError, pa.ArrowException) as error:

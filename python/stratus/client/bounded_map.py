@@ -1,4 +1,4 @@
-"""Keeping a few requests under way at once."""
+"""A parallel `map` with a bound on the number of items in memory."""
 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
@@ -8,7 +8,7 @@ from typing import TypeVar
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-#: While one item is slow, each thread goes on with up to this many later ones.
+#: While one item is slow, the other threads may process this many later items for each thread.
 MAX_AHEAD = 4
 
 

@@ -86,12 +86,12 @@ class Cluster:
         self.close()
 
     def close(self) -> None:
-        """Closes idle connections. The cluster and its simulations go on."""
+        """Closes idle connections. The cluster and its simulations keep running."""
         self._transport.pool.close()
 
     @property
     def url(self) -> str:
-        """A node that answers now. Its front page is the dashboard."""
+        """The URL of a node that is responding. Its front page is the dashboard."""
         return self._transport.send(Request("GET", "/v1/whoami"))[0]
 
     @property
@@ -141,7 +141,7 @@ class Cluster:
             priority: Higher goes first. Going above 0 needs an administrator's permission.
             readers: Other users who may read it; "*" is everyone.
             attributes: Global attributes for its Datasets.
-            deadline_s: What the dashboard holds each cycle against.
+            deadline_s: The time allowed for a cycle. The dashboard compares each cycle with it.
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
                 does not wait for the others; `sim.wait(0)` does.
         """
@@ -189,13 +189,16 @@ class Cluster:
         return self._transport.json("GET", "/v1/simulations")["simulations"]
 
     def status(self) -> dict[str, Any]:
-        """The nodes with their counters, and the simulations with who is holding each up."""
+        """The nodes with their counters, and the simulations with what each is waiting for."""
         status = self._transport.json("GET", "/v1/status", kind="status")
         self._transport.learn(status["nodes"])
         return status
 
     def create_token(self, name: str, role: str = "write") -> str:
-        """A new secret, shown only this once. `ada:laptop` belongs to the user `ada`."""
+        """Creates a token and returns its secret, which cannot be shown again.
+
+        A name such as `ada:laptop` gives the user `ada` a further token.
+        """
         request = {"name": name, "role": role}
         return self._transport.change("POST", "/v1/tokens", request, repeatable=False)["secret"]
 
@@ -204,7 +207,7 @@ class Cluster:
         return self._transport.json("GET", "/v1/tokens")["tokens"]
 
     def revoke_token(self, name: str) -> None:
-        """Makes a token useless."""
+        """Revokes a token, so that it can no longer be used."""
         try:
             self._transport.change("DELETE", f"/v1/tokens/{segment(name)}")
         except errors.NotFoundError:
@@ -225,14 +228,14 @@ class Cluster:
         self._transport.change("POST", f"/v1/nodes/{int(node_id)}/drain")
 
     def remove(self, node_id: int) -> None:
-        """Stops expecting a node back."""
+        """Removes a dead node from the cluster, which stops waiting for it to return."""
         self._transport.change("DELETE", f"/v1/nodes/{int(node_id)}")
 
     def __repr__(self) -> str:
         return f"<Cluster: {self._summary()}>"
 
     def _check_can_commit(self) -> None:
-        """Machines that someone else starts may be about to join, so they are worth the wait."""
+        """Does nothing here: in a cluster that others start, more machines may be about to join."""
 
     def _summary(self) -> str:
         try:

@@ -1,7 +1,7 @@
-"""One request to one node, over a kept connection, which another thread can abandon.
+"""One request to one node, over a pooled connection, which another thread can abort.
 
-This is `http.client` and not a larger library because hedging has to cut a connection that is
-blocked in a send to a paused node, and their pools do not hand out the socket.
+It uses `http.client`, because hedging must close a socket that is blocked in a send to a paused
+node. The pools of larger libraries do not expose their sockets.
 """
 
 import contextlib
@@ -27,7 +27,7 @@ def body_bytes(body: Body | None) -> int:
 
 @dataclass(frozen=True)
 class Answer:
-    """What a node said."""
+    """A node's response."""
 
     status: int
     body: bytes
@@ -45,7 +45,7 @@ class Pool:
     def take(self, url: str) -> http.client.HTTPConnection | None:
         """An idle connection to `url`, if there is one."""
         if self._pid != os.getpid():
-            # A forked child would read its parent's answers.
+            # A forked child must not share its parent's connections.
             self._idle, self._lock, self._pid = deque(), threading.Lock(), os.getpid()
         with self._lock:
             entry = next((entry for entry in reversed(self._idle) if entry[0] == url), None)
@@ -98,7 +98,7 @@ class Attempt:
     ) -> Answer:
         """Blocks until the node answers, or raises `OSError` or `HTTPException`."""
         if reuse and (kept := self._pool.take(self.url)):
-            # A connection that the node has closed since says nothing about the node now.
+            # The node may have closed the idle connection. If so, retry on a new connection.
             with contextlib.suppress(OSError, http.client.HTTPException):
                 return self._exchange(kept, method, path, headers, body)
         connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
@@ -109,7 +109,7 @@ class Attempt:
         with self._lock, contextlib.suppress(OSError):
             self._abandoned = True
             if self._socket is not None:
-                # An SSL socket's own `shutdown` would pull its state from under the other thread.
+                # Bypass `SSLSocket.shutdown`, which discards state that the sending thread uses.
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
 
     def _exchange(

@@ -1,4 +1,4 @@
-"""Where a labelled array says that its cells are, and how it fits a grid."""
+"""Reads the coordinates of labelled arrays, and aligns the arrays with a grid."""
 
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -56,7 +56,7 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
 
 
 def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> Any:
-    """A DataArray in the order of a box of the grid, whose coordinates it must have."""
+    """Reorders a DataArray to match a box of the grid. Its coordinates must be the box's."""
     centres = {a: c[side] for (a, c), side in zip(grid.coordinates().items(), box, strict=True)}
     for axis, step in zip(grid.axes, grid.spacing, strict=True):
         if not _has(field, axis):
@@ -92,7 +92,7 @@ def projection(holders: Sequence[Any]) -> Any:
 
 
 def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
-    """`known` has the axis of each dimension so far, on which all the fields must agree."""
+    """Renames a field's dimensions. `known` maps the dimensions seen so far to their axes."""
     single = [d for d, n in field.sizes.items() if n == 1 and _axis(field, d) is None]
     field = field.squeeze([d for d in single if d in field.coords or str(d).lower() == "time"])
     # A dimension with neither a known name nor coordinates goes by its position, as in NumPy.
@@ -109,7 +109,7 @@ def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
     field = field.drop_vars([a for a in AXES if a in field.coords and a not in axes])
     for dim in field.dims:
         if dim in field.coords:
-            # The old name may be all that says that this is a latitude.
+            # Keep the old name, which may be the only sign that this axis is a latitude.
             field = field.assign_coords({dim: field[dim].assign_attrs(original_name=dim)})
     return field.rename({dim: axis for dim, axis in axes.items() if dim != axis})
 
@@ -136,7 +136,7 @@ def _has(field: Any, axis: str) -> bool:
 
 
 def _vertical(z: Any) -> dict[str, str] | None:
-    """What to say of the levels, unless they are heights."""
+    """The CF attributes of the vertical axis, or `None` if its levels are heights."""
     if z is None:
         return {"long_name": "level"}
     units = split_units(z)[1]
@@ -157,7 +157,10 @@ def _close(own: np.ndarray, wanted: np.ndarray, step: float, period: float | Non
 
 
 def _check_corners(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) -> None:
-    """Equal values of y and x are different places if the projections differ."""
+    """Checks that the field's corners are in the same places as the grid's.
+
+    With different projections, equal values of y and x are different places.
+    """
     corners = field.isel(y=[0, -1], x=[0, -1])
     latitude, longitude = (
         next((c for c in corners.coords.values() if _labels(c) & labels and c.dims), None)

@@ -1,4 +1,4 @@
-"""Which node to ask next, and how long to wait before asking another as well."""
+"""Chooses the node for each request, and how long to wait before hedging to another node."""
 
 import random
 import statistics
@@ -6,20 +6,20 @@ import time
 from collections import defaultdict, deque
 from collections.abc import Collection, Hashable, Iterable
 
-#: A client takes turns among this many nodes. A node that serves a read connects to all that hold
-#: a part of it, so in a large cluster one that has done so before is much the quicker.
+#: A client spreads its requests over only this many nodes. To serve a read, a node must connect to
+#: every node that holds part of it, so a node that has served reads before is much faster.
 REGULARS = 16
 AVOID_S = 20.0
 MIN_HEDGE_S = 0.2
 FIRST_HEDGE_S = 1.0
 MIN_BYTES_PER_S = 10e6
 
-# Seeding the global generator, as scripts do, must not send every client to the same node.
+# Scripts often seed the global generator, which would send every client to the same node.
 _random = random.SystemRandom()
 
 
 class Endpoints:
-    """The nodes that a client knows of. Threads share it without a lock: it only holds hints."""
+    """The nodes that a client knows. Threads share it without a lock, since it is only hints."""
 
     def __init__(self, seeds: Iterable[str]) -> None:
         self.seeds = list(seeds)
@@ -33,11 +33,11 @@ class Endpoints:
 
     @property
     def urls(self) -> list[str]:
-        """Every node that is known."""
+        """The URL of every known node."""
         return self._urls
 
     def learn(self, well: Collection[str], unwell: Collection[str]) -> None:
-        """Takes the cluster's own list. Seeds stay, in case that list is all out of reach."""
+        """Takes the cluster's list of nodes. The seeds are kept, in case those are unreachable."""
         self._know({*self.seeds, *well, *unwell})
         self.unwell = set(unwell)
 
@@ -47,7 +47,7 @@ class Endpoints:
         self._know({*self._urls, *seeds})
 
     def choose(self, tried: Collection[str], busy: Collection[str]) -> str | None:
-        """The best node that is not `busy`. First tries take turns, to spread the load."""
+        """The best node that is not `busy`. First attempts rotate, to spread the load."""
         if tried and self._last_good and self._last_good not in {*tried, *busy}:
             return self._last_good
         now, urls = time.monotonic(), self._urls
@@ -63,33 +63,33 @@ class Endpoints:
         return best[1] if best else None
 
     def answered(self, url: str) -> None:
-        """Notes that a node gave an answer."""
+        """Records that a node responded."""
         self._avoided_until.pop(url, None)
         self._last_good = url
 
     def avoid(self, url: str) -> None:
-        """Notes that a node failed, or was overtaken."""
+        """Avoids a node for a while, because it failed or a later attempt responded first."""
         self._avoided_until[url] = time.monotonic() + AVOID_S
         if self._last_good == url:
             self._last_good = None
 
     def _know(self, urls: Collection[str]) -> None:
-        """Keeps them in an order that is this client's own, and that survives a new list."""
+        """Sorts the URLs in a random order that is fixed for this client, whatever the list."""
         self._urls = sorted(set(urls), key=lambda url: hash((self._salt, url)))
 
 
 class LatencyTracker:
-    """How long requests of each kind and size have lately taken."""
+    """The recent latencies of requests, by kind and size."""
 
     def __init__(self) -> None:
         self._recent_s: dict[Hashable, deque[float]] = defaultdict(lambda: deque(maxlen=15))
 
     def record(self, kind: str, size_bytes: int, took_s: float) -> None:
-        """Notes an answered request."""
+        """Records the latency of a successful request."""
         self._recent_s[kind, size_bytes.bit_length()].append(took_s)
 
     def hedge_after_s(self, kind: str, size_bytes: int) -> float:
-        """When a request is late. Following the median keeps a busy cluster from more load."""
+        """When to hedge. It follows the median latency, so a busy cluster gets no extra load."""
         if recent_s := self._recent_s[kind, size_bytes.bit_length()].copy():
             return max(MIN_HEDGE_S, 3 * statistics.median(recent_s))
         return FIRST_HEDGE_S + size_bytes / MIN_BYTES_PER_S

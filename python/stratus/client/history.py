@@ -1,4 +1,4 @@
-"""What a simulation has committed, and what went into it."""
+"""A simulation's commits, and the batches that took part in them."""
 
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterator
@@ -11,7 +11,7 @@ if TYPE_CHECKING:
 
 #: Unless a first iteration is given, a history has this many of the newest commits.
 DEFAULT_COMMITS = 10_000
-#: The keys of the history route that belong to each of its two lists.
+#: The two lists that the history route returns, and the key by which each is ordered.
 _LISTS = {"commits": "iteration", "batches": "sequence"}
 
 
@@ -30,12 +30,12 @@ def listed(
 
 @dataclass(frozen=True)
 class Ack:
-    """The cluster's word that a batch is durable."""
+    """The acknowledgment that a batch is durable."""
 
     id: str
-    #: Its place among the simulation's batches, which is the order that `reference` takes.
+    #: The batch's position among the simulation's batches. Give them to `reference` in this order.
     sequence: int
-    #: It takes part in this iteration and those that follow, for the model's lifetime.
+    #: The first iteration that the batch takes part in. It stays for the model's lifetime.
     first_iteration: int
     rows: int
 
@@ -49,7 +49,7 @@ class Commit:
     """One committed iteration."""
 
     iteration: int
-    #: The same for the same state, on any number of nodes.
+    #: A hash of the state, which is the same on any number of nodes.
     digest: str
     #: The exact sums that the model declares, over this iteration's observations.
     statistics: dict[str, float]
@@ -76,7 +76,7 @@ class History:
         in_order = sorted(batches, key=lambda ack: ack.first_iteration)
         firsts = [ack.first_iteration for ack in in_order]
 
-        # The commits of a cycle share one tuple.
+        # Commits with the same batches share one tuple, to save memory.
         @cache
         def ids(start: int, stop: int) -> tuple[str, ...]:
             return tuple(ack.id for ack in sorted(in_order[start:stop], key=lambda a: a.sequence))

@@ -74,7 +74,7 @@ class Initial:
         if grid is None and resumed and tuple(resumed["shape"]) == self.shape:
             placed = resumed["metadata"].get("coordinates")
             grid = Grid.from_metadata(self.shape, resumed["periodic"], placed) if placed else None
-        #: Where the cells are, if anything says so.
+        #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid or coordinates.described_grid(self._fields, self.shape, self._crs)
         self._fields = self._fitted(self._fields, self.whole)
 
@@ -84,12 +84,12 @@ class Initial:
         return tuple(slice(0, length) for length in self.shape)
 
     def attributes(self, field: str) -> dict[str, Any]:
-        """What a Dataset says that a field means."""
+        """A field's attributes in the source Dataset, such as its units."""
         known = getattr(self._fields.get(field), "attrs", {})
         return {key: known[key] for key in ("units", "standard_name", "long_name") if key in known}
 
     def check(self) -> None:
-        """Refuses all that can be refused cheaply, before the simulation's name is taken."""
+        """Does the cheap checks, so that a bad state is refused before the name is taken."""
         if self._function:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
         for name, given in self._fields.items():
@@ -97,7 +97,7 @@ class Initial:
                 _check_values(name, np.asanyarray(given), self._dtype[name])
 
     def fingerprint(self) -> str:
-        """A hash of a sample of the cells; then, unless a function has many, a dash and all's."""
+        """Hashes of the state, as "SAMPLE-ALL". For a large state from a function, only SAMPLE."""
         sample = self._hash(_samples(self.shape))
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES:
             return sample
@@ -147,7 +147,7 @@ class Initial:
 
 
 def _samples(shape: Sequence[int]) -> list[Box]:
-    """Small boxes that are spread evenly, by steps of an irrational part of each axis."""
+    """Small boxes spread evenly over the grid, by a low-discrepancy sequence."""
     axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))
     corners = [[int(k * s % 1 * n) for s, n in axes] for k in range(SAMPLES)]
     return [
@@ -191,7 +191,7 @@ def _names(dtype: np.dtype, source: Any) -> Sequence[str]:
 
 
 def _unpacked(field: Any) -> Any:
-    """A DataArray that was opened without decoding still holds its file's codes."""
+    """Applies the CF scale, offset and fill value to a DataArray that was opened undecoded."""
     if not hasattr(field, "dims"):
         return field
     import xarray as xr
@@ -217,7 +217,7 @@ def _check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
 
 
 def _read(field: Any, shape: Sequence[int], box: Box) -> np.ndarray:
-    """What broadcasts to a box of a field. Lazy arrays are read only there, and masks are kept."""
+    """Reads the part of a field that broadcasts to a box. Masks are kept."""
     axes = AXES[-len(shape) :]
     if hasattr(field, "dims"):
         variable = field.variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")

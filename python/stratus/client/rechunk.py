@@ -15,14 +15,14 @@ from typing import Any
 
 import numpy as np
 
-#: About as many as one piece of an initial state has.
+#: The approximate number of cells in one piece of an initial state.
 PIECE_CELLS = 1 << 18
-#: A copy pays if the pieces would read each chunk more often than this.
+#: Make a copy if loading the pieces would read each chunk more often than this.
 MAX_READS_PER_CHUNK = 4
 
 
 def unchunked(field: Any) -> Any:
-    """The field, or an uncompressed copy if that pays and takes under half of the free disk."""
+    """The field, or an uncompressed copy if that is faster and fits in half the free disk."""
     chunk = _chunk_shape(field)
     if not chunk or _reads_per_chunk(chunk, field.shape) <= MAX_READS_PER_CHUNK:
         return field
@@ -41,7 +41,7 @@ def unchunked(field: Any) -> Any:
 
 
 def _chunk_shape(field: Any) -> Sequence[int] | None:
-    """Of a DataArray that has not been read yet, or of a Zarr, HDF5 or Dask array."""
+    """The chunk shape of a lazy DataArray, or of a Zarr, HDF5 or Dask array."""
     if hasattr(field, "dims") and getattr(field, "variable", field)._in_memory:
         return None
     chunks = getattr(field, "chunks", None)
@@ -58,7 +58,7 @@ def _reads_per_chunk(chunk: Sequence[int], shape: Sequence[int]) -> float:
 
 
 def _grouped(chunk: Sequence[int], shape: Sequence[int]) -> list[int]:
-    """A box of whole chunks, large enough that reading it costs more than asking for it."""
+    """The shape of a box of whole chunks, large enough that the overhead of a read is small."""
     box = list(chunk)
     for axis in reversed(range(len(box))):
         box[axis] = min(box[axis] * max(PIECE_CELLS // math.prod(box), 1), shape[axis])
@@ -66,7 +66,10 @@ def _grouped(chunk: Sequence[int], shape: Sequence[int]) -> list[int]:
 
 
 def _mapped(size_bytes: int) -> np.ndarray | None:
-    """The space is reserved, because a full disk would kill a process that writes to a mapping."""
+    """A memory-mapped temporary file, or `None` if there is no space.
+
+    The space is allocated first, because a write to a mapping on a full disk kills the process.
+    """
     with contextlib.suppress(OSError), tempfile.TemporaryFile() as file:
         if 2 * size_bytes <= shutil.disk_usage(tempfile.gettempdir()).free:
             os.posix_fallocate(file.fileno(), 0, size_bytes)

@@ -1,4 +1,4 @@
-"""Waiting for a commit: with a progress bar, and with a reason when it is late or cannot come."""
+"""Waits for a commit, shows progress, and explains why a commit is late or impossible."""
 
 import contextlib
 import json
@@ -10,7 +10,7 @@ from stratus.client.transport import Request, Transport
 from stratus.progress import bar
 from stratus.status import describe_wait
 
-#: A wait is renewed this often, which bounds how long a paused node can hide a commit.
+#: Each long poll lasts this long, which limits the delay if its node is paused.
 POLL_S = 1
 STALLED_S = 3.0
 
@@ -18,7 +18,8 @@ STALLED_S = 3.0
 class Wait:
     """One wait for iteration `until` of the simulation that `status` describes.
 
-    If the waiter itself `asked` for that iteration, a lower goal means that it was cancelled.
+    If the caller `asked` for that iteration and the simulation's target falls below it, then the
+    run was cancelled.
     """
 
     def __init__(
