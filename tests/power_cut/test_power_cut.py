@@ -99,7 +99,7 @@ def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_di
                 wait_until("all is repaired", lambda: not cluster.status()["lacking_copies"])
         check_against_the_reference(sim)
     print(f"undone: {dict(power.undone)}")
-    assert power.undone, "no cut found anything that was not flushed"
+    assert {"records", "raft.redb"} <= set(power.undone), "a file's writes were not intercepted"
 
 
 def test_power_cuts_lose_nothing_that_was_confirmed(tmp_path: Path) -> None:

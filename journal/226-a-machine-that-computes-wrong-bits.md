@@ -1,0 +1,29 @@
+# 226. A machine that computes wrong bits
+
+Status: current
+
+**Problem.** Two comparisons could be removed with no test failing: a recomputed commit against its digest, and two
+receipts for one block against each other. No simulated machine had ever computed a wrong step.
+
+**What can be required.** A block is computed once and then copied, so a wrong first computation is committed.
+`docs/guarantees.md` assumes that this does not happen. A fault that corrupted every step would only show that, and the
+checkers would have to excuse wrong commits, which would make them useless for the rest of the run.
+
+So the random fault `WrongBits` corrupts only iterations that are already committed: replays, cones and rebuilds. All of
+those are compared with something. The checkers of reads and of disks are unchanged. The only new excuse is that a
+simulation may stop with the message about a faulty machine, if one of its steps really was corrupted. One machine is
+faulty in a run, since two wrong values of a small window can be equal. In 9 of the first 400 seeds a wrong result
+stopped a simulation, and no seed gave a reader a wrong cell.
+
+Two receipts differ only if two nodes compute one block, so that case is a scenario: the faulty node reports its
+receipt, cannot send its copy, and is destroyed.
+
+**Wrong guesses.**
+
+- The first scenario for the replay read iteration 5 of 8, and got the right answer from faulty machines. Nothing was
+  computed: the records were still on disk, as the bases of later differences. It now reads from before an anchor.
+- We expected `clear-failure` to be safe at any moment. A record is identified by its name, and a node drops the wrong
+  records only when it sees that their iteration is closed. If the failure is cleared within milliseconds, a node sees both
+  entries at once and keeps them. A replay then stops again, which is safe. But the wrong block of a *new* iteration
+  was committed, on 4 seeds of 70. A node that is paused from the failure until it is cleared could do the same.
+  The documented remedy is a fork, whose blocks have new names, so it is not affected. The simulated operator waits 5 s.
