@@ -26,4 +26,5 @@ receipt, cannot send its copy, and is destroyed.
   records only when it sees that their iteration is closed. If the failure is cleared within milliseconds, a node sees both
   entries at once and keeps them. A replay then stops again, which is safe. But the wrong block of a *new* iteration
   was committed, on 4 seeds of 70. A node that is paused from the failure until it is cleared could do the same.
-  The documented remedy is a fork, whose blocks have new names, so it is not affected. The simulated operator waits 5 s.
+  So the ledger now refuses to clear a mismatch in an iteration that has no digest yet. The remedy is a fork, whose blocks
+  have new names.

@@ -19,7 +19,7 @@ use crate::ids::HostId;
 /// The end of the message with which a simulation stops when two results differ.
 const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
 
-/// An operator acts no sooner than this, by when every node has dropped the blocks that were wrong.
+/// An operator takes this long. A replay that is tried again at once may reuse wrong blocks and stop.
 const REPAIR_TIME: Duration = Duration::from_secs(5);
 
 /// The simulations for which some kernel has given a wrong result.
