@@ -67,6 +67,9 @@ impl World {
         }
         Nemesis::new(self).rage(self, storm);
         self.recover();
+        if self.one_in(8) {
+            self.replay_wrongly();
+        }
         if staying_machines(self, &[]) == 4 {
             self.lose_more_than_is_survived();
         }

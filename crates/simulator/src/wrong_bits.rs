@@ -1,9 +1,11 @@
 //! A machine whose processor computes wrong bits.
 //!
-//! The first computation of an iteration is trusted, so nothing is promised if it is wrong. Every
-//! later computation is compared: a replay or a rebuilt block with the commit's digest, and a cone
-//! with a second machine's result. So the random fault corrupts only iterations that are already
-//! committed. The simulation may then stop, but no reader may get a wrong cell.
+//! The first computation of an iteration is trusted, so nothing is promised if it is wrong. The
+//! random faults corrupt only what is compared afterwards, and no reader may get a wrong cell.
+//!
+//! - A cone is compared before it is used or stored, so wrong cones overlap with every other fault.
+//! - A replay stores its blocks first, and is compared when an iteration is complete. A node may
+//!   claim a block of a replay that was interrupted. So wrong replays have a phase of their own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
@@ -28,7 +30,7 @@ type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 /// What the checkers know of this fault.
 #[derive(Clone, Default)]
 pub(crate) struct WrongBits {
-    /// Only one machine is ever faulty, because two wrong results of one byte could be equal.
+    /// Only one machine computes wrong cones, because two wrong results of one byte could be equal.
     machine: Option<usize>,
     affected: Affected,
 }
@@ -69,21 +71,31 @@ impl World {
         *process.processor.gauge.fault.lock().expect("unpoisoned") = Some(fault);
     }
 
-    /// The random fault: a machine recomputes commits wrongly, while clients read old commits.
-    pub(crate) fn recompute_wrongly(&mut self, candidate: HostId) {
+    /// The random fault: one machine computes cones wrongly until it restarts, and clients read
+    /// old commits.
+    pub(crate) fn compute_cones_wrongly(&mut self, candidate: HostId) {
         let machine = self[candidate].machine;
         let machine = *self.oracle.wrong_bits.machine.get_or_insert(machine);
-        let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
-        let newest = simulations.iter().filter_map(|sim| Some((sim.id, sim.committed?)));
-        let newest = Vec::from_iter(newest);
         let mut hosts = self.hosts();
         hosts.retain(|&host| self[host].machine == machine);
-        hosts.iter().for_each(|&host| self.set_wrong_bits(host, &newest));
+        hosts.into_iter().for_each(|host| self.corrupt_cones(host));
+        let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
         simulations.iter().for_each(|sim| self.read_old_commit(sim));
-        let duration = self.between(20..20_480);
-        self.after(duration, |world| {
-            hosts.into_iter().for_each(|it| world.set_wrong_bits(it, &[]))
-        });
+    }
+
+    /// A phase of a random run: one node of a sound cluster computes committed iterations wrongly.
+    pub(crate) fn replay_wrongly(&mut self) {
+        self.start_clients();
+        let faulty = self.pick(self.hosts()).expect("some host is left");
+        for _ in 0..8 {
+            let pause = self.between(320..5120);
+            self.pass(pause);
+            let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
+            let newest = simulations.iter().filter_map(|sim| Some((sim.id, sim.committed?)));
+            self.set_wrong_bits(faulty, &Vec::from_iter(newest));
+            simulations.iter().for_each(|sim| self.read_old_commit(sim));
+        }
+        self.recover();
     }
 
     /// Reads one cell, which takes a cone, or the whole grid, which takes a replay.

@@ -85,7 +85,8 @@ impl World {
         let response = match result {
             Ok(response) => response,
             Err(Error::StaleCall(_)) => return self.marks.extend(["a call was stale"]),
-            Err(Error::Conflict(why)) if matches!(*request, Request::ClearFailure { sim } if self.oracle.wrong_bits.explains(sim, why)) => {
+            Err(Error::Conflict(why)) if matches!(*request, Request::ClearFailure { sim } if self.oracle.wrong_bits.explains(sim, why)) =>
+            {
                 return;
             }
             Err(Error::Conflict(_)) if matches!(request, Request::Remove { .. }) => return,

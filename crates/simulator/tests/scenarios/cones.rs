@@ -114,7 +114,7 @@ fn the_rebuild_of_a_block_that_was_crowded_is_not_given_up_for_a_slower_replay()
     fn crowd_in_the_first_block(scene: &mut Scene) -> Vec<u8> {
         let grid = scene.simulation().definition.grid;
         let is_inside = |row: &Vec<u8>| matches!(model::parse(&grid, row).0, [_, 2..6, 2..6]);
-        std::iter::repeat_with(|| scene.rows(1)).find(is_inside).unwrap().repeat(200)
+        std::iter::repeat_with(|| scene.rows(1)).find(is_inside).unwrap().repeat(400)
     }
     each_seed(|seed| {
         assert!(!goes_back_after_losing_a_block(scene_with(seed, 8, 3, crowd_in_the_first_block)));
