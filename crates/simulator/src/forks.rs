@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Fork, Simulation};
-use stratus_protocol::{Iteration, Ledger, Request, Response, SimId};
+use stratus_protocol::ledger::{ANCHOR_INTERVAL, Fork, Simulation};
+use stratus_protocol::{Iteration, Ledger, Request, Response, SimId, StateId};
 
 use crate::ids::HostId;
-use crate::nemesis::later;
+use crate::nemesis::{MOST_HOSTS, staying_machines};
 use crate::{Reply, World, model};
 
 /// No race begins while there are more simulations than this.
-const MAX_SIMULATIONS: usize = 4;
-const MAX_RACING_FORKS: u32 = 6;
+const MAX_SIMULATIONS: usize = 5;
+const MAX_RACING_FORKS: u32 = 32;
 /// A race is abandoned if one of its stages takes longer than this.
 const STAGE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -36,6 +36,16 @@ impl World {
         let (name, later_batches) = (self.new_name("fork"), self.one_in(3));
         let parent = parent.id;
         Request::Fork(Fork { parent, iteration, name, without, later_batches, definition })
+    }
+
+    /// Runs races with no other fault, which would interrupt most of them. A smaller cluster has no
+    /// quorum while three holders are paused.
+    pub(crate) fn race_forks(&mut self) {
+        for _ in 0..if staying_machines(self, &[]) > 5 { self.rng.u32(1..4) } else { 0 } {
+            self.pass(Duration::from_secs(2));
+            race_with_replay(self);
+            self.pass(Duration::from_secs(8));
+        }
     }
 
     /// Calls `then` once `condition` holds, unless the stage times out or the faults end first.
@@ -68,6 +78,8 @@ impl World {
 #[derive(Clone, Copy)]
 struct Race {
     parent: SimId,
+    /// Where the replay starts.
+    anchor: Iteration,
     iteration: Iteration,
 }
 
@@ -76,13 +88,13 @@ struct Race {
 pub(crate) fn race_with_replay(world: &mut World) {
     let simulations = &world.ledger().simulations;
     let running = simulations.values().filter(|sim| sim.committed.is_some() && sim.halt.is_none());
-    let candidates = Vec::from_iter(running.map(|sim| (sim.id, sim.oldest(), sim.committed)));
+    let newest_anchor = |sim: &Simulation| Some((sim.id, *sim.anchors.last()?));
+    let candidates = Vec::from_iter(running.filter_map(newest_anchor));
     let has_room = simulations.len() <= MAX_SIMULATIONS;
-    let Some((parent, oldest, newest)) = world.pick(candidates).filter(|_| has_room) else {
-        return;
-    };
-    let iteration = world.rng.u64(oldest + 1..=newest.unwrap_or(0).max(oldest + 16));
-    let race = Race { parent, iteration };
+    let Some((parent, anchor)) = world.pick(candidates).filter(|_| has_room) else { return };
+    // The replay has to last long enough for forks to be made meanwhile.
+    let iteration = anchor + world.rng.u64(20..ANCHOR_INTERVAL - 2);
+    let race = Race { parent, anchor, iteration };
     world.persist(Request::Run { sim: parent, until: iteration + 2 }, 3, Box::new(|_, _| {}));
     let has_passed = move |ledger: &Ledger| {
         ledger.simulations.get(&parent).is_some_and(|sim| sim.committed >= Some(iteration + 2))
@@ -97,7 +109,7 @@ impl Race {
         let Some(parent) = world.ledger().simulations.get(&self.parent).cloned() else { return };
         let made = move |world: &mut World, reply: Reply| {
             let Some(Ok(Response::Simulation(sim))) = reply else { return };
-            let lifetime = world.between(5000..40_000);
+            let lifetime = world.between(4000..16_000);
             world.after(lifetime, move |world| {
                 if world.clients.active {
                     world.persist(Request::Delete { sim }, 3, Box::new(|_, _| {}));
@@ -111,15 +123,27 @@ impl Race {
         world.persist(request, 5, Box::new(made));
     }
 
-    /// Pauses the holders of one block of the commit, if a majority of the voters is then left.
+    /// Pauses the holders of one block of the commit, if that leaves a majority of the voters and
+    /// a holder of each block of the anchor before it.
     fn hide(self, world: &mut World, fork: SimId) {
         let ledger = world.ledger();
         let Some(base) = ledger.simulations.get(&fork).map(|sim| sim.base) else { return };
-        let host = |&node: &_| HostId::of(ledger.member(node));
-        let holders = ledger.checkpoints[&base].all_holders();
-        let hosts = holders.map(|nodes| Vec::from_iter(nodes.iter().map(host)));
-        let choices = Vec::from_iter(hosts.filter(|hosts| world.consensus.survives(hosts)));
+        let Some(parent) = ledger.simulations.get(&self.parent) else { return };
+        let holders = |state: StateId| {
+            let host = |&node: &_| HostId::of(ledger.member(node));
+            let all = ledger.checkpoints.get(&state).into_iter().flat_map(|it| it.all_holders());
+            Vec::from_iter(all.map(|nodes| Vec::from_iter(nodes.iter().map(host))))
+        };
+        let (mut choices, anchor) = (holders(base), holders(parent.state(self.anchor)));
+        choices.retain(|paused| {
+            world.consensus.survives(paused)
+                && anchor.iter().all(|hosts| hosts.iter().any(|it| !paused.contains(it)))
+        });
         let Some(paused) = world.pick(choices) else { return };
+        // With another node, the replay's plan has other blocks than the commit.
+        if world.hosts.len() < MOST_HOSTS && world.rng.bool() {
+            world.add_host(world.hosts.len());
+        }
         world.trace(format_args!("fault: the holders {paused:?} of {base:?} are paused"));
         for &host in &paused {
             world.set_paused(host, true);
@@ -142,9 +166,10 @@ impl Race {
             move |world| {
                 world.marks.insert("a replay had to pass a fork's first commit");
                 for host in paused {
-                    later(world, move |world| world.set_paused(host, false));
+                    let delay = world.between(1..8000);
+                    world.after(delay, move |world| world.set_paused(host, false));
                 }
-                for _ in 0..world.rng.u32(..=MAX_RACING_FORKS) {
+                for _ in 0..world.rng.u32(1..=MAX_RACING_FORKS) {
                     self.fork(world, move |world, fork| self.run_as_replay_passes(world, fork));
                 }
             },
@@ -152,7 +177,8 @@ impl Race {
     }
 
     fn run_as_replay_passes(self, world: &mut World, sim: SimId) {
-        let (lead, until) = (world.rng.u64(1..8), self.iteration + world.rng.u64(1..4));
+        let lead = world.rng.u64(1..5);
+        let until = self.iteration + world.rng.u64(1..4);
         world.when(
             move |ledger| self.iterations_left(ledger).is_none_or(|left| left <= lead),
             move |world| world.persist(Request::Run { sim, until }, 3, Box::new(|_, _| {})),

@@ -17,7 +17,7 @@ use crate::World;
 use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 
-const MOST_HOSTS: usize = 24;
+pub(crate) const MOST_HOSTS: usize = 24;
 
 /// A seed's draws follow this order.
 #[derive(Clone, Copy, Debug, EnumIter)]

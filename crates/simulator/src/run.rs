@@ -65,6 +65,7 @@ impl World {
         if self.one_in(6) {
             self.abandon_a_history();
         }
+        self.race_forks();
         Nemesis::new(self).rage(self, storm);
         self.recover();
         if self.one_in(8) {
