@@ -74,7 +74,7 @@ ids is only a hint, which the table of batches confirms, so it needs no filterin
 
 - A segment has one set of holders. After a year three nodes hold most of 25 GB, verify it at each start,
   and keep a catalog entry for each page: an estimated 20 MB. Dividing large segments among holders would
-  spread this.
+  spread this. [221](221-files-page-by-page.md) and [222](222-verifying-archives-after-joining.md) do both.
 - If all three holders of a segment are away, the simulation takes no batches.
 - A merge that fails starts again from its first page.
 - Each generation of forks adds one or two exclusions, up to 16,384.

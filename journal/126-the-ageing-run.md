@@ -41,4 +41,4 @@ On an idle 8-core EPYC VM, in 17 minutes each. Each cell is the figure after the
 **The restart misses the 20%, so this run fails, and `make soak` with it.** The growth is in opening the store. With
 19 MB of records a node logged its start after 0.04 s, with 65 MB after 0.12 s, and with 143 MB after 0.2 s. Nearly all
 of that is files of batch ids. Verifying them on several threads gained nothing with five nodes on one disk. The
-remedy is to verify those files after joining, and to claim them then. It is not built.
+remedy is to verify those files after joining, and to claim them then: see [222](222-verifying-archives-after-joining.md).

@@ -36,6 +36,7 @@ def age(folder: Path, scale: float, keep_forks: bool = False) -> dict[str, Any]:
         early, late = measure.times([young, old])
         for costs, forecast in [(early, young), (late, old)]:
             costs["bytes_read_before_joining"] = measure.bytes_read_before_joining(forecast)
+        print(json.dumps({"early": early, "late": late}), flush=True)
         old.check()
     report["large_restart"] = herd.grow_and_restart(
         str(folder), max(round(HERD * scale), NODES + PASSING_NODES)
