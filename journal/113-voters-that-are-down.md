@@ -1,6 +1,6 @@
 # 113. A voter that is down keeps its seat
 
-Status: current
+Status: replaced by 201
 
 ## The problem
 
