@@ -8,7 +8,7 @@ use std::sync::Once;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratus_consensus::StateMachine;
+use stratus_consensus::{StateMachine, VoterId};
 
 /// A leader numbers its proposals from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
@@ -40,6 +40,10 @@ struct Record {
     history: Vec<Chain>,
     /// How many commands each leader began with.
     leaders: BTreeMap<u64, usize>,
+    /// The cluster that was founded here. Copies of another cluster's disk may be on several nodes.
+    cluster: Option<[u8; 16]>,
+    /// The node that first sent a request under each voter's id.
+    holders: BTreeMap<VoterId, usize>,
     violations: BTreeSet<String>,
 }
 
@@ -81,6 +85,18 @@ pub fn elections() -> usize {
 /// Equal for two runs only if they applied the same commands at the same indexes.
 pub fn fingerprint() -> u64 {
     RECORD.with_borrow(|record| record.history.last().map_or(0, |chain| chain.hash))
+}
+
+/// No two nodes ever use one voter's id. Every request begins with its cluster and its sender.
+pub fn sent(node: usize, request: &[u8]) {
+    let (cluster, id): ([u8; 16], VoterId) = postcard::from_bytes(request).expect("an envelope");
+    let first = RECORD.with_borrow_mut(|record| {
+        let is_own = *record.cluster.get_or_insert(cluster) == cluster;
+        is_own.then(|| *record.holders.entry(id).or_insert(node))
+    });
+    if let Some(first) = first.filter(|&first| first != node) {
+        violation(format!("reused: nodes {first} and {node} have both been voter {id}"));
+    }
 }
 
 /// A leader starts from everything that any earlier term applied, and owns its term.

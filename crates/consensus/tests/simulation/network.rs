@@ -36,6 +36,7 @@ pub struct Packet {
 
 #[derive(Clone)]
 pub struct Port {
+    node: usize,
     pub address: SocketAddr,
     outbox: Sender<Packet>,
 }
@@ -48,6 +49,7 @@ impl Port {
 
 impl Transport for Port {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
+        crate::checker::sent(self.node, &request);
         let (caller, reply) = oneshot::channel();
         self.send(to, Body::Call(request), caller);
         match reply.await {
@@ -90,8 +92,8 @@ impl Network {
         }
     }
 
-    pub fn port(&self, address: SocketAddr) -> Port {
-        Port { address, outbox: self.outbox.0.clone() }
+    pub fn port(&self, node: usize, address: SocketAddr) -> Port {
+        Port { node, address, outbox: self.outbox.0.clone() }
     }
 
     pub fn heal(&mut self) {
