@@ -1,6 +1,8 @@
 """Stopping, killing and restarting nodes costs time, and nothing else."""
 
 import shutil
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -199,6 +201,37 @@ def test_a_copy_of_a_stopped_cluster_restores_it(tmp_path):
     with stratus.LocalCluster(3, live) as cluster:
         state = cluster.open("cycle").read()
         assert_same_bits(state, CASE.expected(nudging(lifetime=50), sent, 50))
+
+
+@pytest.mark.parametrize("is_marked", [True, False])
+def test_a_restored_cluster_ignores_a_folder_that_is_newer_than_the_backup(tmp_path, is_marked):
+    with stratus.LocalCluster(3) as cluster:
+        copies = {node: tmp_path / str(node.index) for node in cluster.nodes}
+        for node in copies:
+            node.stop()
+        for node, copy in copies.items():
+            shutil.copytree(node.dir, copy)
+            node.start()
+        added = cluster.add_node()
+        for node in cluster.nodes:
+            node.stop()
+        for node, copy in copies.items():
+            shutil.rmtree(node.dir)
+            shutil.copytree(copy, node.dir)
+        if is_marked:
+            command = [sys.executable, "-m", "stratus", "restore", "--name", "first"]
+            subprocess.run([*command, *(node.dir for node in copies)], check=True)
+        for node in copies:
+            node.start()
+        cluster.wait()
+
+        added.start()
+        while "restored from a backup" not in added.log.read_text():
+            assert added.health() != 200
+        assert len(cluster.status()["nodes"]) == 3
+        added.wipe()
+        added.start()
+        added.wait()
 
 
 def test_the_most_statistics_with_the_largest_sums_are_stored_and_recovered(tmp_path):
