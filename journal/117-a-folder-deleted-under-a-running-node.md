@@ -33,5 +33,5 @@ log reopens the folder, as after any failed flush.
 **A wrong guess.** We first required a superblock whose checksum holds. An existing test flips a bit in all
 sixteen copies and expects scrubbing to mend them. Rot is a different fault, so only the disk id is compared.
 
-**Still not found at once.** If the store's file is overwritten in place by an older copy of itself that is no
+**Not found at once, until [206](206-an-older-copy-over-an-open-store.md).** If the store's file is overwritten in place by an older copy of itself that is no
 shorter, new receipts are sound, and the records that it lacks are found by reads and by scrubbing, within ten minutes.

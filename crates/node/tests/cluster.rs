@@ -262,7 +262,7 @@ async fn restored_and_newer_folders(dir: &Path) -> (Vec<Config>, Vec<Config>) {
     (restored, newer)
 }
 
-async fn assert_restore_stands(restored: &[Node], newer: &[Node]) {
+async fn assert_ignored(newer: &[Node]) {
     for node in newer {
         while node.handle.conflict().is_none() {
             assert!(!node.handle.ready(), "a newer folder joined");
@@ -270,6 +270,9 @@ async fn assert_restore_stands(restored: &[Node], newer: &[Node]) {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     }
+}
+
+async fn assert_three_members(restored: &[Node]) {
     for node in restored {
         assert_eq!(node.until(|view| view.id.map(|_| view.ledger.members.len())).await, 3);
     }
@@ -282,7 +285,9 @@ async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
     crash_all(restart_all(&restored).await).await;
     // No leader is in office when the newer voters call.
     let newer = restart_all(&newer).await;
-    assert_restore_stands(&restart_all(&restored).await, &newer).await;
+    let restored = restart_all(&restored).await;
+    assert_ignored(&newer).await;
+    assert_three_members(&restored).await;
 }
 
 #[tokio::test]
@@ -292,8 +297,11 @@ async fn folders_marked_as_restored_ignore_newer_voters_that_were_started_first(
     let mark = |config: &Config| stratus_node::mark_restored(&config.dir, "first");
     restored.iter().chain(&restored).for_each(|config| mark(config).unwrap());
     let newer = restart_all(&newer).await;
-    let nodes = restart_all(&restored).await;
-    assert_restore_stands(&nodes, &newer).await;
+    // These two cannot elect a leader yet, but would complete a quorum of the five newer voters.
+    let mut nodes = restart_all(&restored[..2]).await;
+    assert_ignored(&newer).await;
+    nodes.extend(restart_all(&restored[2..]).await);
+    assert_three_members(&nodes).await;
     assert!(matches!(mark(&restored[0]), Err(StartError::Folder(..))), "its node is running");
 }
 
