@@ -9,11 +9,23 @@ receipts for one block against each other. No simulated machine had ever compute
 `docs/guarantees.md` assumes that this does not happen. A fault that corrupted every step would only show that, and the
 checkers would have to excuse wrong commits, which would make them useless for the rest of the run.
 
-So the random fault `WrongBits` corrupts only iterations that are already committed: replays, cones and rebuilds. All of
-those are compared with something. The checkers of reads and of disks are unchanged. The only new excuse is that a
-simulation may stop with the message about a faulty machine, if one of its steps really was corrupted. One machine is
-faulty in a run, since two wrong values of a small window can be equal. In 9 of the first 400 seeds a wrong result
-stopped a simulation, and no seed gave a reader a wrong cell.
+So the random faults corrupt only iterations that are already committed: replays, cones and rebuilds. The checkers of
+reads and of disks are unchanged. The only new excuse is that a simulation may stop with the message about a faulty
+machine, if one of its steps really was corrupted.
+
+**A limit that the fault found.** At first wrong replays overlapped with every other fault. 400 seeds passed, but with the
+fault made about ten times as frequent, 1 of 300 failed. A node copied a wrong block during a replay, the replay did not
+complete that iteration, and the node later claimed the block for an existing checkpoint of the same commit. Only a whole commit
+has a digest, so nothing can check one claimed block.
+
+| remedy | cost |
+|---|---|
+| a digest for each block in the ledger | 8 bytes a block in every commit's entry, sent to every node; not measured |
+| mark recomputed records, and never claim one that the ledger does not list | a node that was down could not offer its copy of a recomputed anchor, which may be the last |
+
+Neither was built, since correct processors are an assumption. `docs/guarantees.md` states the limit. Wrong cones still
+overlap with every fault (`WrongBits`), because a cone is compared before it is stored. Wrong replays have a phase of their
+own, in one run of eight, with clients and no other fault.
 
 Two receipts differ only if two nodes compute one block, so that case is a scenario: the faulty node reports its
 receipt, cannot send its copy, and is destroyed.
