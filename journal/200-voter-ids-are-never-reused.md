@@ -59,3 +59,15 @@ old disk and one taken address lose a commit. The guarantees now count that as t
 - The model first let a declaration take effect on a running leader, which then added it to an earlier
   acknowledgment from a disk that was lost since, and forked the log. A real declaration needs a restart,
   and the model now has that step. **A command that declares a loss to a running leader would be unsafe.**
+
+## What the random simulation finds
+
+A third of the seeds move nodes to new addresses, and a third swap addresses. `make planted` runs both rows.
+
+| fix taken out (`tests/planted`) | seeds run | seeds that fail | first |
+|---|---|---|---|
+| `voter-id-given-to-another-disk` | 260 | 3 | 53 |
+| `moved-survivor-of-a-pair-waits` | 400 | 5 | 154 |
+
+At first only 1 seed of 400 found the reused id, and only because the cluster was stuck afterwards. The
+checker now requires directly that no two nodes send requests under one id.

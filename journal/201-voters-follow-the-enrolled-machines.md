@@ -47,3 +47,6 @@ That costs time and no data.
 The injector allows one lost disk once the status has shown two voters, and two once it has shown five.
 Only a drain or a removal lowers that limit. It no longer asks whether the voters would survive. Two
 hosts can now swap addresses at any time.
+
+With the old rule put back (`tests/planted/five-machines-have-three-voters.patch`), seed 41 was the
+first to fail.
