@@ -37,6 +37,12 @@ fn made(forecast: &Forecast) -> &Simulation {
 fn the_batches_in_a_forks_history_are_those_that_its_steps_take_whatever_its_lifetime() {
     for lifetime in [Some(1), Some(49), Some(50), Some(51), Some(200), None] {
         let (mut forecast, _) = forecast();
+        // The parent then no longer has the rows of the batch that has ended.
+        forecast
+            .cluster
+            .command(Command::SetRetention { sim: forecast.sim, retention: 0 })
+            .unwrap();
+        assert_eq!(forecast.cluster.ledger().parcels.len(), 1);
         let change = |fork: &mut Fork| {
             (fork.definition.model.lifetime, fork.later_batches) = (lifetime, true);
         };
