@@ -1,9 +1,51 @@
 //! The allocator. Blocks are made on one thread and freed on another, at gigabytes a second.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, c_char};
 
+use tikv_jemallocator::Jemalloc;
+
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Allocator = Allocator;
+
+/// jemalloc clears a reused buffer of 16 KiB or more by giving its pages back, and each then faults
+/// again. Up to this size, which is twice a block's, writing the zeros is much cheaper. A larger
+/// buffer may never be touched in full.
+const MOST_WRITTEN_ZEROS: usize = 8 << 20;
+
+struct Allocator;
+
+// SAFETY: each method keeps its caller's promises to jemalloc.
+unsafe impl GlobalAlloc for Allocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: see above.
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: likewise, and the zeros fill exactly what was allocated.
+        unsafe {
+            if layout.size() > MOST_WRITTEN_ZEROS {
+                return Jemalloc.alloc_zeroed(layout);
+            }
+            let start = Jemalloc.alloc(layout);
+            if !start.is_null() {
+                start.write_bytes(0, layout.size());
+            }
+            start
+        }
+    }
+
+    unsafe fn realloc(&self, start: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        // SAFETY: see above.
+        unsafe { Jemalloc.realloc(start, layout, bytes) }
+    }
+
+    unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
+        // SAFETY: see above.
+        unsafe { Jemalloc.dealloc(start, layout) }
+    }
+}
 
 /// - One arena, large buffers included, so that what any thread frees serves every other.
 /// - Freed pages are kept for half a minute: the next iteration finds them mapped, and a node that
