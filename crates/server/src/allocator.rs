@@ -2,6 +2,9 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, c_char};
+use std::ptr::null_mut;
+
+use tikv_jemalloc_sys::mallctl;
 
 use tikv_jemallocator::Jemalloc;
 
@@ -61,3 +64,13 @@ unsafe impl Sync for Options {}
 /// jemalloc reads this symbol before the first allocation.
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static CONFIGURATION: Options = Options(OPTIONS.as_ptr());
+
+/// The first arena is made before `oversize_threshold` is read, and keeps the default. It would
+/// give back at once every free run of 8 MiB, which a few neighbouring blocks make.
+pub fn keep_large_runs() {
+    let (name, mut never) = (c"arena.0.oversize_threshold", usize::MAX);
+    let (value, size) = ((&raw mut never).cast(), size_of::<usize>());
+    // SAFETY: the setting is a `size_t`, and its old value is not asked for.
+    let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
+    debug_assert_eq!(error, 0);
+}

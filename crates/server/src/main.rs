@@ -47,6 +47,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::keep_large_runs();
     let outcome = match Command::parse() {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
