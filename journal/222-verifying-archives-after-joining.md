@@ -40,3 +40,14 @@ the whole archive before it could compile its model.
 The ageing run starts each node alone, so that it cannot join, and takes the bytes read from `/proc/PID/io`. A count from the node
 itself would not notice a scan that had been moved to the wrong place. Subtracting the size of the voter's log failed, because
 the log is read more than once: 9.8 MB for a file of 4.5 MB. The log is now set aside for the measurement.
+
+`PYTHONPATH=tests python -m ageing --scale 0.5`, on four cores that were also compiling:
+
+| | 100,000 batches | 1,000,000 batches |
+|---|---|---|
+| bytes read before joining | 1,296,172 | 1,296,191 |
+| a restart and one iteration, s | 1.25 | 1.60 |
+| a join with an empty disk, ms | 28 | 35 |
+
+**The time of a restart still grew by 28% in that run**, and the cause was not found. A join reads no store and grew almost as
+much, so the load may explain it. So may the voter's log, or the five scans that share those cores with the first iteration.
