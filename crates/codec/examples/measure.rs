@@ -8,7 +8,7 @@
 use std::error::Error;
 use std::time::{Duration, Instant};
 
-use stratus_codec::{HISTORY, decode, decode_chain, encode};
+use stratus_codec::{MAX_PAST, decode, decode_chain, encode};
 use stratus_grid::{Cells, Dtype, Field, Region, Schema};
 
 fn timed<T>(total: &mut Duration, work: impl FnOnce() -> T) -> T {
@@ -37,7 +37,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let copy = timed(&mut times[1], || decode(&coded, region, &schema, received))?;
             for (past, cells) in [(sent, cells), (received, copy)] {
                 past.insert(0, cells);
-                past.truncate(HISTORY);
+                past.truncate(MAX_PAST);
             }
         }
         chain.push(coded);

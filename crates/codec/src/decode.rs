@@ -7,7 +7,7 @@ use stratus_grid::{Cells, Region, Schema};
 
 use crate::pack::Unpacker;
 use crate::planes::{self, PLANES};
-use crate::predict::{HISTORY, ORDER};
+use crate::predict::{MAX_PAST, ORDER};
 use crate::tile::Tiles;
 
 /// Why bytes could not be decoded.
@@ -53,7 +53,7 @@ pub fn decode_chain(
     }
     let made = follow(links.into(), schema, &known).ok_or(DecodeError::Malformed)?;
     let made = made.into_iter().map(|bytes| Cells::new(region, bytes));
-    Ok(made.chain(known).take(HISTORY).collect())
+    Ok(made.chain(known).take(MAX_PAST).collect())
 }
 
 /// One iteration of a chain.
@@ -95,17 +95,17 @@ fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<
         return Some(Vec::new());
     }
     let (mut tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
-    let kept = links.len().min(HISTORY);
+    let kept = links.len().min(MAX_PAST);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
     // A tile of the iterations that are not kept. Each reuses the room of one that is too old.
-    let mut passing = vec![Vec::new(); (links.len() - kept).min(HISTORY + 1)];
+    let mut passing = vec![Vec::new(); (links.len() - kept).min(MAX_PAST + 1)];
     for tile in tiles.within(0..raw_bytes).rev() {
         passing.iter_mut().for_each(|room| room.resize(tile.len(), 0));
         let mut kept = made.iter_mut().rev().map(|all| &mut all[tile.clone()]);
         let mut spare = passing.iter_mut().map(Vec::as_mut_slice);
-        let mut recent = VecDeque::<&mut [u8]>::with_capacity(2 * HISTORY + 1);
+        let mut recent = VecDeque::<&mut [u8]>::with_capacity(2 * MAX_PAST + 1);
         for (later, link) in (0..links.len()).rev().zip(&mut links) {
-            let next = match later < HISTORY {
+            let next = match later < MAX_PAST {
                 true => kept.next(),
                 false => spare.next().or_else(|| recent.pop_back()),
             }?;

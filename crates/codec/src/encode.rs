@@ -5,7 +5,7 @@ use stratus_grid::{Cells, Region, Schema};
 
 use crate::pack::Packer;
 use crate::planes;
-use crate::predict::HISTORY;
+use crate::predict::MAX_PAST;
 use crate::tile::Tiles;
 
 /// Codes `cells`. `previous` holds the same region in the iterations before, newest first.
@@ -29,7 +29,7 @@ impl<'a> Encoder<'a> {
     pub fn new(region: Region, schema: &'a Schema, previous: &'a [Cells]) -> Encoder<'a> {
         let raw_bytes = region.volume() * schema.bytes();
         let fits = |past: &Cells| past.region() == region && past.bytes().len() == raw_bytes;
-        let previous = &previous[..previous.len().min(HISTORY)];
+        let previous = &previous[..previous.len().min(MAX_PAST)];
         assert!(previous.iter().all(fits), "another block's past");
         // Room for the usual size, so that it seldom has to move.
         let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];

@@ -4,7 +4,7 @@
 use std::array::from_fn;
 
 use crate::number::Number;
-use crate::predict::{HISTORY, ORDER, Past, Predictor, Spread, guess, width};
+use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess, width};
 
 const SAMPLES: usize = 64;
 
@@ -17,7 +17,7 @@ const GOOD_BITS: i16 = 4;
 type Column<T> = [T; SAMPLES];
 
 /// The sampled values of one field: now, and then in each iteration before.
-struct Sample<const N: usize>([Column<[u8; N]>; HISTORY + 1]);
+struct Sample<const N: usize>([Column<[u8; N]>; MAX_PAST + 1]);
 
 /// The predictor for `field` of `fields`, with weights for `order` changes.
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512bw+avx512cd+avx512vl", "x86_64+avx2"))]
@@ -30,7 +30,7 @@ pub fn fit<T: Number<N>, const N: usize>(
     let cells = values.len() / N / fields;
     // One cell from each stretch of the tile, at offsets that do not line up with its rows.
     let places: Column<usize> = from_fn(|n| (n * cells + n * 39 % 64 * cells / 64) / SAMPLES);
-    let mut sample = Sample([[[0; N]; SAMPLES]; HISTORY + 1]);
+    let mut sample = Sample([[[0; N]; SAMPLES]; MAX_PAST + 1]);
     for (column, bytes) in sample.0.iter_mut().zip([values].into_iter().chain(past)) {
         for (value, cell) in column.iter_mut().zip(&places) {
             *value = bytes.as_chunks().0[cell * fields + field];
@@ -50,8 +50,8 @@ pub fn fit<T: Number<N>, const N: usize>(
 impl<const N: usize> Sample<N> {
     /// The change to predict, and then the earlier ones. Those that are not finite count as zero.
     #[inline(always)]
-    fn changes<T: Number<N>>(&self) -> [Column<f64>; HISTORY] {
-        let mut changes = [[0.0; SAMPLES]; HISTORY];
+    fn changes<T: Number<N>>(&self) -> [Column<f64>; MAX_PAST] {
+        let mut changes = [[0.0; SAMPLES]; MAX_PAST];
         for (column, pair) in changes.iter_mut().zip(self.0.windows(2)) {
             for (n, out) in column.iter_mut().enumerate() {
                 let change: f64 = T::change(pair[0][n], pair[1][n]).into();
@@ -81,7 +81,7 @@ impl<const N: usize> Sample<N> {
 
 /// Scales each cell's changes, so that the largest is 1.
 #[inline(always)]
-fn normalise(changes: &mut [Column<f64>; HISTORY]) {
+fn normalise(changes: &mut [Column<f64>; MAX_PAST]) {
     for n in 0..SAMPLES {
         let larger =
             |most: f64, it: &Column<f64>| if it[n].abs() > most { it[n].abs() } else { most };
@@ -92,7 +92,7 @@ fn normalise(changes: &mut [Column<f64>; HISTORY]) {
 
 /// Solves the normal equations by Gaussian elimination.
 #[inline(always)]
-fn least_squares([next, earlier @ ..]: &[Column<f64>; HISTORY], order: usize) -> [f64; ORDER] {
+fn least_squares([next, earlier @ ..]: &[Column<f64>; MAX_PAST], order: usize) -> [f64; ORDER] {
     let mut rows = [[0.0; ORDER + 1]; ORDER];
     for i in 0..order {
         for k in i..order {
@@ -127,7 +127,7 @@ fn dot(a: &Column<f64>, b: &Column<f64>) -> f64 {
 
 /// Searches near the mean error, taken as relative and then as absolute.
 #[inline(always)]
-fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, Spread) {
+fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, ResidualWidth) {
     let (mut length_sum, mut error_sum, mut normal) = (0, 0, 0);
     for (&length, &exponent) in lengths.iter().zip(exponents) {
         length_sum += i32::from(length);
@@ -137,7 +137,7 @@ fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, Spread) 
     let (length, error) = (length_sum / SAMPLES as i32, error_sum / normal.max(1));
     let relative = [0, length - 1, length, length + 1].map(|width| (0, width.max(0)));
     let absolute = (error - 7..error + 2).filter(|&width| width > 0).map(|width| (width, 0));
-    let mut best = (i16::MAX, Spread::default());
+    let mut best = (i16::MAX, ResidualWidth::default());
     for (absolute, relative) in relative.into_iter().chain(absolute) {
         let mut bits = 0;
         for (&length, &exponent) in lengths.iter().zip(exponents) {
@@ -145,7 +145,7 @@ fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, Spread) 
             bits += width + (2 * (length - width)).max(1);
         }
         if bits < best.0 {
-            best = (bits, Spread { absolute: absolute as u16, relative: relative as u8 });
+            best = (bits, ResidualWidth { absolute: absolute as u16, relative: relative as u8 });
         }
     }
     best

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use tokio::sync::mpsc;
 
 use crate::disk::Disk;
-use crate::event::{Event, Herald};
+use crate::event::{Event, EventSender};
 use crate::host::{Config, Host, Role};
-use crate::machine::StateMachine;
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
+use crate::state_machine::StateMachine;
 use crate::status::Status;
 use crate::types::lock;
 
@@ -28,13 +28,13 @@ impl Consensus {
         disk: impl Disk,
         transport: impl Transport,
     ) -> io::Result<(Self, mpsc::Receiver<Event>)> {
-        let (herald, events) = Herald::new();
+        let (event_sender, events) = EventSender::new();
         let host = Arc::new(Host {
             config,
             disk: Arc::new(disk),
             dial: dial(transport),
             new_state: || Box::new(M::default()),
-            herald: Arc::new(herald),
+            event_sender: Arc::new(event_sender),
             role: Mutex::new(Role::Absent(Status::Abstaining)),
             life: tokio::sync::Mutex::default(),
         });
@@ -53,7 +53,7 @@ impl Consensus {
 
     /// Queues a command, if this node still leads in `term`.
     ///
-    /// The commands of a term commit in order and without gaps, up to [`Event::Deposed`].
+    /// The commands of a term commit in order and without gaps, up to [`Event::LostLeadership`].
     pub fn propose(&self, term: u64, command: Bytes) {
         self.ask(Some(term), |proposals| proposals.push(command));
     }
@@ -89,7 +89,7 @@ impl Consensus {
             && voter.leader() == Some(address)
             && address != self.0.config.address
         {
-            lock(&voter.me.standing).leader_is_gone();
+            lock(&voter.me.election).leader_is_gone();
         }
     }
 
@@ -104,12 +104,12 @@ impl Consensus {
 
     /// Names the founding that this node's log descends from, if the node votes or once did.
     pub fn cluster_id(&self) -> Option<u64> {
-        let seat = match self.0.role() {
+        let identity = match self.0.role() {
             Role::Idle { retired, .. } => retired?,
-            Role::Voting(voter) => voter.me.seat,
+            Role::Voting(voter) => voter.me.identity,
             Role::Absent(_) => return None,
         };
-        seat.cluster.0.first_chunk().copied().map(u64::from_le_bytes)
+        identity.cluster.0.first_chunk().copied().map(u64::from_le_bytes)
     }
 
     /// Stops voting, and closes the file.

@@ -28,20 +28,20 @@ pub enum Event {
         command: Bytes,
     },
     /// This node no longer leads. Of its proposals not yet applied, a prefix may still commit.
-    Deposed,
+    LostLeadership,
     /// A hint, on any voter, of who leads.
     LeaderIs(Option<SocketAddr>),
     /// The voters in force that answer and have caught up, in order, the leader among them.
     /// Others may be in force too, so this does not show whose vote can be done without.
-    Voters(Vec<SocketAddr>),
+    ReadyVoters(Vec<SocketAddr>),
     /// The address of every seat in the committed membership, in order, whether or not it answers:
     /// the voters, of both halves during a change, and the recruits who may become voters. An
     /// address comes twice while a lost disk and its successor both have a seat.
-    Seats(Vec<SocketAddr>),
+    ConfiguredVoters(Vec<SocketAddr>),
 }
 
 /// Keeps the stream well formed, though several tasks write to it.
-pub(crate) struct Herald {
+pub(crate) struct EventSender {
     events: mpsc::Sender<Event>,
     told: Mutex<Told>,
 }
@@ -56,7 +56,7 @@ struct Told {
     seats: Vec<SocketAddr>,
 }
 
-impl Herald {
+impl EventSender {
     pub fn new() -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
         (Self { events, told: Mutex::default() }, receiver)
@@ -88,7 +88,7 @@ impl Herald {
         let mut told = self.told.lock().await;
         told.ended = told.ended.max(term);
         if told.leading.is_some_and(|leading| leading <= term) {
-            self.send(Event::Deposed).await;
+            self.send(Event::LostLeadership).await;
             told.leading = None;
         }
     }
@@ -111,7 +111,7 @@ impl Herald {
     pub async fn voters(&self, term: u64, voters: Vec<SocketAddr>) {
         let mut told = self.told.lock().await;
         if told.leading == Some(term) && told.voters != voters {
-            self.send(Event::Voters(voters.clone())).await;
+            self.send(Event::ReadyVoters(voters.clone())).await;
             told.voters = voters;
         }
     }
@@ -120,7 +120,7 @@ impl Herald {
         seats.sort_unstable();
         let mut told = self.told.lock().await;
         if told.leading == Some(term) && told.seats != seats {
-            self.send(Event::Seats(seats.clone())).await;
+            self.send(Event::ConfiguredVoters(seats.clone())).await;
             told.seats = seats;
         }
     }

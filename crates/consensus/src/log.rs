@@ -78,11 +78,11 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub fn new(Contents { seat, vote, snapshot, entries }: Contents) -> Self {
+    pub fn new(Contents { identity, vote, snapshot, entries }: Contents) -> Self {
         let mut memory = Memory { vote, snapshot, ..Memory::default() };
         memory.purged = memory.covered();
         memory.extend(entries);
-        Self { id: seat.voter, memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
+        Self { id: identity.voter, memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
     }
 
     /// At least as high as any that this incarnation has granted.

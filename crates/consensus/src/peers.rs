@@ -116,12 +116,12 @@ impl Peers {
         }
     }
 
-    /// Calls many at once. After each reply, `patience` may limit the wait for the rest.
+    /// Calls many at once. After each reply, `timeout` may limit the wait for the rest.
     pub async fn gather(
         &self,
         calls: BTreeMap<SocketAddr, Request>,
         deadline: Duration,
-        patience: impl Fn(&Replies) -> Option<Duration>,
+        timeout: impl Fn(&Replies) -> Option<Duration>,
     ) -> Replies {
         let mut calls: FuturesUnordered<_> = calls
             .into_iter()
@@ -132,9 +132,9 @@ impl Peers {
         let mut until = Instant::now() + deadline;
         while let Ok(Some((from, reply))) = timeout_at(until, calls.next()).await {
             replies.extend(reply.map(|reply| (from, reply)));
-            match patience(&replies) {
+            match timeout(&replies) {
                 Some(Duration::ZERO) => break,
-                Some(patience) => until = until.min(Instant::now() + patience),
+                Some(timeout) => until = until.min(Instant::now() + timeout),
                 None => {}
             }
         }

@@ -63,11 +63,11 @@ pub(crate) struct ClusterId(pub [u8; 16]);
 
 /// Drawn at random each time a disk is opened: a counter would go back with an old disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnation(pub [u8; 16]);
+pub(crate) struct BootId(pub [u8; 16]);
 
 /// Whose disk this is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Seat {
+pub(crate) struct VoterIdentity {
     pub cluster: ClusterId,
     /// `None` once retired. The seat stays, to tell an old disk that the cluster has moved on.
     pub voter: Option<VoterId>,

@@ -108,7 +108,7 @@ impl Cluster {
     }
 
     async fn voters(&mut self, wanted: &[SocketAddr]) {
-        self.until(|_, event| (event == Event::Voters(wanted.to_vec())).then_some(())).await;
+        self.until(|_, event| (event == Event::ReadyVoters(wanted.to_vec())).then_some(())).await;
     }
 
     async fn commit(&mut self, leader: u16, term: u64, command: Bytes) {
@@ -205,9 +205,9 @@ async fn a_voter_confirms_nothing_once_its_file_is_deleted_truncated_or_overwrit
         harm(&file, older).unwrap();
         cluster.node(1).propose(term, "lost".into());
         let next = cluster.until(|_, event| {
-            matches!(event, Event::Applied { .. } | Event::Deposed).then_some(event)
+            matches!(event, Event::Applied { .. } | Event::LostLeadership).then_some(event)
         });
-        assert_eq!(next.await, Event::Deposed);
+        assert_eq!(next.await, Event::LostLeadership);
     }
 }
 

@@ -46,7 +46,7 @@ pub(crate) fn block(input: &[u8]) {
         Region { low: [0; 3], high: [1, u32::from(rows % 32) + 1, u32::from(columns) * 2 + 1] };
     let size = region.volume() * schema.bytes();
     let plain = |age| Cells::new(region, vec![age; size]);
-    let previous: Vec<_> = (0..history % (stratus_codec::HISTORY as u8 + 1)).map(plain).collect();
+    let previous: Vec<_> = (0..history % (stratus_codec::MAX_PAST as u8 + 1)).map(plain).collect();
     if let Ok(cells) =
         stratus_codec::decode(&Bytes::copy_from_slice(bytes), region, &schema, &previous)
     {

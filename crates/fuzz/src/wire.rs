@@ -28,13 +28,13 @@ pub(crate) fn frames(input: &[u8]) {
 /// Decodes the bytes as a question, an answer, a log entry and a snapshot, and asks a node.
 pub(crate) fn messages(input: &[u8]) {
     let message = Bytes::copy_from_slice(input);
-    let question = Event::Asked { ticket: Ticket(0), message: message.clone() };
+    let question = Event::PeerRequested { ticket: Ticket(0), message: message.clone() };
     describe_event(&question);
-    describe_event(&Event::Answered { op: Op(0), result: Ok(message) });
+    describe_event(&Event::PeerResponded { op: Op(0), result: Ok(message) });
     describe_entry(input);
     let _ = Log::restore(input);
     let config = Config {
-        archive: Default::default(),
+        lsm: Default::default(),
         min_prefetch_bytes: Config::MIN_PREFETCH_BYTES,
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Block, Cell, Key, Region};
 
 /// Kernels index cells with 32-bit signed integers, with room for a halo.
-const LONGEST_AXIS: u32 = 1 << 30;
-const MOST_CELLS: u128 = 1 << 44;
+const MAX_AXIS: u32 = 1 << 30;
+const MAX_CELLS: u128 = 1 << 44;
 
 /// A shape that no grid can have.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +38,7 @@ impl Grid {
     /// A grid of `shape` cells along z, y and x.
     pub fn new(shape: [u32; 3], periodic: [bool; 3]) -> Result<Grid, ShapeError> {
         let cells: u128 = shape.iter().map(|&length| u128::from(length)).product();
-        if cells == 0 || cells > MOST_CELLS || shape.iter().any(|&length| length > LONGEST_AXIS) {
+        if cells == 0 || cells > MAX_CELLS || shape.iter().any(|&length| length > MAX_AXIS) {
             return Err(ShapeError(shape));
         }
         let (mut left, mut turns, mut bit) = (shape, [0; 3], 1 << 63);

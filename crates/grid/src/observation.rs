@@ -14,11 +14,11 @@ impl Origin {
     /// The size of an origin at the start of a row.
     pub const BYTES: usize = 8;
     /// A batch has at most this many rows.
-    pub const MOST_ROWS: usize = 1 << 24;
+    pub const MAX_ROWS: usize = 1 << 24;
 
     /// Row number `row` of the batch numbered `sequence`.
     pub fn new(sequence: u64, row: u32) -> Origin {
-        assert!((row as usize) < Origin::MOST_ROWS && sequence >> 40 == 0);
+        assert!((row as usize) < Origin::MAX_ROWS && sequence >> 40 == 0);
         Origin(sequence << 24 | u64::from(row))
     }
 

@@ -4,7 +4,7 @@ import { html } from "./page.js";
 
 // The maps take the height that the rest of the page leaves, so that it all fits on one screen.
 const REST_OF_PAGE_PX = 790;
-const LEAST_HEIGHT_PX = 60;
+const MIN_HEIGHT_PX = 60;
 
 // Each grows steadily lighter away from its least interesting value, so it reads without colour.
 export const RAMPS = {
@@ -27,7 +27,7 @@ export function colour(ramp, share) {
 export function fit(canvas, rows, columns) {
   const roomPx = Math.max(innerHeight - REST_OF_PAGE_PX, 240);
   const scale = Math.min(canvas.parentElement.clientWidth / columns, roomPx / rows);
-  const [width, height] = [columns, rows].map((n) => Math.max(n * scale, LEAST_HEIGHT_PX));
+  const [width, height] = [columns, rows].map((n) => Math.max(n * scale, MIN_HEIGHT_PX));
   Object.assign(canvas.style, { width: `${width}px`, height: `${height}px` });
   [canvas.width, canvas.height] = [width, height].map((px) => Math.round(px * devicePixelRatio));
   return canvas.getContext("2d");

@@ -7,7 +7,7 @@ import { showNodes } from "./nodes.js";
 import { $, html, percent } from "./page.js";
 
 const STATUS_EVERY_MS = 1000;
-const STATUS_PATIENCE_MS = 6000;
+const STATUS_TIMEOUT_MS = 6000;
 
 let maps;
 let latest;
@@ -29,7 +29,7 @@ async function watch() {
 }
 
 async function refresh() {
-  latest = await json("status", { patienceMs: STATUS_PATIENCE_MS });
+  latest = await json("status", { patienceMs: STATUS_TIMEOUT_MS });
   if ($("leave").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
   $("board").hidden = $("leave").hidden = false;
   $("board").classList.remove("stale");

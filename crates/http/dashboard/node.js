@@ -1,7 +1,7 @@
 // Asks the node that served this page. The token lasts as long as the tab, and is never in a URL.
 
 const TOKEN = "stratus-token";
-const PATIENCE_MS = 20_000;
+const REQUEST_TIMEOUT_MS = 20_000;
 
 export class Refusal extends Error {
   constructor({ kind, message }) {
@@ -16,7 +16,7 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN),
 };
 
-export async function ask(path, { method = "GET", patienceMs = PATIENCE_MS } = {}) {
+export async function ask(path, { method = "GET", patienceMs = REQUEST_TIMEOUT_MS } = {}) {
   const headers = { Authorization: `Bearer ${token.get()}` };
   const signal = AbortSignal.timeout(patienceMs);
   const answer = await fetch(`v1/${path}`, { method, headers, signal, cache: "no-store" });

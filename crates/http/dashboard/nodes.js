@@ -2,10 +2,10 @@
 
 import { $, bytes, count, duration, html } from "./page.js";
 
-const MOST_ROWS = 8;
+const MAX_ROWS = 8;
 const TILES_HEIGHT_PX = 210;
-const LARGEST_TILE_PX = 52;
-const SMALLEST_LABELLED_PX = 26;
+const MAX_TILE_PX = 52;
+const MIN_LABELLED_PX = 26;
 const SEVERITY = { down: 3, late: 2, draining: 1, up: 0 };
 
 export function showNodes({ nodes, leader, node: answering }, culprit) {
@@ -27,7 +27,7 @@ export function showNodes({ nodes, leader, node: answering }, culprit) {
 
 function showTiles(nodes, culprit) {
   const pitch = Math.sqrt(($("tiles").clientWidth * TILES_HEIGHT_PX) / nodes.length);
-  const side = Math.min(Math.max(Math.floor((pitch * 7) / 8), 6), LARGEST_TILE_PX);
+  const side = Math.min(Math.max(Math.floor((pitch * 7) / 8), 6), MAX_TILE_PX);
   $("tiles").style.setProperty("--side", `${side}px`);
   // Tiles are kept and changed, so that a tooltip outlasts a refresh.
   while ($("tiles").children.length > nodes.length) $("tiles").lastChild.remove();
@@ -35,7 +35,7 @@ function showTiles(nodes, culprit) {
     const tile = $("tiles").children[index] ?? $("tiles").appendChild(html("div"));
     tile.className = `tile ${node.status} ${node.id === culprit ? "culprit" : ""}`;
     tile.title = `node ${node.id} on ${node.machine}: ${node.status}, ${doing(node)}\n${node.url}`;
-    tile.textContent = side >= SMALLEST_LABELLED_PX ? node.id : "";
+    tile.textContent = side >= MIN_LABELLED_PX ? node.id : "";
     tile.style.setProperty("--load", node.load ?? 0);
   });
 }
@@ -43,7 +43,7 @@ function showTiles(nodes, culprit) {
 function showTable(nodes, culprit) {
   const concern = (node) =>
     8 * (node.id === culprit) + 2 * SEVERITY[node.status] + (node.load ?? 0);
-  const shown = nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MOST_ROWS);
+  const shown = nodes.toSorted((a, b) => concern(b) - concern(a)).slice(0, MAX_ROWS);
   const row = (tag, cells) => html("tr", {}, ...cells.map((cell) => html(tag, {}, cell)));
   const cells = (node) => [
     html("span", {}, node.id, " ", html("small", {}, role(node))),

@@ -5,13 +5,13 @@ import { ask, json } from "./node.js";
 import { $ } from "./page.js";
 
 // Reading takes the cluster's time, so of a larger grid only a part is shown.
-const MOST_CELLS = 1 << 19;
+const MAX_CELLS = 1 << 19;
 const ARRAYS = { f4: Float32Array, f8: Float64Array, i4: Int32Array, i8: BigInt64Array };
 
 /** The cells to show: a whole level if it is small enough, or else those round `[y, x]`. */
 export function partOf(sim, level, [y, x]) {
   const [, rows, columns] = onThreeAxes(sim.shape, 1);
-  const scale = Math.min(Math.sqrt(MOST_CELLS / (rows * columns)), 1);
+  const scale = Math.min(Math.sqrt(MAX_CELLS / (rows * columns)), 1);
   const [[y0, y1], [x0, x1]] = [
     [y, rows],
     [x, columns],

@@ -14,7 +14,8 @@ pub(crate) fn call_of(user: &str, headers: &HeaderMap) -> Result<Option<Call>> {
     let Some(value) = headers.get(CALL_HEADER) else { return Ok(None) };
     let call = value.to_str().ok().and_then(|value| parse(user, value));
     call.map(Some).ok_or_else(|| {
-        Kind::Invalid.says("the header is 'Stratus-Call: CALLER SEQUENCE INDEX'; see docs/http.md")
+        Kind::Invalid
+            .with_message("the header is 'Stratus-Call: CALLER SEQUENCE INDEX'; see docs/http.md")
     })
 }
 

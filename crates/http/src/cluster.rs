@@ -12,9 +12,9 @@ use crate::caller::Caller;
 use crate::error::{Error, Kind, Result};
 
 /// Long enough for an election. After it, the client does better to try another node.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
 /// Just under the five minutes after which common clients give up without a reason.
-const DATA_PATIENCE: Duration = Duration::from_secs(280);
+const DATA_TIMEOUT: Duration = Duration::from_secs(280);
 /// While a forecast runs, other users' compilations get only a small share of a core.
 const COMPILE_TIMEOUT: Duration = Duration::from_secs(280);
 
@@ -44,7 +44,7 @@ impl Cluster {
         let voting = self.node.voting();
         let conflict = self.node.conflict().map(|why| format!("; {why}")).unwrap_or_default();
         let why = format!("this node has not joined and caught up yet ({voting}){conflict}");
-        Kind::Unavailable.says(why)
+        Kind::Unavailable.with_message(why)
     }
 
     pub async fn ask(&self, request: Request) -> Result<Response> {
@@ -58,12 +58,12 @@ impl Cluster {
     }
 
     async fn call(&self, call: Option<Call>, request: Request) -> Result<Response> {
-        let patience = match request {
-            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_PATIENCE,
+        let time_limit = match request {
+            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
-            _ => LEDGER_PATIENCE,
+            _ => LEDGER_TIMEOUT,
         };
-        Ok(timeout(patience, self.node.call(call, request)).await.map_err(|_| no_answer())??)
+        Ok(timeout(time_limit, self.node.call(call, request)).await.map_err(|_| no_answer())??)
     }
 
     /// Looks at this node's ledger, which can be behind. The node waits, so `look` must be brief.
@@ -103,10 +103,11 @@ impl Cluster {
             }
             Ok(())
         };
-        timeout(LEDGER_PATIENCE, sync).await.map_err(|_| no_answer())?
+        timeout(LEDGER_TIMEOUT, sync).await.map_err(|_| no_answer())?
     }
 }
 
 fn no_answer() -> Error {
-    Kind::Unavailable.says("the cluster did not answer this node in time; try again, or another")
+    Kind::Unavailable
+        .with_message("the cluster did not answer this node in time; try again, or another")
 }

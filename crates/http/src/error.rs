@@ -43,7 +43,7 @@ pub(crate) struct Error {
 pub(crate) type Result<T, E = Error> = std::result::Result<T, E>;
 
 impl Kind {
-    pub fn says(self, message: impl Into<String>) -> Error {
+    pub fn with_message(self, message: impl Into<String>) -> Error {
         Error { kind: self, message: message.into(), reasons: Vec::new(), index: None }
     }
 }
@@ -60,10 +60,13 @@ impl From<ProtocolError> for Error {
             ProtocolError::Busy(_) => Kind::Busy,
             ProtocolError::Unavailable(_) => Kind::Unavailable,
             ProtocolError::StaleCall(index) => {
-                return Error { index: Some(index), ..Kind::StaleCall.says(error.to_string()) };
+                return Error {
+                    index: Some(index),
+                    ..Kind::StaleCall.with_message(error.to_string())
+                };
             }
         };
-        kind.says(error.to_string())
+        kind.with_message(error.to_string())
     }
 }
 
@@ -71,8 +74,8 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         let message = refusal.to_string();
         match refusal {
-            Refusal::Malformed(_) => Kind::Invalid.says(message),
-            Refusal::TooLarge(_) => Kind::TooLarge.says(message),
+            Refusal::Malformed(_) => Kind::Invalid.with_message(message),
+            Refusal::TooLarge(_) => Kind::TooLarge.with_message(message),
             Refusal::BadRows(reasons) => {
                 Error { kind: Kind::Invalid, message, reasons, index: None }
             }

@@ -8,12 +8,12 @@ use stratus_grid::{Dtype, Grid, Region, Schema};
 use stratus_protocol::ledger::Definition;
 
 use crate::metadata::{Attributes, Metadata};
-use crate::subject::on_three_axes;
+use crate::path_simulation::on_three_axes;
 
 /// A smaller chunk wastes less round a window's edges; a larger one needs fewer requests.
-const MOST_CHUNK_CELLS: u64 = 1 << 17;
+const MAX_CHUNK_CELLS: u64 = 1 << 17;
 /// People read columns, so a grid of up to this many levels has them all in each chunk.
-const MOST_CHUNK_LEVELS: u32 = 128;
+const MAX_CHUNK_LEVELS: u32 = 128;
 
 /// The arrays of one simulation. They follow from its definition, never from its blocks.
 pub(crate) struct Store<'a> {
@@ -96,9 +96,9 @@ impl Store<'_> {
     fn chunk_shape(&self) -> [u32; 3] {
         let shape = self.grid.shape();
         let mut size = shape.map(u32::next_power_of_two);
-        size[0] = shape[0].div_ceil(shape[0].div_ceil(MOST_CHUNK_LEVELS));
+        size[0] = shape[0].div_ceil(shape[0].div_ceil(MAX_CHUNK_LEVELS));
         let clipped = |size: [u32; 3]| from_fn(|axis| size[axis].min(shape[axis]));
-        while clipped(size).map(u64::from).iter().product::<u64>() > MOST_CHUNK_CELLS {
+        while clipped(size).map(u64::from).iter().product::<u64>() > MAX_CHUNK_CELLS {
             size[if size[1] >= size[2] { 1 } else { 2 }] /= 2;
         }
         clipped(size)

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::{Margin, Schema};
 
 /// The longest reach along one axis, in cells.
-pub(crate) const MOST_REACH: u32 = 128;
+pub(crate) const MAX_REACH: u32 = 128;
 
 /// How far a model looks and acts, in cells along each axis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,26 +4,26 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-thread_local!(static SPENT: Cell<Spent> = Cell::default());
+thread_local!(static SPENT: Cell<PhaseTimes> = Cell::default());
 
 /// Wall time, since asking for processor time at every plane would take a system call.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Spent {
+pub struct PhaseTimes {
     /// In triggering observations and combining their transitions.
     pub trigger: Duration,
     /// In aggregating cells.
     pub aggregate: Duration,
 }
 
-impl Spent {
+impl PhaseTimes {
     /// What this thread has spent since it last asked.
-    pub fn take() -> Spent {
+    pub fn take() -> PhaseTimes {
         SPENT.take()
     }
 
     /// Runs `work`, and adds its time to one `part`.
     #[cfg(feature = "wasm")]
-    pub(crate) fn on<T>(part: fn(&mut Spent) -> &mut Duration, work: impl FnOnce() -> T) -> T {
+    pub(crate) fn on<T>(part: fn(&mut PhaseTimes) -> &mut Duration, work: impl FnOnce() -> T) -> T {
         let start = std::time::Instant::now();
         let value = work();
         let mut spent = SPENT.get();

@@ -5,11 +5,11 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use stratus_protocol::{DiskError, Event, Found, Op};
+use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
 use stratus_store::{Entry, Error, Record, Store, Usage};
 
 use crate::epoch_file::EpochFile;
-use crate::inbox::{Inbox, Mail};
+use crate::inbox::{DriverMessage, Inbox};
 use crate::pool::{Pool, task};
 
 const _: () = assert!(stratus_protocol::MAX_LABEL_BYTES <= stratus_store::MAX_LABEL_BYTES);
@@ -94,7 +94,7 @@ impl Disk {
                 tracing::warn!("cannot read a record: {error}");
             }
             if matches!(result, Err(Error::Corrupt)) {
-                inbox.report(Event::Rotted(name));
+                inbox.report(Event::Corrupted(name));
             }
             inbox.report(Event::Loaded { op, result: result.map_err(|error| explain(&error)) });
         })]);
@@ -121,14 +121,14 @@ impl Disk {
             let bytes = (used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
             for name in store.scrub(bytes).lost {
                 tracing::warn!("a record has rotted, and will be repaired from another copy");
-                inbox.report(Event::Rotted(name));
+                inbox.report(Event::Corrupted(name));
             }
         })]);
     }
 }
 
-pub(crate) fn found(Entry { name, label, bytes }: Entry) -> Found {
-    Found { name, label, bytes }
+pub(crate) fn found(Entry { name, label, bytes }: Entry) -> RecoveredRecord {
+    RecoveredRecord { name, label, bytes }
 }
 
 fn explain(error: &Error) -> DiskError {
@@ -164,7 +164,7 @@ impl Writer {
             let is_idle = self.ops.is_empty();
             self.flush();
             if (is_idle || self.failing) && matches!(self.store.check(), Err(Error::Lost)) {
-                self.inbox.send(Mail::FolderLost);
+                self.inbox.send(DriverMessage::FolderLost);
             }
         }
     }
@@ -241,7 +241,7 @@ mod tests {
         let store = disk.store.clone();
         drop(disk);
         let written = std::iter::from_fn(|| match mail.blocking_recv()? {
-            Mail::Event(Event::Written { result, .. }) => Some(result.is_ok()),
+            DriverMessage::Event(Event::Written { result, .. }) => Some(result.is_ok()),
             _ => panic!("only writes were asked for"),
         });
         (store, written.collect())

@@ -9,8 +9,8 @@ use stratus_protocol::{Error, Event, Request, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::binding::Binding;
-use crate::inbox::{Client, Inbox, Mail, View};
+use crate::cluster_identity::ClusterIdentity;
+use crate::inbox::{Client, DriverMessage, Inbox, View};
 
 /// The most requests that may be open at once, those that wait for a commit included.
 const REQUESTS_MAX: usize = 16_384;
@@ -25,7 +25,7 @@ pub struct Handle(Arc<Shared>);
 struct Shared {
     inbox: Inbox,
     link: Link,
-    binding: Binding,
+    cluster_identity: ClusterIdentity,
     consensus: Consensus,
     room: Arc<Semaphore>,
     tickets: AtomicU64,
@@ -44,11 +44,16 @@ impl Drop for Waiting<'_> {
 }
 
 impl Handle {
-    pub(crate) fn new(inbox: Inbox, link: Link, binding: Binding, consensus: Consensus) -> Self {
+    pub(crate) fn new(
+        inbox: Inbox,
+        link: Link,
+        cluster_identity: ClusterIdentity,
+        consensus: Consensus,
+    ) -> Self {
         Self(Arc::new(Shared {
             inbox,
             link,
-            binding,
+            cluster_identity,
             consensus,
             room: Arc::new(Semaphore::new(REQUESTS_MAX)),
             tickets: AtomicU64::new(FIRST_TICKET),
@@ -68,7 +73,7 @@ impl Handle {
         })?;
         let ticket = Ticket(self.0.tickets.fetch_add(1, Relaxed));
         let (reply, response) = oneshot::channel();
-        self.0.inbox.send(Mail::Request(ticket, call, request, Client { reply, _room }));
+        self.0.inbox.send(DriverMessage::Request(ticket, call, request, Client { reply, _room }));
         let mut waiting = Waiting(&self.0.inbox, Some(ticket));
         let response = response.await;
         waiting.1.take();
@@ -81,7 +86,7 @@ impl Handle {
         look: impl FnOnce(&View<'_>) -> T + Send + 'static,
     ) -> Result<T, Error> {
         let (reply, seen) = oneshot::channel();
-        self.0.inbox.send(Mail::Inspect(Box::new(|view| drop(reply.send(look(view))))));
+        self.0.inbox.send(DriverMessage::Inspect(Box::new(|view| drop(reply.send(look(view))))));
         seen.await.map_err(|_| stopping())
     }
 
@@ -106,7 +111,7 @@ impl Handle {
 
     /// What an operator should know, if a node of another cluster has answered this one lately.
     pub fn conflict(&self) -> Option<String> {
-        self.0.binding.conflict()
+        self.0.cluster_identity.conflict()
     }
 
     /// Whether it holds a voter's seat that does not count yet, as for a moment after a restart.

@@ -20,7 +20,7 @@ pub(crate) struct Client {
     pub _room: OwnedSemaphorePermit,
 }
 
-pub(crate) enum Mail {
+pub(crate) enum DriverMessage {
     Event(Event),
     Request(Ticket, Option<Call>, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
@@ -31,20 +31,20 @@ pub(crate) enum Mail {
 /// The channel has no bound of its own, so that a worker never blocks on it. It holds only the
 /// results of what the protocol asked for, which it limits, and requests that a handle admitted.
 #[derive(Clone)]
-pub(crate) struct Inbox(mpsc::UnboundedSender<Mail>);
+pub(crate) struct Inbox(mpsc::UnboundedSender<DriverMessage>);
 
 impl Inbox {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Mail>) {
+    pub fn new() -> (Self, mpsc::UnboundedReceiver<DriverMessage>) {
         let (sender, receiver) = mpsc::unbounded_channel();
         (Self(sender), receiver)
     }
 
     /// Once the driver has stopped, mail is dropped.
-    pub fn send(&self, mail: Mail) {
+    pub fn send(&self, mail: DriverMessage) {
         drop(self.0.send(mail));
     }
 
     pub fn report(&self, event: Event) {
-        self.send(Mail::Event(event));
+        self.send(DriverMessage::Event(event));
     }
 }

@@ -5,7 +5,7 @@ use stratus_grid::{Block, Grid, Region};
 use crate::Sample;
 
 /// So few samples say more about chance than about where in a block the observations are.
-const FEWEST_SAMPLES_TO_DIVIDE: usize = 8;
+const MIN_SAMPLES_TO_DIVIDE: usize = 8;
 
 /// The grid's tree, cut off where a block has little in it. Within a leaf the density is even.
 pub struct Density {
@@ -36,7 +36,7 @@ impl Density {
         let (index, region) = (self.branches.len(), grid.region(block));
         let observations = before[samples.len()] - before[0];
         self.branches.push(Branch { region, observations: observations as f32, end: 0 });
-        if samples.len() >= FEWEST_SAMPLES_TO_DIVIDE && observations > leaf && region.volume() > 1 {
+        if samples.len() >= MIN_SAMPLES_TO_DIVIDE && observations > leaf && region.volume() > 1 {
             let [low, high] = block.halves();
             let cut = samples.partition_point(|sample| sample.key < high.first_key());
             self.grow(grid, low, &samples[..cut], &before[..=cut], leaf);

@@ -1,23 +1,23 @@
 //! Shares out the calm pieces, or the hot ones. A node keeps what it has unless that is too much.
 
-use crate::heirs::keep_in_place;
-use crate::pour::{Pour, Taker, room};
-use crate::tiling::{Piece, Tiler};
+use crate::bisection::{Bisection, Recipient, room};
+use crate::remap::remap_to_minimize_migration;
+use crate::tiling::{Tiler, WorkUnit};
 
 /// A node with less of its share than this is given pieces even if no other node has too many.
-pub const LEAST_LEVEL: f64 = 0.75;
+pub const MIN_LEVEL: f64 = 0.75;
 /// Less than this is not worth a second territory and its neighbours.
 const SCRAP_LEVEL: f64 = 0.3;
 /// The most state, as a part of all, that one plan moves only to keep neighbours together.
-const MOST_TIDYING: f64 = 0.015;
+const MAX_TIDYING: f64 = 0.015;
 /// If more of a layer than this must move, small shares are cut afresh.
-const MOST_MENDED: f64 = 0.2;
+const MAX_MENDED: f64 = 0.2;
 
 /// `base`, and the weight of each seat's pieces.
-pub fn loads(pieces: &[Piece], weight: impl Fn(&Piece) -> f64, base: &[f64]) -> Vec<f64> {
+pub fn loads(units: &[WorkUnit], weight: impl Fn(&WorkUnit) -> f64, base: &[f64]) -> Vec<f64> {
     let mut loads = base.to_vec();
-    for piece in pieces {
-        piece.seat.into_iter().for_each(|seat| loads[seat] += weight(piece));
+    for unit in units {
+        unit.worker_index.into_iter().for_each(|worker_index| loads[worker_index] += weight(unit));
     }
     loads
 }
@@ -34,169 +34,190 @@ pub struct Layer<'a, W> {
     elsewhere: Option<Vec<f64>>,
 }
 
-impl<'a, W: Fn(&Piece) -> f64> Layer<'a, W> {
+impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
     /// A layer that brings every node to the same level.
-    pub fn new(tiler: &'a Tiler<'a>, weight: W, pieces: &[Piece], base: &'a [f64]) -> Self {
-        let total = base.iter().copied().chain(pieces.iter().map(&weight)).sum::<f64>();
+    pub fn new(tiler: &'a Tiler<'a>, weight: W, units: &[WorkUnit], base: &'a [f64]) -> Self {
+        let total = base.iter().copied().chain(units.iter().map(&weight)).sum::<f64>();
         Layer { tiler, weight, base, even: total / base.len() as f64, elsewhere: None }
     }
 
     /// Where shares are small, gives whole shares to some nodes and nothing to the others.
     pub fn on_few(self, elsewhere: &[f64]) -> Self {
-        let rise = self.tiler.grain.smallness * (1.0 - self.even).max(0.0);
+        let rise = self.tiler.granularity.smallness * (1.0 - self.even).max(0.0);
         let elsewhere = (rise > self.tiler.tolerance()).then(|| elsewhere.to_vec());
         Layer { even: self.even + rise, elsewhere, ..self }
     }
 
-    /// Seats `pieces`, which are in key order and stay so.
-    pub fn share(&self, pieces: Vec<Piece>) -> Vec<Piece> {
-        let (even, tolerance, homes) = (self.even, self.tiler.tolerance(), self.homes(&pieces));
+    /// Seats `units`, which are in key order and stay so.
+    pub fn share(&self, units: Vec<WorkUnit>) -> Vec<WorkUnit> {
+        let (even, tolerance, homes) = (self.even, self.tiler.tolerance(), self.homes(&units));
         // The gap between the level that sheds and the level that fills keeps plans still.
-        let mut pieces = self.shed(pieces, even + 1.5 * tolerance, even + tolerance / 2.0);
-        let is_afresh = self.is_past_mending(&pieces);
+        let mut units = self.shed(units, even + 1.5 * tolerance, even + tolerance / 2.0);
+        let is_afresh = self.needs_full_repartition(&units);
         if is_afresh {
-            pieces.iter_mut().for_each(|piece| piece.seat = None);
+            units.iter_mut().for_each(|unit| unit.worker_index = None);
         }
-        self.free_scraps(&mut pieces);
-        self.free_strays(&mut pieces);
-        let mut loads = self.loads(&pieces);
-        self.adopt(&mut pieces, &mut loads, even + tolerance);
+        self.unassign_remainders(&mut units);
+        self.defragment(&mut units);
+        let mut loads = self.loads(&units);
+        self.adopt(&mut units, &mut loads, even + tolerance);
 
         let (mut seated, pool): (Vec<_>, Vec<_>) =
-            pieces.into_iter().partition(|p| p.seat.is_some());
+            units.into_iter().partition(|p| p.worker_index.is_some());
         let pool = self.tiler.merge(pool);
-        let mut takers = self.takers(&loads, pool.iter().map(&self.weight).sum());
-        takers.sort_by_key(|taker| (homes[taker.seat], taker.seat));
-        let pour = Pour { tiler: self.tiler, weight: &self.weight, limit: even + tolerance };
-        pour.run(pool, &takers, &mut seated);
-        seated.sort_by_key(Piece::place);
+        let mut recipients = self.recipients(&loads, pool.iter().map(&self.weight).sum());
+        recipients.sort_by_key(|recipient| (homes[recipient.worker_index], recipient.worker_index));
+        let bisection =
+            Bisection { tiler: self.tiler, weight: &self.weight, limit: even + tolerance };
+        bisection.run(pool, &recipients, &mut seated);
+        seated.sort_by_key(WorkUnit::place);
         if is_afresh {
-            keep_in_place(self.tiler, &mut seated, self.base);
+            remap_to_minimize_migration(self.tiler, &mut seated, self.base);
         }
         seated
     }
 
-    fn loads(&self, pieces: &[Piece]) -> Vec<f64> {
-        loads(pieces, &self.weight, self.base)
+    fn loads(&self, units: &[WorkUnit]) -> Vec<f64> {
+        loads(units, &self.weight, self.base)
     }
 
     /// Mending scatters what it moves, and with small shares the neighbours that this adds cost
     /// more in every iteration than moving all of the layer does once.
-    fn is_past_mending(&self, pieces: &[Piece]) -> bool {
-        let (crew, loads) = (self.tiler.crew, self.loads(pieces));
-        let total: f64 = pieces.iter().map(&self.weight).sum();
-        let free: f64 = pieces.iter().filter(|p| p.seat.is_none()).map(&self.weight).sum();
-        let is_thin = |&seat: &usize| loads[seat] < LEAST_LEVEL * self.even * crew.speed(seat);
-        let thin = (0..crew.len()).filter(is_thin).map(|seat| loads[seat] - self.base[seat]);
+    fn needs_full_repartition(&self, units: &[WorkUnit]) -> bool {
+        let (workers, loads) = (self.tiler.workers, self.loads(units));
+        let total: f64 = units.iter().map(&self.weight).sum();
+        let free: f64 = units.iter().filter(|p| p.worker_index.is_none()).map(&self.weight).sum();
+        let is_thin = |&worker_index: &usize| {
+            loads[worker_index] < MIN_LEVEL * self.even * workers.speed(worker_index)
+        };
+        let thin = (0..workers.len())
+            .filter(is_thin)
+            .map(|worker_index| loads[worker_index] - self.base[worker_index]);
         // Of what lies thinly, about half would have to move to fill up the rest.
-        self.tiler.grain.smallness * free.max(thin.sum::<f64>() / 2.0) > MOST_MENDED * total
+        self.tiler.granularity.smallness * free.max(thin.sum::<f64>() / 2.0) > MAX_MENDED * total
     }
 
     /// Frees the little of this layer that lies with the other layer's nodes.
-    fn free_scraps(&self, pieces: &mut [Piece]) {
-        let (crew, loads) = (self.tiler.crew, self.loads(pieces));
+    fn unassign_remainders(&self, units: &mut [WorkUnit]) {
+        let (workers, loads) = (self.tiler.workers, self.loads(units));
         let least = self.elsewhere.as_ref().map_or(0.0, |_| SCRAP_LEVEL * self.even);
-        for piece in pieces {
-            piece.seat.take_if(|&mut seat| loads[seat] < least * crew.speed(seat));
+        for unit in units {
+            unit.worker_index.take_if(|&mut worker_index| {
+                loads[worker_index] < least * workers.speed(worker_index)
+            });
         }
     }
 
     /// For each seat, the key at which its heaviest stretch starts.
-    fn homes(&self, pieces: &[Piece]) -> Vec<u64> {
-        let mut homes = vec![(0.0, u64::MAX); self.tiler.crew.len()];
-        for stretch in pieces.chunk_by(|one, next| one.seat == next.seat) {
+    fn homes(&self, units: &[WorkUnit]) -> Vec<u64> {
+        let mut homes = vec![(0.0, u64::MAX); self.tiler.workers.len()];
+        for stretch in units.chunk_by(|one, next| one.worker_index == next.worker_index) {
             let weight: f64 = stretch.iter().map(&self.weight).sum();
-            if let Some(seat) = stretch[0].seat.filter(|&seat| weight > homes[seat].0) {
-                homes[seat] = (weight, stretch[0].place().0);
+            if let Some(worker_index) =
+                stretch[0].worker_index.filter(|&worker_index| weight > homes[worker_index].0)
+            {
+                homes[worker_index] = (weight, stretch[0].place().0);
             }
         }
         homes.into_iter().map(|(_, key)| key).collect()
     }
 
     /// Brings each node that is above `limit` down to `target`, outlying pieces first.
-    fn shed(&self, pieces: Vec<Piece>, limit: f64, target: f64) -> Vec<Piece> {
-        let (crew, loads, homes) = (self.tiler.crew, self.loads(&pieces), self.homes(&pieces));
-        let (mut kept, mut crowded) = (Vec::new(), vec![Vec::new(); crew.len()]);
-        for piece in pieces {
-            match piece.seat.filter(|&seat| loads[seat] > limit * crew.speed(seat)) {
-                Some(seat) => crowded[seat].push(piece),
-                None => kept.push(piece),
+    fn shed(&self, units: Vec<WorkUnit>, limit: f64, target: f64) -> Vec<WorkUnit> {
+        let (workers, loads, homes) = (self.tiler.workers, self.loads(&units), self.homes(&units));
+        let (mut kept, mut crowded) = (Vec::new(), vec![Vec::new(); workers.len()]);
+        for unit in units {
+            match unit
+                .worker_index
+                .filter(|&worker_index| loads[worker_index] > limit * workers.speed(worker_index))
+            {
+                Some(worker_index) => crowded[worker_index].push(unit),
+                None => kept.push(unit),
             }
         }
-        for (seat, mut own) in crowded.into_iter().enumerate() {
-            own.sort_by_key(|piece| piece.place().0.abs_diff(homes[seat]));
-            let mut excess = loads[seat] - target * crew.speed(seat);
-            while let Some(piece) = own.pop_if(|_| excess > 0.0) {
-                let weight = (self.weight)(&piece);
+        for (worker_index, mut own) in crowded.into_iter().enumerate() {
+            own.sort_by_key(|unit| unit.place().0.abs_diff(homes[worker_index]));
+            let mut excess = loads[worker_index] - target * workers.speed(worker_index);
+            while let Some(unit) = own.pop_if(|_| excess > 0.0) {
+                let weight = (self.weight)(&unit);
                 let too_much = weight > excess + self.tiler.tolerance();
-                if let Some(halves) = too_much.then(|| self.tiler.halves(&piece)).flatten() {
+                if let Some(halves) = too_much.then(|| self.tiler.halves(&unit)).flatten() {
                     excess += halves.iter().map(&self.weight).sum::<f64>() - weight;
                     own.extend(halves);
                 } else {
                     excess -= weight;
-                    kept.push(Piece { seat: None, ..piece });
+                    kept.push(WorkUnit { worker_index: None, ..unit });
                 }
             }
             kept.append(&mut own);
         }
-        kept.sort_by_key(Piece::place);
+        kept.sort_by_key(WorkUnit::place);
         kept
     }
 
     /// Every move leaves small stretches far from their nodes' homes, which add halo and
     /// neighbours. Frees the smallest, but only up to half the weight that must move anyway.
-    fn free_strays(&self, pieces: &mut [Piece]) {
-        let homes = self.homes(pieces);
-        let weight = |stretch: &[Piece]| stretch.iter().map(&self.weight).sum::<f64>();
+    fn defragment(&self, units: &mut [WorkUnit]) {
+        let homes = self.homes(units);
+        let weight = |stretch: &[WorkUnit]| stretch.iter().map(&self.weight).sum::<f64>();
         let (mut budget, mut strays) = (0.0_f64, Vec::new());
-        for stretch in pieces.chunk_by_mut(|one, next| one.seat == next.seat) {
-            match stretch[0].seat {
+        for stretch in units.chunk_by_mut(|one, next| one.worker_index == next.worker_index) {
+            match stretch[0].worker_index {
                 None => budget += weight(stretch),
-                Some(seat) if homes[seat] == stretch[0].place().0 => {}
+                Some(worker_index) if homes[worker_index] == stretch[0].place().0 => {}
                 Some(_) => strays.push((weight(stretch), stretch)),
             }
         }
-        budget = (budget / 2.0).min(MOST_TIDYING * homes.len() as f64);
+        budget = (budget / 2.0).min(MAX_TIDYING * homes.len() as f64);
         strays.sort_by(|a, b| a.0.total_cmp(&b.0));
         for (weight, stretch) in strays {
             budget -= weight;
             if budget >= 0.0 {
-                stretch.iter_mut().for_each(|piece| piece.seat = None);
+                stretch.iter_mut().for_each(|unit| unit.worker_index = None);
             }
         }
     }
 
     /// Lets each stretch grow over the free pieces at its ends, while its node is within `limit`.
-    fn adopt(&self, pieces: &mut [Piece], loads: &mut [f64], limit: f64) {
-        let forwards = (1..pieces.len()).map(|at| (at - 1, at));
+    fn adopt(&self, units: &mut [WorkUnit], loads: &mut [f64], limit: f64) {
+        let forwards = (1..units.len()).map(|at| (at - 1, at));
         for (from, to) in forwards.clone().chain(forwards.rev().map(|(low, high)| (high, low))) {
-            let (Some(seat), None) = (pieces[from].seat, pieces[to].seat) else { continue };
-            let load = loads[seat] + (self.weight)(&pieces[to]);
-            if load <= limit * self.tiler.crew.speed(seat) {
-                (loads[seat], pieces[to].seat) = (load, Some(seat));
+            let (Some(worker_index), None) = (units[from].worker_index, units[to].worker_index)
+            else {
+                continue;
+            };
+            let load = loads[worker_index] + (self.weight)(&units[to]);
+            if load <= limit * self.tiler.workers.speed(worker_index) {
+                (loads[worker_index], units[to].worker_index) = (load, Some(worker_index));
             }
         }
     }
 
     /// The emptiest nodes: as few as can take `weight`, because each gains a stretch.
-    fn takers(&self, loads: &[f64], weight: f64) -> Vec<Taker> {
-        let taker = |(seat, &load)| Taker { seat, speed: self.tiler.crew.speed(seat), load };
-        let mut takers: Vec<Taker> = loads.iter().enumerate().map(taker).collect();
-        let least = LEAST_LEVEL * self.even;
-        // A node that has no part in a layer for few comes after those whose part is thin.
-        let turn = |taker: &Taker| match self.elsewhere.as_ref().filter(|_| taker.load == 0.0) {
-            Some(elsewhere) => (least, elsewhere[taker.seat] / taker.speed),
-            None => (taker.load / taker.speed, 0.0),
+    fn recipients(&self, loads: &[f64], weight: f64) -> Vec<Recipient> {
+        let recipient = |(worker_index, &load)| Recipient {
+            worker_index,
+            speed: self.tiler.workers.speed(worker_index),
+            load,
         };
-        takers.sort_by(|a, b| turn(a).partial_cmp(&turn(b)).expect("loads are finite"));
+        let mut recipients: Vec<Recipient> = loads.iter().enumerate().map(recipient).collect();
+        let least = MIN_LEVEL * self.even;
+        // A node that has no part in a layer for few comes after those whose part is thin.
+        let turn =
+            |recipient: &Recipient| match self.elsewhere.as_ref().filter(|_| recipient.load == 0.0)
+            {
+                Some(elsewhere) => (least, elsewhere[recipient.worker_index] / recipient.speed),
+                None => (recipient.load / recipient.speed, 0.0),
+            };
+        recipients.sort_by(|a, b| turn(a).partial_cmp(&turn(b)).expect("loads are finite"));
         let (mut left, full) = (weight, self.even + self.tiler.tolerance() / 2.0);
-        let needed = takers.iter().take_while(|taker| {
-            let is_hungry = self.elsewhere.is_none() && taker.load < least * taker.speed;
+        let needed = recipients.iter().take_while(|recipient| {
+            let is_hungry = self.elsewhere.is_none() && recipient.load < least * recipient.speed;
             let needed = left > 0.0 || is_hungry;
-            left -= room(&[**taker], full);
+            left -= room(&[**recipient], full);
             needed
         });
-        takers.truncate(needed.count().max(1));
-        takers
+        recipients.truncate(needed.count().max(1));
+        recipients
     }
 }

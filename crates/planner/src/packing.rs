@@ -6,43 +6,49 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use crate::copy::{Copy, MOST_FLUSHED, states_run};
-use crate::crew::{Crew, scatter};
+use crate::replica::{MAX_FLUSHED, Replica, states_run};
+use crate::workers::{Workers, scatter};
 
 /// A copy is bulky if its runner or its block has more state than this.
 const BULKY_NODE: f64 = 1.25;
 const BULKY_BLOCK: f64 = 0.31;
 /// A runner's copies go to this many holders before any gets a second, so that its work divides.
-const FEWEST_HOLDERS: usize = 3;
+const MIN_HOLDERS: usize = 3;
 /// How far down the ranking to look for a node that has room whatever the smaller copies do.
 const CANDIDATES: usize = 64;
 
 /// Gives each bulky copy a holder, largest first. It stays where it is if it still fits, or else
 /// goes to one of its runner's holders, or else to the node with the most room.
-pub fn pack(crew: &Crew, copies: &mut [Copy]) {
-    let run = states_run(copies, crew.len());
-    let is_bulky = |copy: &&mut Copy| {
-        copy.state > BULKY_BLOCK || run[copy.runner] > BULKY_NODE * crew.speed(copy.runner)
+pub fn pack(workers: &Workers, copies: &mut [Replica]) {
+    let run = states_run(copies, workers.len());
+    let is_bulky = |copy: &&mut Replica| {
+        copy.state > BULKY_BLOCK || run[copy.runner] > BULKY_NODE * workers.speed(copy.runner)
     };
-    let mut copies: Vec<&mut Copy> = copies.iter_mut().filter(is_bulky).collect();
+    let mut copies: Vec<&mut Replica> = copies.iter_mut().filter(is_bulky).collect();
     copies.sort_by(|a, b| b.state.total_cmp(&a.state));
-    let mut room: Vec<f64> =
-        (0..crew.len()).map(|seat| MOST_FLUSHED * crew.speed(seat) - run[seat]).collect();
+    let mut room: Vec<f64> = (0..workers.len())
+        .map(|worker_index| MAX_FLUSHED * workers.speed(worker_index) - run[worker_index])
+        .collect();
     // The room that would be left if the smaller copies all stayed.
     let mut spare = Ranking::new(&room);
     for copy in &copies {
-        copy.settled_with().into_iter().for_each(|seat| spare.add(seat, -copy.state));
+        copy.settled_with()
+            .into_iter()
+            .for_each(|worker_index| spare.add(worker_index, -copy.state));
     }
-    let mut holders = vec![BTreeSet::new(); crew.len()];
+    let mut holders = vec![BTreeSet::new(); workers.len()];
     for copy in copies {
-        copy.settled_with().into_iter().for_each(|seat| spare.add(seat, copy.state));
-        let apart = |&seat: &usize| crew.apart(copy.runner, seat);
-        let fits = |seat: &usize| apart(seat) && room[*seat] >= copy.state;
+        copy.settled_with()
+            .into_iter()
+            .for_each(|worker_index| spare.add(worker_index, copy.state));
+        let apart = |&worker_index: &usize| workers.apart(copy.runner, worker_index);
+        let fits = |worker_index: &usize| apart(worker_index) && room[*worker_index] >= copy.state;
         let known = &holders[copy.runner];
-        let roomy = known.iter().copied().filter(|&seat| spare.of(seat) >= copy.state);
+        let roomy =
+            known.iter().copied().filter(|&worker_index| spare.of(worker_index) >= copy.state);
         let roomiest = roomy.max_by(|&a, &b| spare.of(a).total_cmp(&spare.of(b)));
         let Some(holder) = (copy.settled_with().filter(fits))
-            .or(roomiest.filter(|_| known.len() >= FEWEST_HOLDERS))
+            .or(roomiest.filter(|_| known.len() >= MIN_HOLDERS))
             .or_else(|| spare.descending().take(CANDIDATES).find(fits))
             .or_else(|| spare.descending().find(apart))
         else {
@@ -63,25 +69,28 @@ struct Ranking {
 
 impl Ranking {
     fn new(amounts: &[f64]) -> Ranking {
-        let order = amounts.iter().enumerate().map(|(seat, &amount)| Self::entry(seat, amount));
+        let order = amounts
+            .iter()
+            .enumerate()
+            .map(|(worker_index, &amount)| Self::entry(worker_index, amount));
         Ranking { amounts: amounts.to_vec(), order: order.collect() }
     }
 
-    fn entry(seat: usize, amount: f64) -> (Reverse<i64>, usize, usize) {
-        (Reverse((amount * 1e6) as i64), scatter(seat), seat)
+    fn entry(worker_index: usize, amount: f64) -> (Reverse<i64>, usize, usize) {
+        (Reverse((amount * 1e6) as i64), scatter(worker_index), worker_index)
     }
 
-    fn of(&self, seat: usize) -> f64 {
-        self.amounts[seat]
+    fn of(&self, worker_index: usize) -> f64 {
+        self.amounts[worker_index]
     }
 
-    fn add(&mut self, seat: usize, more: f64) {
-        self.order.remove(&Self::entry(seat, self.amounts[seat]));
-        self.amounts[seat] += more;
-        self.order.insert(Self::entry(seat, self.amounts[seat]));
+    fn add(&mut self, worker_index: usize, more: f64) {
+        self.order.remove(&Self::entry(worker_index, self.amounts[worker_index]));
+        self.amounts[worker_index] += more;
+        self.order.insert(Self::entry(worker_index, self.amounts[worker_index]));
     }
 
     fn descending(&self) -> impl Iterator<Item = usize> {
-        self.order.iter().map(|&(.., seat)| seat)
+        self.order.iter().map(|&(.., worker_index)| worker_index)
     }
 }

@@ -5,41 +5,41 @@ use std::collections::BTreeMap;
 
 use stratus_grid::Block;
 
+use crate::balance::balance_greedily;
 use crate::layer::{Layer, loads};
-use crate::levelling::level_off;
-use crate::tiling::{Piece, Tiler};
+use crate::tiling::{Tiler, WorkUnit};
 
 /// Seats every piece of the grid, starting from the previous plan's. They are in key order.
-pub fn seat(tiler: &mut Tiler<'_>, inherited: Vec<Piece>) -> Vec<Piece> {
-    let pieces =
-        if inherited.is_empty() { vec![tiler.piece(Block::ROOT, None)] } else { inherited };
-    tiler.reckon(&pieces);
-    let pieces = tiler.refine(gather_cooled(tiler, pieces));
-    let pieces = tiler.shard(pieces);
+pub fn assign_runners(tiler: &mut Tiler<'_>, inherited: Vec<WorkUnit>) -> Vec<WorkUnit> {
+    let units = if inherited.is_empty() { vec![tiler.unit(Block::ROOT, None)] } else { inherited };
+    tiler.estimate(&units);
+    let units = tiler.refine(gather_cooled(tiler, units));
+    let units = tiler.shard(units);
     let tiler = &*tiler;
 
-    let (hot, calm): (Vec<_>, Vec<_>) = pieces.into_iter().partition(|p| tiler.is_hot(p));
-    let (work, bulk) = (|piece: &Piece| tiler.work(piece), |piece: &Piece| tiler.bulk(piece));
-    let nothing = vec![0.0; tiler.crew.len()];
-    let calm_layer = Layer::new(tiler, bulk, &calm, &nothing).on_few(&loads(&hot, work, &nothing));
-    let mut pieces = tiler.merge(calm_layer.share(calm));
-    let base = loads(&pieces, work, &nothing);
-    pieces.extend(Layer::new(tiler, work, &hot, &base).share(hot));
-    pieces.sort_by_key(Piece::place);
-    let mut pieces = tiler.merge(pieces);
-    level_off(tiler, &mut pieces);
-    pieces
+    let (hot, cold): (Vec<_>, Vec<_>) = units.into_iter().partition(|p| tiler.is_hot(p));
+    let (work, bulk) = (|unit: &WorkUnit| tiler.work(unit), |unit: &WorkUnit| tiler.bulk(unit));
+    let nothing = vec![0.0; tiler.workers.len()];
+    let calm_layer = Layer::new(tiler, bulk, &cold, &nothing).on_few(&loads(&hot, work, &nothing));
+    let mut units = tiler.merge(calm_layer.share(cold));
+    let base = loads(&units, work, &nothing);
+    units.extend(Layer::new(tiler, work, &hot, &base).share(hot));
+    units.sort_by_key(WorkUnit::place);
+    let mut units = tiler.merge(units);
+    balance_greedily(tiler, &mut units);
+    units
 }
 
 /// Where a storm has passed, its small blocks lie with many nodes. Frees those that can merge. The
 /// rest stay: where a share is hundreds of blocks, every one of them is as small.
-fn gather_cooled(tiler: &Tiler<'_>, mut pieces: Vec<Piece>) -> Vec<Piece> {
-    let is_crumb = |p: &&mut Piece| !tiler.is_hot(p) && tiler.state(p) < tiler.tolerance() / 2.0;
-    let crumbs = pieces.iter_mut().filter(is_crumb);
-    let seats: BTreeMap<Block, _> = crumbs.map(|piece| (piece.block, piece.seat.take())).collect();
-    let mut pieces = tiler.merge(pieces);
-    for piece in &mut pieces {
-        piece.seat = seats.get(&piece.block).copied().unwrap_or(piece.seat);
+fn gather_cooled(tiler: &Tiler<'_>, mut units: Vec<WorkUnit>) -> Vec<WorkUnit> {
+    let is_crumb = |p: &&mut WorkUnit| !tiler.is_hot(p) && tiler.state(p) < tiler.tolerance() / 2.0;
+    let crumbs = units.iter_mut().filter(is_crumb);
+    let worker_indices: BTreeMap<Block, _> =
+        crumbs.map(|unit| (unit.block, unit.worker_index.take())).collect();
+    let mut units = tiler.merge(units);
+    for unit in &mut units {
+        unit.worker_index = worker_indices.get(&unit.block).copied().unwrap_or(unit.worker_index);
     }
-    pieces
+    units
 }

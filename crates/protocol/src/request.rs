@@ -37,7 +37,12 @@ pub enum Request {
     Wait { sim: SimId, iteration: Iteration },
     /// Take a lease on a commit, or on the newest: [`Response::Iteration`].
     /// It counts against the quota of `user`, if one is named.
-    Pin { sim: SimId, iteration: Option<Iteration>, reader: Option<Reader>, user: Option<String> },
+    TakeLease {
+        sim: SimId,
+        iteration: Option<Iteration>,
+        reader: Option<Reader>,
+        user: Option<String>,
+    },
     /// Give up the leases that these readers took.
     Release { sim: SimId, readers: BTreeSet<Reader> },
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
@@ -81,7 +86,7 @@ impl Request {
             Run { .. } | Cancel { .. } | ClearFailure { .. } => true,
             SetRetention { .. } | Tag { .. } | Untag { .. } => true,
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
-            Load { .. } | Observe { .. } | Pin { .. } | Release { .. } => false,
+            Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
             Status | Blocks { .. } => false,
         }
@@ -130,4 +135,4 @@ impl From<Applied> for Response {
 }
 
 /// What a request gave, or why it failed.
-pub(crate) type Outcome = Result<Response, Error>;
+pub(crate) type ClientResult = Result<Response, Error>;

@@ -35,19 +35,19 @@ pub struct Ticket(pub u64);
 /// What other nodes send to this one.
 pub enum Arrival {
     /// A question, and the means to answer it.
-    Question(Bytes, Responder),
+    Request(Bytes, Responder),
     /// Nobody waits for this earlier question's answer any more.
     Abandoned(Ticket),
 }
 
 /// Where connections are served.
 #[derive(Clone)]
-pub struct Desk {
+pub struct Inbound {
     pub(crate) runtime: Handle,
     pub(crate) arrivals: mpsc::Sender<Arrival>,
 }
 
-impl Desk {
+impl Inbound {
     /// A desk whose connections run on `runtime`, and the queue of what arrives at it.
     pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
         let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
@@ -57,12 +57,12 @@ impl Desk {
 
 #[derive(Clone)]
 pub(crate) struct Desks {
-    pub usual: Desk,
-    pub consensus: Option<Desk>,
+    pub usual: Inbound,
+    pub consensus: Option<Inbound>,
 }
 
 impl Desks {
-    pub fn choose(&self, is_consensus: bool) -> &Desk {
+    pub fn choose(&self, is_consensus: bool) -> &Inbound {
         self.consensus.as_ref().filter(|_| is_consensus).unwrap_or(&self.usual)
     }
 }
@@ -114,12 +114,13 @@ impl Callee {
             let socket = Socket::new(stream, endpoint.meter.clone(), self.activity.clone())?;
             let greeting = LazyConfigAcceptor::new(Acceptor::default(), socket);
             let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
-            let desk = desks.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
-            greeting.io = greeting.io.move_to(&desk.runtime)?;
-            io::Result::Ok((Box::new(greeting), desk.clone()))
+            let inbound =
+                desks.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
+            greeting.io = greeting.io.move_to(&inbound.runtime)?;
+            io::Result::Ok((Box::new(greeting), inbound.clone()))
         };
         match greeted.await {
-            Ok((greeting, Desk { runtime, arrivals })) => {
+            Ok((greeting, Inbound { runtime, arrivals })) => {
                 runtime.spawn(self.serve(endpoint, (greeting, from), arrivals));
             }
             Err(error) => {
@@ -170,8 +171,8 @@ impl Callee {
             // Room is found first, so that a ticket cannot be lost if the connection ends here.
             let room = arrivals.reserve().await;
             let arrival = match message {
-                Message::Data(call, question) => {
-                    self.open(call, question, Ticket(endpoint.number_question()))
+                Message::Data(call, request) => {
+                    self.open(call, request, Ticket(endpoint.number_question()))
                 }
                 Message::Cancel(call) => self.abandon(call),
                 Message::Ping => {
@@ -185,13 +186,13 @@ impl Callee {
         }
     }
 
-    fn open(self: &Arc<Self>, call: CallId, question: Bytes, ticket: Ticket) -> Option<Arrival> {
+    fn open(self: &Arc<Self>, call: CallId, request: Bytes, ticket: Ticket) -> Option<Arrival> {
         let mut state = self.state.lock();
         state.open.insert(call, ticket);
         let within_limit = state.open.len() <= CALLS_MAX;
         drop(state);
         let responder = Responder { callee: self.clone(), call, ticket, answer: None };
-        within_limit.then_some(Arrival::Question(question, responder))
+        within_limit.then_some(Arrival::Request(request, responder))
     }
 
     fn abandon(&self, call: CallId) -> Option<Arrival> {

@@ -19,13 +19,13 @@ use crate::socket::{self, Socket};
 use crate::tls::{CONSENSUS_NAME, NODE_NAME};
 use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 
-type Outcome = Result<Bytes, LinkError>;
-pub(crate) type Caller = Connection<oneshot::Sender<Outcome>>;
+type CallResult = Result<Bytes, LinkError>;
+pub(crate) type Caller = Connection<oneshot::Sender<CallResult>>;
 
 /// Each lane has a TCP connection of its own, so no buffer is shared between them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
-    /// Calls between voters, which may have a [`Desk`](crate::Desk) of their own.
+    /// Calls between voters, which may have a [`Inbound`](crate::Inbound) of their own.
     Consensus,
     /// Calls that are small both ways and must not wait.
     Control,
@@ -38,14 +38,14 @@ pub enum Lane {
 /// A call under way. It resolves to the answer, and dropping it cancels the call.
 #[must_use = "dropping a call cancels it"]
 pub struct Call {
-    outcome: oneshot::Receiver<Outcome>,
+    outcome: oneshot::Receiver<CallResult>,
     open: Option<(Arc<Caller>, CallId)>,
 }
 
 impl Future for Call {
-    type Output = Outcome;
+    type Output = CallResult;
 
-    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Outcome> {
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<CallResult> {
         let outcome = ready!(Pin::new(&mut self.outcome).poll(context));
         self.open = None;
         Poll::Ready(outcome.unwrap_or_else(|_| Err(LinkError::closed())))
@@ -64,11 +64,11 @@ impl Drop for Call {
 }
 
 impl Caller {
-    pub fn call(self: &Arc<Self>, call: CallId, question: Payload) -> Call {
+    pub fn call(self: &Arc<Self>, call: CallId, request: Payload) -> Call {
         let (sender, outcome) = oneshot::channel();
         self.post(|state| {
-            let refusal = if question.remaining() > MESSAGE_BYTES_MAX {
-                Some(LinkError::TooLarge(question.remaining()))
+            let refusal = if request.remaining() > MESSAGE_BYTES_MAX {
+                Some(LinkError::TooLarge(request.remaining()))
             } else if state.open.len() >= CALLS_MAX {
                 Some(LinkError::Busy)
             } else {
@@ -82,7 +82,7 @@ impl Caller {
                 state.quiet_ticks = 0;
             }
             state.open.insert(call, sender);
-            state.outbox.send(call, question);
+            state.outbox.send(call, request);
         });
         Call { outcome, open: Some((self.clone(), call)) }
     }

@@ -22,14 +22,14 @@ pub(crate) struct Endpoint {
     pub tls: Tls,
     pub meter: Arc<Meter>,
     pub tick: Duration,
-    questions: AtomicU64,
+    requests: AtomicU64,
     warned_this_tick: AtomicBool,
 }
 
 impl Endpoint {
     pub fn new(address: SocketAddr, tls: Tls, tick: Duration) -> Self {
-        let (meter, questions, warned_this_tick) = Default::default();
-        Self { address, tls, meter, tick, questions, warned_this_tick }
+        let (meter, requests, warned_this_tick) = Default::default();
+        Self { address, tls, meter, tick, requests, warned_this_tick }
     }
 
     /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
@@ -39,7 +39,7 @@ impl Endpoint {
 
     /// A number that no other question to this link has.
     pub fn number_question(&self) -> u64 {
-        self.questions.fetch_add(1, Relaxed)
+        self.requests.fetch_add(1, Relaxed)
     }
 
     /// Logs the end of a connection. A misconfigured peer keeps trying, so warnings are rationed.

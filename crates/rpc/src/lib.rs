@@ -21,7 +21,7 @@
 //! let (callee, mut arrivals) = Link::bind(&config)?;
 //!
 //! let call = caller.call(callee.address(), Lane::Control, b"which iteration?".to_vec());
-//! if let Some(Arrival::Question(_, responder)) = arrivals.recv().await {
+//! if let Some(Arrival::Request(_, responder)) = arrivals.recv().await {
 //!     responder.answer(b"50".to_vec());
 //! }
 //! assert_eq!(call.await?, "50");
@@ -43,7 +43,7 @@ mod socket;
 mod tls;
 
 pub use authority::{Authority, IdentityError, Issued};
-pub use callee::{Arrival, Desk, Responder, Ticket};
+pub use callee::{Arrival, Inbound, Responder, Ticket};
 pub use caller::{Call, Lane};
 pub use error::LinkError;
 pub use frame::MESSAGE_BYTES_MAX;

@@ -96,7 +96,7 @@ impl Socket {
         Ok(Self { stream: TcpStream::from_std(stream)?, ..self })
     }
 
-    fn poll_gulp(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+    fn poll_read_large(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.stream.poll_read_ready(context))?;
         let mut gulp = SPARE.take();
         gulp.clear();
@@ -120,7 +120,7 @@ impl AsyncRead for Socket {
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.gulp.is_empty() {
-            ready!(self.poll_gulp(context))?;
+            ready!(self.poll_read_large(context))?;
             if self.gulp.is_empty() {
                 return Poll::Ready(Ok(()));
             }

@@ -7,7 +7,7 @@ use std::sync::mpsc::channel;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_rpc::{Arrival, Authority, Config, Desk, Lane, Link, LinkError, Payload, Responder};
+use stratus_rpc::{Arrival, Authority, Config, Inbound, Lane, Link, LinkError, Payload, Responder};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Builder;
 use tokio::sync::mpsc::Receiver;
@@ -28,17 +28,17 @@ fn pair(config: &Config) -> (Link, Link, Receiver<Arrival>) {
     (Link::bind(config).unwrap().0, callee, arrivals)
 }
 
-async fn question(arrivals: &mut Receiver<Arrival>) -> (Bytes, Responder) {
+async fn request(arrivals: &mut Receiver<Arrival>) -> (Bytes, Responder) {
     match arrivals.recv().await.unwrap() {
-        Arrival::Question(question, responder) => (question, responder),
+        Arrival::Request(request, responder) => (request, responder),
         Arrival::Abandoned(ticket) => panic!("{ticket:?} was abandoned"),
     }
 }
 
 async fn echo(mut arrivals: Receiver<Arrival>) {
     while let Some(arrival) = arrivals.recv().await {
-        if let Arrival::Question(question, responder) = arrival {
-            responder.answer(question);
+        if let Arrival::Request(request, responder) = arrival {
+            responder.answer(request);
         }
     }
 }
@@ -72,7 +72,7 @@ async fn each_of_many_calls_gets_its_own_answer_while_others_are_cancelled() {
 async fn a_question_may_be_parked_for_far_longer_than_a_peer_may_be_silent() {
     let (caller, callee, mut arrivals) = pair(&quick());
     let call = caller.call(callee.address(), Lane::Bulk, vec![1]);
-    let (_, responder) = question(&mut arrivals).await;
+    let (_, responder) = request(&mut arrivals).await;
     sleep(20 * QUICK_TICK).await;
     responder.answer(vec![2]);
     assert_eq!(call.await.unwrap(), [2].as_slice());
@@ -82,7 +82,7 @@ async fn a_question_may_be_parked_for_far_longer_than_a_peer_may_be_silent() {
 async fn a_dropped_call_is_abandoned_at_the_callee() {
     let (caller, callee, mut arrivals) = pair(&config());
     let call = caller.call(callee.address(), Lane::Bulk, vec![1]);
-    let (_, responder) = question(&mut arrivals).await;
+    let (_, responder) = request(&mut arrivals).await;
     drop(call);
     let arrival = arrivals.recv().await;
     assert!(matches!(arrival, Some(Arrival::Abandoned(ticket)) if ticket == responder.ticket()));
@@ -92,7 +92,7 @@ async fn a_dropped_call_is_abandoned_at_the_callee() {
 async fn the_questions_of_a_caller_that_is_gone_are_abandoned() {
     let (caller, callee, mut arrivals) = pair(&config());
     let call = caller.call(callee.address(), Lane::Bulk, vec![1]);
-    let _parked = question(&mut arrivals).await;
+    let _parked = request(&mut arrivals).await;
     drop(caller);
     assert!(matches!(arrivals.recv().await, Some(Arrival::Abandoned(_))));
     assert!(matches!(call.await, Err(LinkError::Local(_))));
@@ -102,7 +102,7 @@ async fn the_questions_of_a_caller_that_is_gone_are_abandoned() {
 async fn a_dropped_responder_ends_the_call() {
     let (caller, callee, mut arrivals) = pair(&config());
     let call = caller.call(callee.address(), Lane::Control, vec![1]);
-    drop(question(&mut arrivals).await);
+    drop(request(&mut arrivals).await);
     assert_eq!(call.await, Err(LinkError::Unanswered));
 }
 
@@ -112,7 +112,7 @@ async fn a_peer_that_stops_is_gone_and_is_reached_again_once_it_is_back() {
     let (caller, callee, mut arrivals) = pair(&config);
     let address = callee.address();
     let call = caller.call(address, Lane::Control, vec![1]);
-    let _parked = question(&mut arrivals).await;
+    let _parked = request(&mut arrivals).await;
     drop(callee);
     assert_eq!(call.await, Err(LinkError::Gone));
     assert_eq!(caller.call(address, Lane::Control, vec![1]).await, Err(LinkError::Gone));
@@ -138,7 +138,7 @@ async fn a_peer_that_is_cut_off_is_silent() {
     let mut near = relay.accept().await.unwrap().0;
     let mut far = TcpStream::connect(callee.address()).await.unwrap();
     let _parked = tokio::select! {
-        parked = question(&mut arrivals) => parked,
+        parked = request(&mut arrivals) => parked,
         _ = tokio::io::copy_bidirectional(&mut near, &mut far) => unreachable!(),
     };
     assert_eq!(call.await, Err(LinkError::Silent));
@@ -148,7 +148,7 @@ async fn a_peer_that_is_cut_off_is_silent() {
 async fn a_node_that_was_paused_does_not_blame_its_peers() {
     let (caller, callee, mut arrivals) = pair(&quick());
     let call = caller.call(callee.address(), Lane::Control, vec![1]);
-    let (_, responder) = question(&mut arrivals).await;
+    let (_, responder) = request(&mut arrivals).await;
     std::thread::sleep(20 * QUICK_TICK);
     sleep(2 * QUICK_TICK).await;
     responder.answer(vec![2]);
@@ -170,9 +170,9 @@ async fn an_idle_connection_is_closed_at_both_ends() {
 #[tokio::test]
 async fn consensus_is_heard_while_the_links_own_thread_is_stuck() {
     let apart = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
-    let (desk, arrivals) = Desk::new(apart.handle().clone());
+    let (inbound, arrivals) = Inbound::new(apart.handle().clone());
     apart.spawn(echo(arrivals));
-    let (caller, callee, others) = pair(&Config { consensus: Some(desk), ..config() });
+    let (caller, callee, others) = pair(&Config { consensus: Some(inbound), ..config() });
     caller.call(callee.address(), Lane::Consensus, vec![1]).await.unwrap();
 
     let (call, (done, stuck)) =
@@ -216,7 +216,7 @@ async fn the_public_certificate_without_its_key_gets_no_question_through() {
 #[tokio::test]
 async fn calls_beyond_the_limits_are_refused_unsent() {
     let (caller, callee, _arrivals) = pair(&config());
-    let call = |question: Payload| caller.call(callee.address(), Lane::Bulk, question);
+    let call = |request: Payload| caller.call(callee.address(), Lane::Bulk, request);
     let huge = std::iter::repeat_n(pattern(0, 1 << 20), 1025).collect();
     assert_eq!(call(huge).await, Err(LinkError::TooLarge(1025 << 20)));
     let _open: Vec<_> = (0..16_384).map(|_| call(Payload::default())).collect();

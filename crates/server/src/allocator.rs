@@ -14,7 +14,7 @@ static ALLOCATOR: Allocator = Allocator;
 /// jemalloc clears a reused buffer of 16 KiB or more by giving its pages back, and each then faults
 /// again. Up to this size, which is twice a block's, writing the zeros is much cheaper. A larger
 /// buffer may never be touched in full.
-const MOST_WRITTEN_ZEROS: usize = 8 << 20;
+const MAX_WRITTEN_ZEROS: usize = 8 << 20;
 
 struct Allocator;
 
@@ -28,7 +28,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: likewise, and the zeros fill exactly what was allocated.
         unsafe {
-            if layout.size() > MOST_WRITTEN_ZEROS {
+            if layout.size() > MAX_WRITTEN_ZEROS {
                 return Jemalloc.alloc_zeroed(layout);
             }
             let start = Jemalloc.alloc(layout);

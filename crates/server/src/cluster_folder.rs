@@ -12,7 +12,7 @@ const CERTIFICATE: &str = "ca.pem";
 const KEY: &str = "ca.key";
 const TOKEN: &str = "token";
 /// An operator replaces a leaked token by hand.
-const SHORTEST_TOKEN: usize = 16;
+const MIN_TOKEN_LENGTH: usize = 16;
 
 /// Makes whatever the folder lacks. An identity is never replaced: its nodes would be locked out.
 pub fn init(dir: &Path) -> Result<()> {
@@ -44,8 +44,8 @@ pub fn authority(dir: &Path) -> Result<Authority> {
 pub fn token(dir: &Path) -> Result<String> {
     let token = read(dir, TOKEN)?.trim().to_owned();
     ensure!(
-        token.len() >= SHORTEST_TOKEN,
-        "{} is short enough to guess. Give it {SHORTEST_TOKEN} random characters or more, or \
+        token.len() >= MIN_TOKEN_LENGTH,
+        "{} is short enough to guess. Give it {MIN_TOKEN_LENGTH} random characters or more, or \
          delete it and run `stratus-node init` on its folder",
         dir.join(TOKEN).display()
     );

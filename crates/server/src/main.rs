@@ -1,8 +1,8 @@
 //! `stratus-node`: the program that every Stratus node runs.
 
 mod allocator;
-mod clients;
 mod cluster_folder;
+mod http_listener;
 mod logs;
 mod reference;
 mod run;
@@ -37,7 +37,7 @@ enum Command {
     #[command(name = stratus_node::COMPILE_SUBCOMMAND, hide = true)]
     Compile,
     /// Decode batches for the node that started this process.
-    #[command(name = clients::DECODE, hide = true)]
+    #[command(name = http_listener::DECODE, hide = true)]
     Decode,
     /// Run a model on the whole grid in this one process, as `stratus.reference` does.
     Reference,

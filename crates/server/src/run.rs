@@ -8,7 +8,7 @@ use anyhow::Result;
 use stratus_node::{Handle, Quit, VoterId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::{clients, cluster_folder, logs};
+use crate::{cluster_folder, http_listener, logs};
 
 /// How to run a node.
 #[derive(clap::Args)]
@@ -23,7 +23,7 @@ pub struct Options {
     #[arg(long, value_name = "IP:PORT")]
     listen: SocketAddr,
     #[command(flatten)]
-    clients: clients::Options,
+    clients: http_listener::Options,
     /// Where other nodes reach this one, if that is not --listen.
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
@@ -72,7 +72,7 @@ const NOT_DRAINED: u8 = 3;
 struct NotJoined;
 
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    let is_undrained = error.is::<NotJoined>() || error.downcast_ref() == Some(&Quit::Stranded);
+    let is_undrained = error.is::<NotJoined>() || error.downcast_ref() == Some(&Quit::CannotDrain);
     if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
 }
 
@@ -90,13 +90,13 @@ async fn serve(options: Options) -> Result<()> {
     let signals = Signals::listen()?;
     let authority = cluster_folder::authority(&options.cluster)?;
     let token = cluster_folder::token(&options.cluster)?;
-    let door = options.clients.open(&authority, token, options.advertise.as_deref())?;
+    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,
         listen: options.listen,
         advertise: options.advertise,
-        url: door.url,
+        url: http_listener.url,
         machine: options.machine,
         join: options.join,
         found: options.found,
@@ -109,7 +109,7 @@ async fn serve(options: Options) -> Result<()> {
     .await?;
     tokio::select! {
         outcome = driver.run() => outcome?,
-        never = stratus_http::serve(door.listener, handle.clone(), door.config) => match never {},
+        never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
         outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");

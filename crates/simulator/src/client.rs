@@ -80,17 +80,11 @@ fn is_for_lack_of_space(error: &Error) -> bool {
 }
 
 impl World {
-    /// Sends a request to one node, and waits for up to `patience`.
-    pub fn call_once(&mut self, host: HostId, request: Request, patience: Duration) -> Reply {
+    /// Sends a request to one node, and waits for up to `timeout`.
+    pub fn call_once(&mut self, host: HostId, request: Request, timeout: Duration) -> Reply {
         let outcome = std::rc::Rc::new(std::cell::Cell::new(None));
         let sink = outcome.clone();
-        self.request(
-            host,
-            None,
-            request,
-            patience,
-            Box::new(move |_, reply| sink.set(Some(reply))),
-        );
+        self.request(host, None, request, timeout, Box::new(move |_, reply| sink.set(Some(reply))));
         loop {
             match outcome.take() {
                 Some(reply) => return reply,
@@ -148,7 +142,7 @@ impl World {
         let mut hosts = self.hosts();
         hosts.retain(|&host| Some(host) != self.clients.shunned);
         let host = hosts[turn % hosts.len()];
-        let patience = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
+        let timeout = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
         let retry = request.clone();
         let next = move |world: &mut World, reply: Reply| match (attempts, &reply) {
             (_, &Some(Err(Error::StaleCall(index)))) => {
@@ -165,7 +159,7 @@ impl World {
             }
             _ => then(world, reply),
         };
-        self.request(host, call, request, patience, Box::new(next));
+        self.request(host, call, request, timeout, Box::new(next));
     }
 
     fn request(
@@ -173,7 +167,7 @@ impl World {
         host: HostId,
         call: Option<Call>,
         request: Request,
-        patience: Duration,
+        timeout: Duration,
         mut then: Then,
     ) {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else {
@@ -195,7 +189,7 @@ impl World {
         }
         self.tell(node, Event::Requested { ticket, call, request: request.clone() });
         self.clients.waiting.insert(ticket, Waiting { node, request, circumstances, then });
-        self.after(patience, move |world| world.give_up(ticket));
+        self.after(timeout, move |world| world.give_up(ticket));
     }
 
     fn give_up(&mut self, ticket: Ticket) {

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_protocol::ledger::{Member, Presence};
+use stratus_protocol::ledger::{Member, NodeHealth};
 use stratus_protocol::{Event, Ledger, Log, NodeId, Term};
 
 use crate::World;
@@ -94,11 +94,12 @@ impl Consensus {
     fn review_limit(&mut self, enrolled_before: &[NodeId]) {
         let ledger = self.log.ledger();
         let limit = |machines: usize| [0, 0, 1, 1, 1, 2][machines];
-        if enrolled_before.iter().any(|&node| ledger.member(node).presence == Presence::Gone) {
+        if enrolled_before.iter().any(|&node| ledger.member(node).health == NodeHealth::Gone) {
             self.max_lost_disks = 0;
         }
-        let shown = count_machines(ledger, |it| it.stays() && ledger.voters.contains(&it.address));
-        let enrolled = count_machines(ledger, Member::is_enrolled);
+        let shown =
+            count_machines(ledger, |it| it.is_staying() && ledger.voters.contains(&it.address));
+        let enrolled = count_machines(ledger, Member::counts_toward_size);
         self.max_lost_disks = self.max_lost_disks.max(limit(shown)).min(limit(enrolled));
     }
 
@@ -148,10 +149,11 @@ impl World {
         self.consensus.wanted = wanted.to_vec();
         let seats = self.consensus.reigns.get(&term).map_or(Vec::new(), |it| it.told_seats.clone());
         let is_too_few = |ledger: &Ledger| {
-            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::is_enrolled)];
+            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
             let has_seat =
-                |it: &Member| it.presence != Presence::Gone && seats.contains(&it.address);
-            wanted.len() < promised.min(count_machines(ledger, |it| it.stays() || has_seat(it)))
+                |it: &Member| it.health != NodeHealth::Gone && seats.contains(&it.address);
+            wanted.len()
+                < promised.min(count_machines(ledger, |it| it.is_staying() || has_seat(it)))
         };
         // The leader may not have heard of the newest entries, but its replica is older still.
         if is_too_few(self.ledger()) {
@@ -228,7 +230,8 @@ impl World {
             self.trace(format_args!("log: {}", stratus_protocol::inspect::describe_entry(&entry)));
         }
         let settings = Settings::of(self.ledger());
-        let enrolled = self.ledger().members.iter().filter(|it| it.is_enrolled()).map(|it| it.id);
+        let enrolled =
+            self.ledger().members.iter().filter(|it| it.counts_toward_size()).map(|it| it.id);
         let enrolled = Vec::from_iter(enrolled);
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
@@ -252,7 +255,7 @@ impl World {
         pending.into_iter().take(surviving).for_each(|entry| self.commit(entry));
         let earlier = self.consensus.reigns.extract_if(.., |_, reign| reign.leader == leader);
         if earlier.count() > 0 {
-            self.tell(leader, Event::Deposed);
+            self.tell(leader, Event::LostLeadership);
         }
         self.consensus.term.0 += 1;
         self.consensus.wanted.clear();
@@ -274,7 +277,7 @@ impl World {
             } else if self.now >= reign.ends_at
                 || confirmed.is_some_and(|new| self.linked(new.host, reign.leader.host))
             {
-                self.tell(reign.leader, Event::Deposed);
+                self.tell(reign.leader, Event::LostLeadership);
                 continue;
             }
             self.consensus.reigns.insert(term, reign);
@@ -333,10 +336,10 @@ impl World {
         let reign = self.consensus.reigns.get_mut(&self.consensus.term).expect("it leads");
         let told_voters = std::mem::replace(&mut reign.told_voters, voters.clone());
         if std::mem::replace(&mut reign.told_seats, seats.clone()) != seats {
-            self.tell(leader, Event::Seats(seats));
+            self.tell(leader, Event::ConfiguredVoters(seats));
         }
         if told_voters != voters {
-            self.tell(leader, Event::Voters(voters));
+            self.tell(leader, Event::ReadyVoters(voters));
         }
     }
 }

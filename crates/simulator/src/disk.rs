@@ -3,14 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stratus_protocol::{DiskError, Event, Found, Op};
+use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
 use stratus_store::{Entry, Error, Failure, Record};
 
 use crate::World;
 use crate::check::Promise;
 use crate::host::Process;
 use crate::ids::ProcessId;
-use crate::world::Happening;
+use crate::world::SimEvent;
 
 #[derive(Default)]
 pub(crate) struct DiskQueue {
@@ -42,8 +42,11 @@ impl Change {
     }
 }
 
-pub(crate) fn found(entries: Vec<Entry>) -> Vec<Found> {
-    entries.into_iter().map(|Entry { name, label, bytes }| Found { name, label, bytes }).collect()
+pub(crate) fn found(entries: Vec<Entry>) -> Vec<RecoveredRecord> {
+    entries
+        .into_iter()
+        .map(|Entry { name, label, bytes }| RecoveredRecord { name, label, bytes })
+        .collect()
 }
 
 impl World {
@@ -92,7 +95,7 @@ impl World {
         self.after_disk(id, delay, Box::new(move |world| world.finish_write(id)));
     }
 
-    fn after_disk(&mut self, id: ProcessId, delay: Duration, then: Happening) {
+    fn after_disk(&mut self, id: ProcessId, delay: Duration, then: SimEvent) {
         self.after(delay, move |world| match world[id.host].disk_hangs {
             true => world.after_disk(id, Duration::from_secs(1), then),
             false => then(world),
@@ -147,7 +150,7 @@ impl World {
             };
             if matches!(result, Err(Error::Corrupt)) {
                 world.marks.insert("a read found rot");
-                world.tell(id, Event::Rotted(name));
+                world.tell(id, Event::Corrupted(name));
             }
             let result = result.map_err(|error| DiskError(error.to_string()));
             world.tell(id, Event::Loaded { op, result });
@@ -182,7 +185,7 @@ impl World {
             let Some(process) = world.process(id) else { return };
             for name in process.store.scrub(u64::MAX).lost {
                 world.marks.insert("scrubbing found rot");
-                world.tell(id, Event::Rotted(name));
+                world.tell(id, Event::Corrupted(name));
             }
             world.oracle.disks.scrubbed(id.host);
             world.tell(id, Event::DiskCapacity(world.pace.disk_bytes));

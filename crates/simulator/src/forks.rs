@@ -6,7 +6,7 @@ use stratus_protocol::ledger::{ANCHOR_INTERVAL, Fork, Simulation};
 use stratus_protocol::{Iteration, Ledger, Request, Response, SimId, StateId};
 
 use crate::ids::HostId;
-use crate::nemesis::{MOST_HOSTS, staying_machines};
+use crate::nemesis::{MAX_HOSTS, staying_machines};
 use crate::{Reply, World, model};
 
 /// No race begins while there are more simulations than this.
@@ -141,7 +141,7 @@ impl Race {
         });
         let Some(paused) = world.pick(choices) else { return };
         // With another node, the replay's plan has other blocks than the commit.
-        if world.hosts.len() < MOST_HOSTS && world.rng.bool() {
+        if world.hosts.len() < MAX_HOSTS && world.rng.bool() {
             world.add_host(world.hosts.len());
         }
         world.trace(format_args!("fault: the holders {paused:?} of {base:?} are paused"));

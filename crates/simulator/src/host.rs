@@ -5,9 +5,9 @@ use std::ops::{Index, IndexMut};
 use std::time::Duration;
 
 use stratus_protocol::ledger::Crash;
-use stratus_protocol::ledger::{EpochId, Presence};
+use stratus_protocol::ledger::{EpochId, NodeHealth};
 use stratus_protocol::{
-    ArchiveConfig, Config, Counters, DiskId, Effect, Event, Node, Quit, SimId, inspect,
+    Config, Counters, DiskId, Effect, Event, LsmConfig, Node, Quit, SimId, inspect,
 };
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
@@ -169,7 +169,7 @@ impl World {
             memory_bytes: self.pace.memory_bytes,
             disk_bytes: self.pace.disk_bytes,
             // Small enough that a few batches are sealed and merged, in several files of several pages.
-            archive: ArchiveConfig {
+            lsm: LsmConfig {
                 seal_batches: 5,
                 seal_begun_batches: 2,
                 seal_commits: 20,
@@ -302,8 +302,10 @@ impl World {
             self.trace(format_args!("{id} > {}", inspect::describe_effect(&effect)));
         }
         match effect {
-            Effect::Ask { op, to, lane, parts } => self.ask(id, op, self.host_at(to), lane, &parts),
-            Effect::Answer { ticket, parts } => self.answer(ticket, &parts),
+            Effect::CallPeer { op, to, lane, parts } => {
+                self.ask(id, op, self.host_at(to), lane, &parts)
+            }
+            Effect::RespondToPeer { ticket, parts } => self.answer(ticket, &parts),
             Effect::Respond { ticket, result } => self.respond(ticket, result),
             Effect::Compute { op, priority, job } => self.queue_job(id, op, priority, job),
             Effect::Cancel(op) => {
@@ -315,9 +317,9 @@ impl World {
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
-            Effect::HandOver => self.hand_over(id),
+            Effect::TransferLeadership => self.hand_over(id),
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
-            Effect::Remember(_) => {}
+            Effect::SaveSeeds(_) => {}
             Effect::Ready => self.mark_ready(id),
             Effect::SaveEpochs(epochs) => self[id.host].epoch = epochs.latest(),
             Effect::Stop(Err(Quit::AbandonedHistory)) => self.refuse_folder(id),
@@ -334,18 +336,18 @@ impl World {
     }
 
     fn stop(&mut self, id: ProcessId, outcome: Result<(), Quit>) {
-        let was_asked = outcome != Err(Quit::Supplanted) && self[id.host].leaving;
+        let was_asked = outcome != Err(Quit::DuplicateFolder) && self[id.host].leaving;
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
         if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);
             let is_gone =
-                process.node.id().is_some_and(|me| ledger.member(me).presence == Presence::Gone);
+                process.node.id().is_some_and(|me| ledger.member(me).health == NodeHealth::Gone);
             Promise::Progress.require(!can_go && !is_gone, format_args!("{id} gave up draining"));
         }
         self.kill(id.host);
         let mut members = self.ledger().members.iter().filter(|it| HostId::of(it) == id.host);
-        if members.any(|member| member.presence != Presence::Gone) {
+        if members.any(|member| member.health != NodeHealth::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
             // It had nobody to hand over to, and says so. Its operator starts it again.
             self.marks.insert("a draining node was stranded");

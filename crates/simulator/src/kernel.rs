@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
 use std::sync::{Arc, Mutex};
 
 use stratus_grid::{Cell, Cells, Origin};
-use stratus_kernel::{Failure, Input, Kernel, Made, Observations, Outcome, Totals};
+use stratus_kernel::{Failure, Input, Kernel, Observations, Outcome, PartSink, Totals};
 use stratus_protocol::Loader;
 
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
@@ -92,7 +92,7 @@ impl Kernel for Hashing {
         &self,
         input: &Input<'_>,
         shards: &[Totals],
-        made: Made<'_>,
+        made: PartSink<'_>,
     ) -> Result<Outcome, Failure> {
         let mut totals = self.trigger_all(input)?;
         for Totals(shard) in shards {

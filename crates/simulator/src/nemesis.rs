@@ -17,7 +17,7 @@ use crate::World;
 use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 
-pub(crate) const MOST_HOSTS: usize = 24;
+pub(crate) const MAX_HOSTS: usize = 24;
 
 /// A seed's draws follow this order.
 #[derive(Clone, Copy, Debug, EnumIter)]
@@ -147,7 +147,7 @@ impl Nemesis {
                 }
             }
             FailingWrites | FullDisk | Slow | Clock | Starve => self.hinder(world, fault, host),
-            Join if world.hosts.len() < MOST_HOSTS => {
+            Join if world.hosts.len() < MAX_HOSTS => {
                 let machine = if world.one_in(3) { world[host].machine } else { world.hosts.len() };
                 world.add_host(machine);
             }
@@ -220,7 +220,7 @@ impl Nemesis {
             Fault::EmptiedFolder if world[host].process.is_some() => {
                 return world.empty_folder(host);
             }
-            Fault::MovedDisk if world.hosts.len() < MOST_HOSTS => {
+            Fault::MovedDisk if world.hosts.len() < MAX_HOSTS => {
                 let machine = world.rng.usize(..=world.hosts.len());
                 return world.move_disk(host, machine);
             }
@@ -381,7 +381,7 @@ fn drain(world: &mut World, host: HostId) {
 
 /// Has the cluster forget a node that does not report, and that may well come back.
 fn remove(world: &mut World) {
-    let silent = world.ledger().members.iter().filter(|it| !it.responds());
+    let silent = world.ledger().members.iter().filter(|it| !it.is_reachable());
     let staying = silent.filter(|it| !world[HostId::of(it)].leaving).map(|it| it.id);
     if let Some(node) = world.pick(staying.collect::<Vec<_>>()) {
         world.persist(Request::Remove { node }, 1, Box::new(|_, _| {}));

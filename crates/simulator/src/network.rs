@@ -178,7 +178,7 @@ impl World {
                 let Some(callee) = self[to].process.as_ref().map(|process| process.id) else {
                     return self.reply(ticket, Err(LinkError::Closed));
                 };
-                self.tell(callee, Event::Asked { ticket, message: message.clone() });
+                self.tell(callee, Event::PeerRequested { ticket, message: message.clone() });
                 self.network.calls.entry(ticket).and_modify(|it| it.stage = Stage::Waiting(callee));
             }
             Stage::Answering(result) if self[to].powered && self.carries(to, from) => {
@@ -198,7 +198,7 @@ impl World {
             self.after(delay, move |world| world.tell(callee, Event::Abandoned(ticket)));
         }
         if let Some(result) = result {
-            self.tell(from, Event::Answered { op, result });
+            self.tell(from, Event::PeerResponded { op, result });
         }
     }
 }

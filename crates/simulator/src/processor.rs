@@ -11,7 +11,7 @@ use crate::ids::ProcessId;
 use crate::kernel::Gauge;
 
 /// A job keeps the speed that it began with for at most this long.
-const LONGEST_STRETCH: Duration = Duration::from_secs(60);
+const MAX_STRETCH: Duration = Duration::from_secs(60);
 
 /// Makes the event that ends a job, given its wall time.
 type Finish = Box<dyn FnOnce(Duration) -> Event>;
@@ -84,7 +84,7 @@ impl World {
     /// one which began on a slow processor does not stay slow for minutes after it has healed.
     fn work(&mut self, id: ProcessId, op: Op, left: Duration, spent: Duration, done: Finish) {
         let slowness = self[id.host].slowness.processor;
-        let wall = (left * slowness).min(LONGEST_STRETCH);
+        let wall = (left * slowness).min(MAX_STRETCH);
         self.after(wall, move |world| {
             let Some(process) = world.process(id) else { return };
             if !process.processor.running.contains_key(&op) {

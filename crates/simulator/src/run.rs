@@ -5,7 +5,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Member, Presence};
+use stratus_protocol::ledger::{Member, NodeHealth};
 use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
@@ -141,12 +141,12 @@ impl World {
     /// operator before it makes do with fewer voters or copies.
     fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
-            let mut members = world.ledger().members.iter().filter(|it| it.is_enrolled());
+            let mut members = world.ledger().members.iter().filter(|it| it.counts_toward_size());
             members.find(|it| world[crate::HostId::of(it)].retired).map(|it| it.id)
         };
         while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {
-                destroyed(world) != Some(node) || !world.ledger().member(node).responds()
+                destroyed(world) != Some(node) || !world.ledger().member(node).is_reachable()
             });
             drop(self.call(Request::Remove { node }));
         }
@@ -220,12 +220,12 @@ impl World {
             let member = self.ledger().member_with(DiskId(process.store.disk_id()));
             // The leader does not call a node that is gone: removed, drained or ousted.
             let is_called =
-                |it: &Member| it.address == self[host].address && it.presence != Presence::Gone;
+                |it: &Member| it.address == self[host].address && it.health != NodeHealth::Gone;
             (!member.is_some_and(is_called)).then_some(process.seeds)
         };
         // The leader calls every address that a member has, whatever disk is there now.
         let mut members = self.ledger().members.iter();
-        if members.any(|it| it.address == self[host].address && it.presence != Presence::Gone) {
+        if members.any(|it| it.address == self[host].address && it.health != NodeHealth::Gone) {
             return;
         }
         // Seeds are the hosts up to some number, and so are the seeds' seeds.
@@ -265,7 +265,7 @@ impl World {
         let sim = self.ledger().simulation(id)?.clone();
         let newest = sim.committed.unwrap_or(0);
         let any = self.rng.u64(newest.saturating_sub(sim.definition.retention)..=newest);
-        for iteration in [newest, any].into_iter().chain(sim.lasting()) {
+        for iteration in [newest, any].into_iter().chain(sim.durable_commits()) {
             drop(self.read(id, iteration));
         }
         self.call(Request::Commits { sim: id, from: 0, limit: u64::MAX })?;

@@ -7,11 +7,11 @@ use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 use crate::check::Promise;
 use crate::{World, model};
 
-const MOST_SIMULATIONS: usize = 3;
+const MAX_SIMULATIONS: usize = 3;
 
 /// Far enough for two anchors to follow the first.
-const MOST_ITERATIONS: Iteration = 130;
-const MOST_BATCHES: usize = 25;
+const MAX_ITERATIONS: Iteration = 130;
+const MAX_BATCHES: usize = 25;
 
 impl World {
     /// Makes a simulation and loads its initial state.
@@ -110,7 +110,7 @@ impl World {
         else {
             return;
         };
-        for _ in 0..if self.oracle.batches(sim.id).len() < MOST_BATCHES { 40 } else { 0 } {
+        for _ in 0..if self.oracle.batches(sim.id).len() < MAX_BATCHES { 40 } else { 0 } {
             let batch = self.new_batch(&sim, 4);
             self.persist(batch, 2, Box::new(|_, _| {}));
         }
@@ -118,7 +118,7 @@ impl World {
 
     fn random_request(&mut self) -> Request {
         let ids: Vec<SimId> = self.ledger().simulations.keys().copied().collect();
-        let has_room = ids.len() < MOST_SIMULATIONS;
+        let has_room = ids.len() < MAX_SIMULATIONS;
         let Some(id) = self.pick(ids).filter(|_| !has_room || !self.one_in(60)) else {
             let definition = model::random_definition(&mut self.rng);
             return Request::Create { name: self.new_name("sim"), definition };
@@ -133,19 +133,19 @@ impl World {
             return load;
         }
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
-        let is_spent = sim.halt.is_some() || newest >= MOST_ITERATIONS;
+        let is_spent = sim.halt.is_some() || newest >= MAX_ITERATIONS;
         match self.rng.u32(..100) {
-            0..20 if self.oracle.batches(id).len() < MOST_BATCHES => self.new_batch(&sim, 40),
+            0..20 if self.oracle.batches(id).len() < MAX_BATCHES => self.new_batch(&sim, 40),
             20..24 => self.repeated_batch(&sim),
             24..44 => {
-                let until = MOST_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
+                let until = MAX_ITERATIONS.min(newest + (1 << self.rng.u32(..6)));
                 Request::Run { sim: id, until }
             }
             44..46 => Request::Cancel { sim: id },
             46..50 => Request::Wait { sim: id, iteration: sim.until },
             50..58 => {
                 let reader = (iteration % 2 == 1).then_some(Reader(iteration % 8));
-                Request::Pin {
+                Request::TakeLease {
                     sim: id,
                     iteration: self.rng.bool().then_some(iteration),
                     reader,
@@ -177,7 +177,7 @@ impl World {
         match self.rng.u32(..12) {
             0 => self.rng.u64(..=newest + 2),
             1 => newest.saturating_sub(self.rng.u64(..4)),
-            2..5 => self.pick(sim.lasting().chain(sim.pins.keys().copied())).unwrap_or(0),
+            2..5 => self.pick(sim.durable_commits().chain(sim.leases.keys().copied())).unwrap_or(0),
             _ => newest,
         }
     }

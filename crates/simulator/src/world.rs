@@ -16,18 +16,18 @@ use crate::ids::HostId;
 use crate::network::Network;
 
 /// No run needs nearly this many happenings, unless a node is spinning.
-const MOST_HAPPENINGS: u64 = 4_000_000;
+const MAX_EVENTS: u64 = 4_000_000;
 
 /// How long a healthy cluster is given for anything that it is asked to do.
-const PATIENCE: Duration = Duration::from_secs(180);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(180);
 
-pub(crate) type Happening = Box<dyn FnOnce(&mut World)>;
+pub(crate) type SimEvent = Box<dyn FnOnce(&mut World)>;
 
 /// A cluster, its clients and its surroundings. Its methods panic when a promise is broken.
 pub struct World {
     pub(crate) now: Duration,
     pub(crate) rng: Rng,
-    pub(crate) pace: Pace,
+    pub(crate) pace: HardwareProfile,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -40,13 +40,13 @@ pub struct World {
     pub(crate) fingerprint: u64,
     /// The rare things that this run has reached.
     pub(crate) marks: BTreeSet<&'static str>,
-    agenda: BTreeMap<(Duration, u64), Happening>,
+    agenda: BTreeMap<(Duration, u64), SimEvent>,
     pub(crate) scheduled: u64,
 }
 
 /// What is typical of one world's hardware. Which part is the slow one decides the order of events.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Pace {
+pub(crate) struct HardwareProfile {
     pub message: Duration,
     pub flush: Duration,
     /// For each cell that a kernel reads or writes.
@@ -61,7 +61,7 @@ impl World {
     /// A world with no hosts.
     pub fn new(seed: u64) -> World {
         let mut rng = Rng::with_seed(seed);
-        let pace = Pace {
+        let pace = HardwareProfile {
             message: Duration::from_micros(50 << rng.u32(..9)),
             flush: Duration::from_micros(300 << rng.u32(..9)),
             cell: Duration::from_nanos(50 << rng.u32(..9)),
@@ -89,12 +89,12 @@ impl World {
 
     /// Sets what nodes are told of their memory, from their next start, and of their disk.
     pub fn set_budgets(&mut self, memory_bytes: u64, disk_bytes: u64) {
-        self.pace = Pace { memory_bytes, disk_bytes, ..self.pace };
+        self.pace = HardwareProfile { memory_bytes, disk_bytes, ..self.pace };
     }
 
     /// Sets the typical time of a flush, and of a kernel's work on one cell.
     pub fn set_times(&mut self, flush: Duration, cell: Duration) {
-        self.pace = Pace { flush, cell, ..self.pace };
+        self.pace = HardwareProfile { flush, cell, ..self.pace };
     }
 
     /// Sets how long a node takes to verify its deferred records, from its next start.
@@ -138,7 +138,7 @@ impl World {
 
     /// Runs until `reached` holds, which it must before long. `what` says what is waited for.
     pub fn until(&mut self, what: &str, mut reached: impl FnMut(&mut World) -> bool) {
-        let deadline = self.now + PATIENCE;
+        let deadline = self.now + PROGRESS_TIMEOUT;
         while !reached(self) {
             if self.now >= deadline {
                 self.trace(format_args!("{}", self.describe_ledger()));
@@ -149,21 +149,21 @@ impl World {
     }
 
     pub(crate) fn step(&mut self) {
-        let ((time, _), happening) = self.agenda.pop_first().expect("some things recur for ever");
+        let ((time, _), sim_event) = self.agenda.pop_first().expect("some things recur for ever");
         self.now = time;
-        happening(self);
+        sim_event(self);
     }
 
-    pub(crate) fn after(&mut self, delay: Duration, happening: impl FnOnce(&mut World) + 'static) {
+    pub(crate) fn after(&mut self, delay: Duration, sim_event: impl FnOnce(&mut World) + 'static) {
         self.scheduled += 1;
-        Promise::Bounds.require(self.scheduled < MOST_HAPPENINGS, format_args!("a node spins"));
-        self.agenda.insert((self.now + delay, self.scheduled), Box::new(happening));
+        Promise::Bounds.require(self.scheduled < MAX_EVENTS, format_args!("a node spins"));
+        self.agenda.insert((self.now + delay, self.scheduled), Box::new(sim_event));
     }
 
-    pub(crate) fn every(&mut self, period: Duration, happening: fn(&mut World)) {
+    pub(crate) fn every(&mut self, period: Duration, sim_event: fn(&mut World)) {
         self.after(period, move |world| {
-            happening(world);
-            world.every(period, happening);
+            sim_event(world);
+            world.every(period, sim_event);
         });
     }
 
@@ -200,7 +200,7 @@ impl World {
             let draining = if member.draining { ", draining" } else { "" };
             format!(
                 "{} is {} on {}: {:?}{draining}",
-                member.id, member.url, member.machine, member.presence
+                member.id, member.url, member.machine, member.health
             )
         });
         let simulations = ledger.simulations.values().map(|sim| {

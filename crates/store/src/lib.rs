@@ -38,8 +38,8 @@
 mod disk;
 mod error;
 mod file;
+mod fragment;
 mod guarded;
-mod piece;
 mod record;
 mod recovery;
 mod scan_map;

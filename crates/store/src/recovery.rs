@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use crate::disk::Buffer;
-use crate::piece::{self, Piece, Place, Stamp};
+use crate::fragment::{self, Fragment, Place, Stamp};
 use crate::space::Extent;
 use crate::{Disk, Entry, PAGE_BYTES};
 
 /// Twice the longest piece, so that a piece cut by one window is whole in the next.
-const WINDOW_PAGES: u64 = 2 * piece::MAX_PAGES;
+const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
 const MAX_THREADS: u64 = 8;
@@ -33,15 +33,15 @@ struct Writing {
 /// Finds the records that lie wholly within `extents`, no two of which touch.
 pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
-    let found = |piece: Piece, extent| {
+    let found = |fragment: Fragment, extent| {
         let mut writings = writings.lock().expect("no thread panics");
-        let writing = writings.entry(piece.stamp).or_insert_with(|| {
-            let (name, label) = (piece.name.to_vec(), piece.label.to_vec());
-            let entry = Entry { name, label, bytes: piece.total_bytes };
+        let writing = writings.entry(fragment.stamp).or_insert_with(|| {
+            let (name, label) = (fragment.name.to_vec(), fragment.label.to_vec());
+            let entry = Entry { name, label, bytes: fragment.total_bytes };
             Writing { entry, found_bytes: 0, extents: BTreeMap::new() }
         });
-        writing.found_bytes += piece.part.len() as u64;
-        writing.extents.insert(piece.offset, extent);
+        writing.found_bytes += fragment.part.len() as u64;
+        writing.extents.insert(fragment.offset, extent);
     };
     // A piece belongs to the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
@@ -87,7 +87,7 @@ fn each_piece(
     range: Range<u64>,
     end: u64,
     buffer: &mut Buffer,
-    found: impl Fn(Piece, Extent),
+    found: impl Fn(Fragment, Extent),
 ) {
     let mut page = range.start;
     while page < range.end {
@@ -96,15 +96,16 @@ fn each_piece(
         read_what_can_be_read(disk, page, bytes);
         while page < window.end().min(range.end) {
             let rest = &bytes[(page - window.first) as usize * PAGE_BYTES..];
-            let claimed = piece::claimed_pages(secret, rest);
+            let claimed = fragment::claimed_pages(secret, rest);
             if claimed.is_some_and(|pages| page + pages > window.end()) && window.end() < end {
                 break;
             }
             // The pages that an unsound piece claims may since have gone to other records.
-            let piece = Piece::verify(secret, page, rest);
-            let extent = Extent { first: page, pages: piece.as_ref().map_or(1, Piece::pages) };
-            if let Some(piece) = piece {
-                found(piece, extent);
+            let fragment = Fragment::verify(secret, page, rest);
+            let extent =
+                Extent { first: page, pages: fragment.as_ref().map_or(1, Fragment::pages) };
+            if let Some(fragment) = fragment {
+                found(fragment, extent);
             }
             page = extent.end();
         }

@@ -9,7 +9,7 @@ use std::sync::{Mutex, MutexGuard};
 use bytes::Bytes;
 
 use crate::disk::Buffer;
-use crate::piece::{Piece, Place, Stamp};
+use crate::fragment::{Fragment, Place, Stamp};
 use crate::recovery::recover;
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
@@ -275,9 +275,9 @@ impl Store {
         loop {
             let place = lock(&self.index).places.get(name).cloned().ok_or(Error::Missing)?;
             let mut payload = Vec::new();
-            let outcome = self.each_piece(name, &place, |piece| {
-                payload.reserve_exact(piece.total_bytes as usize - payload.len());
-                payload.extend_from_slice(piece.part);
+            let outcome = self.each_piece(name, &place, |fragment| {
+                payload.reserve_exact(fragment.total_bytes as usize - payload.len());
+                payload.extend_from_slice(fragment.part);
             });
             let Err(error) = outcome else { return Ok(payload.into()) };
             // No lock is held while reading, so the pages may have gone to another record.
@@ -367,7 +367,7 @@ impl Store {
         &self,
         name: &[u8],
         place: &Place,
-        mut found: impl FnMut(Piece),
+        mut found: impl FnMut(Fragment),
     ) -> Result<(), Error> {
         let mut buffer = Buffer::default();
         for extent in &place.extents {
@@ -376,9 +376,10 @@ impl Store {
                 io::ErrorKind::UnexpectedEof => Error::Corrupt,
                 _ => Error::Failed(error),
             })?;
-            let piece = Piece::verify(self.superblock.secret, extent.first, bytes);
-            let piece = piece.filter(|piece| piece.stamp == place.stamp && piece.name == name);
-            found(piece.ok_or(Error::Corrupt)?);
+            let fragment = Fragment::verify(self.superblock.secret, extent.first, bytes);
+            let fragment =
+                fragment.filter(|fragment| fragment.stamp == place.stamp && fragment.name == name);
+            found(fragment.ok_or(Error::Corrupt)?);
         }
         Ok(())
     }

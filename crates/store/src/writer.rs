@@ -4,7 +4,7 @@
 //! written together lie together and tend to be released together, which keeps holes large.
 
 use crate::disk::{Buffer, pages_for};
-use crate::piece::{self, Piece, Place, Stamp};
+use crate::fragment::{self, Fragment, Place, Stamp};
 use crate::space::{Extent, Space};
 use crate::{Disk, Error, PAGE_BYTES, Record};
 
@@ -22,7 +22,7 @@ struct Cut {
 }
 
 fn pages_from(record: &Record, offset: usize) -> u64 {
-    pages_for(piece::header_bytes(&record.name, &record.label) + record.payload.len() - offset)
+    pages_for(fragment::header_bytes(&record.name, &record.label) + record.payload.len() - offset)
 }
 
 impl Layout {
@@ -43,14 +43,14 @@ impl Layout {
             let mut offset = 0;
             while offset < record.payload.len() || layout.places[index].extents.is_empty() {
                 let needed = pages_from(record, offset);
-                let header_bytes = piece::header_bytes(&record.name, &record.label);
+                let header_bytes = fragment::header_bytes(&record.name, &record.label);
                 let min_pages = pages_for(header_bytes + 1).min(needed);
                 if room.pages < min_pages {
                     if let Some((last, _)) = layout.writes.last_mut() {
                         last.pages -= room.pages;
                         space.give_back(room);
                     }
-                    let wanted = (needed + later_pages).min(piece::MAX_PAGES);
+                    let wanted = (needed + later_pages).min(fragment::MAX_PAGES);
                     let Some(taken) = space.take(min_pages, wanted, limit_pages) else {
                         layout.abandon(space);
                         return Err(Error::Full);
@@ -68,7 +68,7 @@ impl Layout {
 
     /// Fills `extent` with `record` from `offset` on, and returns how far that got.
     fn cut(&mut self, index: usize, record: &Record, offset: usize, extent: Extent) -> usize {
-        let header_bytes = piece::header_bytes(&record.name, &record.label);
+        let header_bytes = fragment::header_bytes(&record.name, &record.label);
         let room_bytes = extent.pages as usize * PAGE_BYTES - header_bytes;
         let end = record.payload.len().min(offset + room_bytes);
         self.places[index].extents.push(extent);
@@ -95,7 +95,7 @@ impl Layout {
             let mut page = extent.first;
             for cut in cuts {
                 let Record { name, label, payload } = &records[cut.record];
-                let piece = Piece {
+                let fragment = Fragment {
                     stamp: self.places[cut.record].stamp,
                     name,
                     label,
@@ -103,8 +103,12 @@ impl Layout {
                     offset: cut.bytes.start as u64,
                     part: &payload[cut.bytes.clone()],
                 };
-                piece.seal(secret, page, &mut bytes[(page - extent.first) as usize * PAGE_BYTES..]);
-                page += piece.pages();
+                fragment.seal(
+                    secret,
+                    page,
+                    &mut bytes[(page - extent.first) as usize * PAGE_BYTES..],
+                );
+                page += fragment.pages();
             }
             assert_eq!(page, extent.end(), "the pieces do not fill their extent");
             disk.write(extent.first, bytes)?;

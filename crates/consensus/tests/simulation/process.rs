@@ -88,9 +88,9 @@ impl Process {
             (Event::Applied { index, command }, Some(reign)) => {
                 reign.replica.apply(index, &command)
             }
-            (Event::Voters(voters), Some(reign)) => reign.voters = voters,
-            (Event::Seats(seats), Some(reign)) => reign.seats = seats,
-            (Event::Deposed, Some(_)) => self.reign = None,
+            (Event::ReadyVoters(voters), Some(reign)) => reign.voters = voters,
+            (Event::ConfiguredVoters(seats), Some(reign)) => reign.seats = seats,
+            (Event::LostLeadership, Some(_)) => self.reign = None,
             (Event::LeaderIs(_), _) => {}
             (event, _) => checker::violation(format!("out of place: {event:?}")),
         }

@@ -15,7 +15,7 @@ use stratus_grid::{Grid, Origin, Schema};
 pub use isolation::{Decoder, run_decoder};
 
 /// The most that a batch may take, both as sent and as packed rows.
-pub const MOST_BATCH_BYTES: usize = 256 << 20;
+pub const MAX_BATCH_BYTES: usize = 256 << 20;
 
 /// How many tables a node decodes at once.
 pub(crate) const MAX_DECODERS: usize = 4;
@@ -86,7 +86,7 @@ fn decode_in_stripes(
 
 impl Target {
     fn check_rows(&self, rows: usize) -> Result<(), Refusal> {
-        let most = Origin::MOST_ROWS.min(MOST_BATCH_BYTES / self.schema.bytes());
+        let most = Origin::MAX_ROWS.min(MAX_BATCH_BYTES / self.schema.bytes());
         match rows <= most {
             true => Ok(()),
             false => Err(Refusal::TooLarge(format!("the batch has more than {most} rows"))),

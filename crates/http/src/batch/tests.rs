@@ -131,7 +131,7 @@ fn a_table_cut_short_is_refused_and_not_taken_in_part() {
 
 #[test]
 fn a_small_file_of_too_many_rows_is_refused() {
-    let zeros: ArrayRef = Arc::new(UInt8Array::from(vec![0; Origin::MOST_ROWS + 1]));
+    let zeros: ArrayRef = Arc::new(UInt8Array::from(vec![0; Origin::MAX_ROWS + 1]));
     let table = table([("y", zeros.clone()), ("x", zeros.clone()), ("t", zeros)]);
     let body = file(&table, Some(CompressionType::ZSTD));
     assert!(body.len() < 100_000);

@@ -20,7 +20,7 @@
 //!
 //! Either function may call `fail(fault, site, z, y, x)`, which does not return.
 
-use crate::model::MOST_REACH;
+use crate::model::MAX_REACH;
 
 /// Eight bytes of a module's memory.
 pub(super) type Word = [u8; 8];
@@ -54,8 +54,8 @@ pub(super) mod slot {
     pub const WINDOW_ROW_BYTES: usize = 29;
     /// The middle of a table that gives, for each plane near the current one, the address that
     /// its cell at y = x = 0 would have, modulo 2^32.
-    pub const PLANES: usize = 30 + super::MOST_REACH as usize;
-    pub const SLOTS: usize = PLANES + super::MOST_REACH as usize + 1;
+    pub const PLANES: usize = 30 + super::MAX_REACH as usize;
+    pub const SLOTS: usize = PLANES + super::MAX_REACH as usize + 1;
 }
 
 /// A record is some 64-bit words. The first is `kind | site << 8 | item << 32`.
@@ -71,7 +71,7 @@ pub(super) mod record {
     pub const BOX: u8 = 3;
     pub const BOX_PADDING_WORDS: usize = 7;
     /// A loop may fill several boxes at once, so the log must have this much room past its limit.
-    pub const MOST_BOXES_BYTES: usize = 1 << 20;
+    pub const MAX_BOXES_BYTES: usize = 1 << 20;
     /// Stands for a field that was left out, where zero would not do. No arithmetic makes it.
     pub const ABSENT: u64 = 0x7ff8_5354_5241_5455;
 }

@@ -26,7 +26,7 @@ pub enum Table {
 
 /// The sealed records of one simulation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Archive {
+pub struct LsmTables {
     tables: [Segments; 3],
     /// Batches with lower sequences are sealed, and are no longer in the ledger.
     pub batches_end: u64,
@@ -64,7 +64,7 @@ pub struct Segment {
 /// A change to an archive, whose files have been stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
-pub enum ArchiveChange {
+pub enum LsmChange {
     /// Takes the batches with these sequences out of the ledger.
     SealBatches { sequences: Range<u64>, ids: NewSegment, batches: NewSegment },
     /// Takes these expired commits out of the ledger.
@@ -81,7 +81,7 @@ impl Table {
     pub const ALL: [Table; 3] = [Table::Ids, Table::Batches, Table::Commits];
 }
 
-impl Index<Table> for Archive {
+impl Index<Table> for LsmTables {
     type Output = Segments;
 
     fn index(&self, table: Table) -> &Segments {
@@ -89,20 +89,20 @@ impl Index<Table> for Archive {
     }
 }
 
-impl IndexMut<Table> for Archive {
+impl IndexMut<Table> for LsmTables {
     fn index_mut(&mut self, table: Table) -> &mut Segments {
         &mut self.tables[table as usize]
     }
 }
 
-impl Archive {
+impl LsmTables {
     /// An empty one, for a simulation with this first commit.
-    pub(crate) fn starting_at(iteration: Iteration) -> Archive {
-        Archive { commits_end: iteration, ..Archive::default() }
+    pub(crate) fn starting_at(iteration: Iteration) -> LsmTables {
+        LsmTables { commits_end: iteration, ..LsmTables::default() }
     }
 
     /// Shares the sealed batches of `parent`. A fork's commits are all its own.
-    pub(crate) fn inherit(&mut self, parent: &Archive) {
+    pub(crate) fn inherit(&mut self, parent: &LsmTables) {
         self.batches_end = parent.batches_end;
         for table in [Table::Ids, Table::Batches] {
             let all = parent[table].all.clone();
@@ -194,43 +194,43 @@ impl Simulation {
 
     /// The segments of all its tables.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
-        self.archive.tables.iter().flat_map(|table| &table.all)
+        self.lsm.tables.iter().flat_map(|table| &table.all)
     }
 
     /// Drops the records of sealed commits, but for those that can still be read.
     pub(crate) fn drop_sealed_commits(&mut self) {
-        let Simulation { history, archive, tags, pins, .. } = self;
-        let is_kept = |k: &Iteration| pins.contains_key(k) || tags.values().any(|it| it == k);
-        history.retain(|k, _| *k >= archive.commits_end || is_kept(k));
+        let Simulation { history, lsm, tags, leases, .. } = self;
+        let is_kept = |k: &Iteration| leases.contains_key(k) || tags.values().any(|it| it == k);
+        history.retain(|k, _| *k >= lsm.commits_end || is_kept(k));
     }
 }
 
 impl Ledger {
     /// A change that is repeated, or that another has overtaken, does nothing.
-    pub(crate) fn change_archive(&mut self, id: SimId, change: ArchiveChange) -> Result<(), Error> {
-        let archive = &self.simulation(id)?.archive;
+    pub(crate) fn update_lsm(&mut self, id: SimId, change: LsmChange) -> Result<(), Error> {
+        let lsm = &self.simulation(id)?.lsm;
         match change {
-            ArchiveChange::SealBatches { sequences, ids, batches } => {
-                if sequences.start == archive.batches_end {
+            LsmChange::SealBatches { sequences, ids, batches } => {
+                if sequences.start == lsm.batches_end {
                     self.add_files(&Vec::from_iter(ids.1.iter().chain(&batches.1)))?;
                     let sim = self.simulation_mut(id)?;
-                    sim.archive[Table::Ids].all.push(ids.0);
-                    sim.archive[Table::Batches].all.push(batches.0);
-                    sim.archive.batches_end = sequences.end;
+                    sim.lsm[Table::Ids].all.push(ids.0);
+                    sim.lsm[Table::Batches].all.push(batches.0);
+                    sim.lsm.batches_end = sequences.end;
                     sim.recent_batches.retain(|_, ack| ack.sequence >= sequences.end);
                 }
             }
-            ArchiveChange::SealCommits { iterations, commits } => {
-                if iterations.start == archive.commits_end {
+            LsmChange::SealCommits { iterations, commits } => {
+                if iterations.start == lsm.commits_end {
                     self.add_files(&Vec::from_iter(&commits.1))?;
                     let sim = self.simulation_mut(id)?;
-                    sim.archive[Table::Commits].all.push(commits.0);
-                    sim.archive.commits_end = iterations.end;
+                    sim.lsm[Table::Commits].all.push(commits.0);
+                    sim.lsm.commits_end = iterations.end;
                     sim.drop_sealed_commits();
                 }
             }
-            ArchiveChange::Merge { table, inputs, output } => {
-                if let Some(first) = archive[table].position(inputs) {
+            LsmChange::Merge { table, inputs, output } => {
+                if let Some(first) = lsm[table].position(inputs) {
                     self.add_files(&Vec::from_iter(&output.1))?;
                     self.replace_segments(id, table, first, inputs, &output.0);
                 }
@@ -250,12 +250,12 @@ impl Ledger {
         output: &Segment,
     ) {
         // A merge of inherited segments leaves out records that other simulations can see.
-        let is_complete = first >= self.simulations[&id].archive[table].inherited;
+        let is_complete = first >= self.simulations[&id].lsm[table].inherited;
         let users = self.simulations.values().filter(|sim| is_complete || sim.id == id);
-        let place = |sim: &Simulation| sim.archive[table].all.iter().position(|it| it.file == old);
+        let place = |sim: &Simulation| sim.lsm[table].all.iter().position(|it| it.file == old);
         for (user, first) in Vec::from_iter(users.filter_map(|sim| Some((sim.id, place(sim)?)))) {
             let sim = self.simulations.get_mut(&user).expect("it was just read");
-            sim.archive[table].replace(table, first, new, output.clone());
+            sim.lsm[table].replace(table, first, new, output.clone());
         }
         self.drop_unused_files();
     }

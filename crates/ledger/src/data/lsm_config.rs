@@ -9,7 +9,7 @@ const MAX_SEALED_COMMITS: u64 = 4096;
 
 /// When records are sealed and merged. Nodes need not agree on these.
 #[derive(Clone, Copy, Debug)]
-pub struct ArchiveConfig {
+pub struct LsmConfig {
     /// A simulation's batches are sealed when the ledger has this many.
     pub seal_batches: usize,
     /// They are also sealed when this many have begun to take part, which leaves few in an idle
@@ -27,9 +27,9 @@ pub struct ArchiveConfig {
     pub max_segments: usize,
 }
 
-impl Default for ArchiveConfig {
-    fn default() -> ArchiveConfig {
-        ArchiveConfig {
+impl Default for LsmConfig {
+    fn default() -> LsmConfig {
+        LsmConfig {
             seal_batches: 4096,
             seal_begun_batches: 32,
             seal_commits: 100,
@@ -40,25 +40,25 @@ impl Default for ArchiveConfig {
     }
 }
 
-impl ArchiveConfig {
+impl LsmConfig {
     /// The sequences of the batches to seal, which are all that the ledger has.
     pub fn due_batches(&self, sim: &Simulation) -> Option<Range<u64>> {
         let recent = &sim.recent_batches;
         let begun = || recent.values().filter(|ack| ack.first_iteration <= sim.started).count();
         let is_due = recent.len() >= self.seal_batches || begun() >= self.seal_begun_batches;
-        is_due.then_some(sim.archive.batches_end..sim.next_sequence)
+        is_due.then_some(sim.lsm.batches_end..sim.next_sequence)
     }
 
     /// The commits to seal.
     pub fn due_commits(&self, sim: &Simulation) -> Option<Range<Iteration>> {
-        let start = sim.archive.commits_end;
+        let start = sim.lsm.commits_end;
         let end = sim.oldest().min(start + MAX_SEALED_COMMITS);
         (end - start >= self.seal_commits).then_some(start..end)
     }
 
     /// The segments to merge.
     pub fn due_merge(&self, sim: &Simulation) -> Option<(Table, [Segment; 2])> {
-        let of = |table| Some((table, sim.archive[table].next_merge(self.max_segments)?));
+        let of = |table| Some((table, sim.lsm[table].next_merge(self.max_segments)?));
         Table::ALL.into_iter().find_map(of).map(|(table, inputs)| (table, inputs.map(Clone::clone)))
     }
 }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CallerId, Command, Error, Index, Ledger, Outcome};
+use crate::{CallerId, Command, CommandResult, Error, Index, Ledger};
 
 /// How many callers the ledger remembers. Evicting a caller costs its next call one round trip.
 pub const MAX_CALLERS: usize = 1024;
@@ -56,12 +56,12 @@ struct Session {
     sequence: u64,
     applied_at: Index,
     /// `None` after a transient error, so that the next attempt is executed.
-    outcome: Option<Outcome>,
+    outcome: Option<CommandResult>,
 }
 
 impl Sessions {
     /// The outcome of a call that must not be executed by the entry at `index`.
-    fn answer(&self, call: Call, index: Index) -> Option<Outcome> {
+    fn answer(&self, call: Call, index: Index) -> Option<CommandResult> {
         let stale = Some(Err(Error::StaleCall(index)));
         match self.by_caller.get(&call.caller) {
             // The caller has its index from another cluster, or from before a restore.
@@ -76,7 +76,7 @@ impl Sessions {
         }
     }
 
-    fn record(&mut self, call: Call, applied_at: Index, outcome: &Outcome) {
+    fn record(&mut self, call: Call, applied_at: Index, outcome: &CommandResult) {
         let is_final = !outcome.as_ref().is_err_and(Error::is_transient);
         let outcome = is_final.then(|| outcome.clone());
         let session = Session { sequence: call.sequence, applied_at, outcome };
@@ -92,12 +92,12 @@ impl Sessions {
 
 impl Ledger {
     /// Executes a proposal's command, unless its call is a duplicate, out of order or stale.
-    pub(crate) fn apply_proposal(&mut self, Proposal { call, command }: Proposal) -> Outcome {
-        let Some(call) = call else { return self.obey(command) };
+    pub(crate) fn apply_proposal(&mut self, Proposal { call, command }: Proposal) -> CommandResult {
+        let Some(call) = call else { return self.apply_command(command) };
         if let Some(outcome) = self.sessions.answer(call, self.index) {
             return outcome;
         }
-        let outcome = self.obey(command);
+        let outcome = self.apply_command(command);
         self.sessions.record(call, self.index, &outcome);
         outcome
     }

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Ack, Index, Iteration, SimId};
 
 /// What applying a command gave, or why it was refused.
-pub type Outcome = Result<Applied, Error>;
+pub type CommandResult = Result<Applied, Error>;
 
 /// What a command that was accepted gave.
 #[derive(Clone, Debug, Serialize, Deserialize)]

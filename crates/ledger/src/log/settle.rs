@@ -42,8 +42,8 @@ impl Ledger {
     /// The commits that a simulation keeps on disk.
     fn kept_states(&self, id: SimId) -> BTreeSet<StateId> {
         let Some(sim) = self.simulations.get(&id) else { return BTreeSet::new() };
-        let passing = sim.pins.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
-        sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)).collect()
+        let passing = sim.leases.keys().copied().chain(self.runs_of(id).map(|(_, run)| run.done));
+        sim.durable_commits().chain(sim.committed).chain(passing).map(|k| sim.state(k)).collect()
     }
 
     /// A fork's first commit is stored under the id of the simulation that computed it. Returns

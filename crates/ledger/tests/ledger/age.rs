@@ -5,9 +5,9 @@ use std::ops::Range;
 use stratus_grid::{Dtype, Field, Grid, Schema};
 use stratus_kernel::{Model, Reach};
 use stratus_ledger::{
-    Applied, ArchiveChange, ArchiveConfig, Command, Commit, Decision, Definition, FileId, Fork,
-    Manifest, NewBatch, NewFile, NewSegment, ParcelId, Segment, SimId, Simulation, Summary, Table,
-    Witness,
+    Applied, Command, Commit, Decision, Definition, FileId, Fork, LsmChange, LsmConfig, Manifest,
+    NewBatch, NewFile, NewSegment, NodeIncarnation, ParcelId, Segment, SimId, Simulation, Summary,
+    Table,
 };
 use stratus_planner::Capacity;
 
@@ -42,9 +42,9 @@ impl Forecast {
         let create = Command::Create { name: "forecast".into(), definition, module, plan };
         let Ok(Applied::Simulation(sim)) = forecast.cluster.command(create) else { panic!() };
         for piece in 0..pieces {
-            let (digest, witnesses) = (<_>::default(), forecast.witnesses());
-            forecast.cluster.command(Command::Declare { sim, piece, digest }).unwrap();
-            forecast.cluster.command(Command::Load { sim, piece, witnesses }).unwrap();
+            let (digest, acked_by) = (<_>::default(), forecast.acked_by());
+            forecast.cluster.command(Command::DeclarePiece { sim, piece, digest }).unwrap();
+            forecast.cluster.command(Command::Load { sim, piece, acked_by }).unwrap();
         }
         Forecast { sim, ..forecast }
     }
@@ -53,17 +53,17 @@ impl Forecast {
         &self.cluster.ledger().simulations[&self.sim]
     }
 
-    pub fn witnesses(&self) -> Vec<Witness> {
+    pub fn acked_by(&self) -> Vec<NodeIncarnation> {
         self.cluster.ledger().members.iter().map(|it| (it.id, it.incarnation)).collect()
     }
 
     fn upload_id(&mut self) -> ParcelId {
         self.uploads += 1;
-        ParcelId { origin: self.witnesses()[0].1, serial: self.uploads }
+        ParcelId { origin: self.acked_by()[0].1, serial: self.uploads }
     }
 
     pub fn file(&mut self) -> NewFile {
-        NewFile { id: FileId(self.upload_id()), pages: 1, bytes: 1, witnesses: self.witnesses() }
+        NewFile { id: FileId(self.upload_id()), pages: 1, bytes: 1, acked_by: self.acked_by() }
     }
 
     fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
@@ -73,8 +73,8 @@ impl Forecast {
 
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {
         let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
-        let (sim, parcel, witnesses) = (self.sim, self.upload_id(), self.witnesses());
-        Command::Record(Manifest { sim, parcel, batches: vec![batch], checked_below, witnesses })
+        let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
+        Command::AddParcel(Manifest { sim, parcel, batches: vec![batch], checked_below, acked_by })
     }
 
     pub fn cycle(&mut self, batches: u64) {
@@ -86,7 +86,7 @@ impl Forecast {
         assert!(outcomes.iter().all(Result::is_ok));
 
         let (run, head) = self.cluster.ledger().head(sim).unwrap();
-        let everywhere = || self.witnesses().iter().map(|it| it.0).collect();
+        let everywhere = || self.acked_by().iter().map(|it| it.0).collect();
         let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
         let commit = Commit {
@@ -101,24 +101,24 @@ impl Forecast {
         let decisions = (until - ITERATIONS + 1..=until).flat_map(iteration).collect();
         self.cluster.append(&self.cluster.entry(decisions, Vec::new()));
         while let Some(change) = self.due_change() {
-            self.cluster.command(Command::Archive(sim, Box::new(change))).unwrap();
+            self.cluster.command(Command::UpdateLsm(sim, Box::new(change))).unwrap();
         }
     }
 
     /// What a node would propose next. Each record counts as one byte.
-    fn due_change(&mut self) -> Option<ArchiveChange> {
-        let config = ArchiveConfig::default();
+    fn due_change(&mut self) -> Option<LsmChange> {
+        let config = LsmConfig::default();
         if let Some(sequences) = config.due_batches(self.simulation()) {
             let count = sequences.end - sequences.start;
             let (ids, batches) =
                 (self.segment(0..u64::MAX, count), self.segment(sequences.clone(), count));
             self.sealed += 2 * count;
-            return Some(ArchiveChange::SealBatches { sequences, ids, batches });
+            return Some(LsmChange::SealBatches { sequences, ids, batches });
         }
         if let Some(iterations) = config.due_commits(self.simulation()) {
             let commits = self.segment(iterations.clone(), iterations.end - iterations.start);
             self.sealed += commits.0.bytes;
-            return Some(ArchiveChange::SealCommits { iterations, commits });
+            return Some(LsmChange::SealCommits { iterations, commits });
         }
         let (table, [old, new]) = config.due_merge(self.simulation())?;
         let output = self.segment(
@@ -126,7 +126,7 @@ impl Forecast {
             old.visible_bytes() + new.visible_bytes(),
         );
         self.merged += output.0.bytes;
-        Some(ArchiveChange::Merge { table, inputs: [old.file, new.file], output })
+        Some(LsmChange::Merge { table, inputs: [old.file, new.file], output })
     }
 
     /// The ledger's largest size in the last cycles of that many more days.
@@ -215,7 +215,7 @@ fn a_file_is_recorded_only_with_all_its_copies() {
     for copies in 0..=3 {
         let (name, definition) = ("second".into(), Box::new(definition(1)));
         let mut module = forecast.file();
-        module.witnesses.truncate(copies);
+        module.acked_by.truncate(copies);
         let file = module.id;
         let create = Command::Create { name, definition, module, plan: plan.clone() };
         let outcome = forecast.cluster.command(create);
@@ -254,7 +254,7 @@ fn a_long_line_of_forks_lists_few_segments() {
         forecast.sim = child;
     }
     forecast.cycle(40);
-    let most = 2 * ArchiveConfig::default().max_segments;
-    assert!(forecast.simulation().archive[Table::Ids].all.len() <= most);
+    let most = 2 * LsmConfig::default().max_segments;
+    assert!(forecast.simulation().lsm[Table::Ids].all.len() <= most);
     assert!(forecast.cluster.ledger().files.len() <= 2 * most + 1);
 }

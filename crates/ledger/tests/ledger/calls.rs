@@ -1,6 +1,6 @@
 //! A client's changes are applied once each, in the order in which it made them.
 
-use stratus_ledger::{Call, CallerId, Command, Error, Index, MAX_CALLERS, Outcome, Proposal};
+use stratus_ledger::{Call, CallerId, Command, CommandResult, Error, Index, MAX_CALLERS, Proposal};
 use stratus_ledger::{Resource, Role, Token};
 
 use crate::cluster::Cluster;
@@ -9,7 +9,7 @@ fn call(caller: u64, sequence: u64) -> Call {
     Call { caller: CallerId(caller), sequence, after: Index(0) }
 }
 
-fn send(cluster: &mut Cluster, call: Call, command: Command) -> Outcome {
+fn send(cluster: &mut Cluster, call: Call, command: Command) -> CommandResult {
     let mut entry = cluster.entry(Vec::new(), Vec::new());
     entry.commands.push(Proposal { call: Some(call), command });
     cluster.append(&entry).remove(0)

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use bytes::Bytes;
 use stratus_ledger::{
-    Command, Decision, DiskId, Entry, Feeder, Holdings, Join, Ledger, Log, Outcome, Term,
+    Command, CommandResult, Decision, DiskId, Entry, Feeder, Holdings, Join, Ledger, Log, Term,
 };
 use stratus_planner::NodeId;
 
@@ -21,7 +21,7 @@ impl Cluster {
         for n in 0..nodes {
             cluster.join(n.into(), n, n);
         }
-        cluster.decide(Decision::Voters((0..nodes.min(5)).map(address).collect()));
+        cluster.apply_decision(Decision::Voters((0..nodes.min(5)).map(address).collect()));
         cluster
     }
 
@@ -38,17 +38,17 @@ impl Cluster {
         Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }
     }
 
-    pub fn append(&mut self, entry: &Entry) -> Vec<Outcome> {
+    pub fn append(&mut self, entry: &Entry) -> Vec<CommandResult> {
         let bytes = Bytes::from(postcard::to_stdvec(entry).unwrap());
         self.feeder.appended(&bytes);
         self.log.append(bytes).1
     }
 
-    pub fn command(&mut self, command: Command) -> Outcome {
+    pub fn command(&mut self, command: Command) -> CommandResult {
         self.append(&self.entry(Vec::new(), vec![command])).remove(0)
     }
 
-    pub fn decide(&mut self, decision: Decision) {
+    pub fn apply_decision(&mut self, decision: Decision) {
         self.append(&self.entry(vec![decision], Vec::new()));
     }
 

@@ -46,7 +46,7 @@ fn follow(cluster: &Cluster, replica: &mut Ledger) -> Option<Diverged> {
         let (feed, entries) = cluster.feeder.entries(&cluster.log, replica.index);
         let body = entries.concat();
         assert!(feed.sizes.is_some() && body.len() <= MAX_FEED_BYTES);
-        if let (_, Some(diverged)) = replica.absorb(&feed, &body) {
+        if let (_, Some(diverged)) = replica.apply_feed(&feed, &body) {
             return Some(diverged);
         }
     }
@@ -96,7 +96,7 @@ fn a_replica_stops_at_a_checksum_that_it_does_not_match() {
     let (mut cluster, mut timer) = (Cluster::of(3), ChecksumTimer::default());
     let (mut right, mut wrong) = (cluster.ledger().clone(), cluster.ledger().clone());
     wrong.voters.pop();
-    cluster.decide(timer.poll(cluster.ledger(), NOW).unwrap());
+    cluster.apply_decision(timer.poll(cluster.ledger(), NOW).unwrap());
     assert!(timer.poll(cluster.ledger(), NOW + CHECKSUM_PERIOD / 2).is_none());
     assert_eq!(follow(&cluster, &mut right), None);
     assert_eq!(follow(&cluster, &mut wrong), Some(Diverged));

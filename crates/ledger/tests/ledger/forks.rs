@@ -1,6 +1,6 @@
 //! Which batches a fork takes, and when a second request with its name is the same fork.
 
-use stratus_ledger::{Ack, Applied, Command, Error, Fork, Outcome, Simulation};
+use stratus_ledger::{Ack, Applied, Command, CommandResult, Error, Fork, Simulation};
 
 use crate::age::Forecast;
 
@@ -14,7 +14,7 @@ fn forecast() -> (Forecast, [Ack; 2]) {
     (forecast, acks.try_into().unwrap())
 }
 
-fn fork(forecast: &mut Forecast, without: &[Ack], change: impl Fn(&mut Fork)) -> Outcome {
+fn fork(forecast: &mut Forecast, without: &[Ack], change: impl Fn(&mut Fork)) -> CommandResult {
     let parent = forecast.simulation();
     let mut fork = Fork {
         parent: parent.id,
@@ -54,8 +54,8 @@ fn the_batches_in_a_forks_history_are_those_that_its_steps_take_whatever_its_lif
                 (first..=child.definition.last_iteration(first)).contains(&iteration)
             };
             let listed = child.recent_batches.values().filter(takes_part).map(|it| it.sequence);
-            let portions = child.live(iteration).flat_map(|(_, portions)| portions);
-            let taken = portions.flat_map(|it| it.sequences.iter().flatten().copied());
+            let parcel_refs = child.live(iteration).flat_map(|(_, parcel_refs)| parcel_refs);
+            let taken = parcel_refs.flat_map(|it| it.sequences.iter().flatten().copied());
             assert!(listed.eq(taken), "in iteration {iteration}, with the lifetime {lifetime:?}");
         }
     }

@@ -1,4 +1,4 @@
-use stratus_ledger::{Command, Decision, DiskId, MAX_DEPARTED, Presence};
+use stratus_ledger::{Command, Decision, DiskId, MAX_DEPARTED, NodeHealth};
 use stratus_planner::NodeId;
 
 use crate::cluster::Cluster;
@@ -11,7 +11,7 @@ fn forget_departures(cluster: &mut Cluster) {
 }
 
 fn remove(cluster: &mut Cluster, node: NodeId) {
-    cluster.decide(Decision::Presence(node, Presence::Down));
+    cluster.apply_decision(Decision::Health(node, NodeHealth::Down));
     cluster.command(Command::Remove(node)).unwrap();
 }
 
@@ -23,7 +23,7 @@ fn members_that_are_replaced_drained_or_removed_do_not_accumulate() {
             let disk = u64::from(n) * 4;
             cluster.join(disk, 100, 100);
             let on_one_machine = cluster.join(disk + 1, n, 101);
-            cluster.decide(Decision::Presence(on_one_machine, Presence::Down));
+            cluster.apply_decision(Decision::Health(on_one_machine, NodeHealth::Down));
             let removed = cluster.join(disk + 2, 102, n);
             remove(&mut cluster, removed);
             let drained = cluster.join(disk + 3, 103, n);
@@ -40,16 +40,16 @@ fn members_that_are_replaced_drained_or_removed_do_not_accumulate() {
 #[test]
 fn a_machine_that_is_off_stays_a_member() {
     let mut cluster = Cluster::of(5);
-    cluster.decide(Decision::Presence(NodeId(4), Presence::Down));
+    cluster.apply_decision(Decision::Health(NodeId(4), NodeHealth::Down));
     forget_departures(&mut cluster);
-    assert_eq!(cluster.ledger().members.get(NodeId(4)).unwrap().presence, Presence::Down);
+    assert_eq!(cluster.ledger().members.get(NodeId(4)).unwrap().health, NodeHealth::Down);
 }
 
 #[test]
 fn a_node_that_restarts_does_not_replace_its_neighbour() {
     let mut cluster = Cluster::of(3);
     let neighbour = cluster.join(10, 10, 0);
-    cluster.decide(Decision::Presence(neighbour, Presence::Down));
+    cluster.apply_decision(Decision::Health(neighbour, NodeHealth::Down));
     cluster.join(0, 0, 0);
     assert!(cluster.ledger().members.get(neighbour).is_some());
 }
@@ -63,7 +63,7 @@ fn a_removed_node_gets_its_id_back_until_it_is_forgotten_and_no_other_node_ever_
     forget_departures(&mut cluster);
     let newest = cluster.ledger().members.iter().map(|member| member.id).max().unwrap();
     assert!(cluster.join(2, 2, 2) > newest);
-    assert_eq!(cluster.ledger().member(NodeId(2)).presence, Presence::Gone);
+    assert_eq!(cluster.ledger().member(NodeId(2)).health, NodeHealth::Gone);
     assert!(cluster.command(Command::Remove(NodeId(2))).is_ok(), "removing it again is no error");
 }
 
@@ -80,7 +80,7 @@ fn a_delayed_join_cannot_bring_back_a_forgotten_node() {
 #[test]
 fn a_speed_outlasts_a_restart_and_a_new_disk_but_not_a_new_machine() {
     let mut cluster = Cluster::of(3);
-    cluster.decide(Decision::Speed(NodeId(1), 60));
+    cluster.apply_decision(Decision::Speed(NodeId(1), 60));
     for (disk, machine, speed) in [(1, 1, 0.6), (50, 1, 0.6), (51, 9, 1.0)] {
         let node = cluster.join(disk, 1, machine);
         assert_eq!(cluster.ledger().member(node).speed(), speed);

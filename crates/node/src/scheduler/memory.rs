@@ -13,21 +13,21 @@ const SMALL_STEP_BYTES: usize = 64 << 20;
 /// Nodes that share a machine are each told of a part of its memory, but seldom all use theirs.
 const MIN_BUDGET_BYTES: usize = 1 << 30;
 
-pub(super) struct Budget {
+pub(super) struct StepMemory {
     limit_bytes: usize,
     used_bytes: AtomicUsize,
 }
 
 /// What one step has taken from the budget. It is given back when this is dropped.
 pub(super) struct Reservation {
-    budget: Arc<Budget>,
+    budget: Arc<StepMemory>,
     bytes: usize,
 }
 
-impl Budget {
-    pub fn new(node_bytes: u64) -> Arc<Budget> {
+impl StepMemory {
+    pub fn new(node_bytes: u64) -> Arc<StepMemory> {
         let limit_bytes = MIN_BUDGET_BYTES.max(node_bytes as usize / 2);
-        Arc::new(Budget { limit_bytes, used_bytes: AtomicUsize::new(0) })
+        Arc::new(StepMemory { limit_bytes, used_bytes: AtomicUsize::new(0) })
     }
 
     pub fn reservation(self: &Arc<Self>) -> Reservation {
@@ -40,7 +40,7 @@ impl Reservation {
         if bytes <= self.bytes.max(SMALL_STEP_BYTES) {
             return Ok(());
         }
-        let (Budget { limit_bytes, used_bytes }, more) = (&*self.budget, bytes - self.bytes);
+        let (StepMemory { limit_bytes, used_bytes }, more) = (&*self.budget, bytes - self.bytes);
         let fit = |used| Some(used + more).filter(|total| total <= limit_bytes);
         used_bytes.fetch_update(Relaxed, Relaxed, fit).map_err(|_| {
             Failure::uncertain(format!(
@@ -67,7 +67,7 @@ mod tests {
 
     #[test]
     fn large_steps_share_half_the_memory_and_small_ones_always_run() {
-        let budget = Budget::new(4 << 30);
+        let budget = StepMemory::new(4 << 30);
         let (mut first, mut second) = (budget.reservation(), budget.reservation());
         first.grow_to(1 << 30).unwrap();
         first.grow_to(2 << 30).unwrap();

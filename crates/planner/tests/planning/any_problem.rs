@@ -11,11 +11,11 @@ use stratus_planner::{Capacity, MachineId, NodeId, Plan, PlanDelta, Problem, Sam
 type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
 
 /// With this many, the shares of a small grid are cut by the small grain.
-const MOST_NODES: usize = 48;
+const MAX_NODES: usize = 48;
 
 fn step() -> impl Strategy<Value = Step> {
     let speed = prop_oneof![1 => Just(None), 4 => Just(Some(1.0)), 1 => (0.05..8.0).prop_map(Some)];
-    (vec(speed, MOST_NODES), vec((any::<[u32; 3]>(), 1.0f32..1e5, 1..20usize), 0..6))
+    (vec(speed, MAX_NODES), vec((any::<[u32; 3]>(), 1.0f32..1e5, 1..20usize), 0..6))
 }
 
 fn assert_valid(plan: &Plan, problem: &Problem<'_>) {
@@ -42,8 +42,8 @@ proptest! {
     fn plans_cover_the_grid_keep_copies_apart_and_come_to_rest(
         shape in [1..12u32, 1..50u32, 1..300u32],
         (periodic, divisible, reach) in (any::<[bool; 3]>(), any::<bool>(), 0..4u32),
-        count in prop_oneof![3 => Just(12), 1 => 20..=MOST_NODES],
-        machines in vec(0..6u32, MOST_NODES),
+        count in prop_oneof![3 => Just(12), 1 => 20..=MAX_NODES],
+        machines in vec(0..6u32, MAX_NODES),
         steps in vec(step(), 1..5),
     ) {
         let (grid, mut current) = (Grid::new(shape, periodic)?, None);

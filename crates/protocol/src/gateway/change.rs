@@ -2,14 +2,18 @@
 
 use std::rc::Rc;
 
-use super::{Gateway, check_name, create, fork, patiently, read};
+use super::{Gateway, check_name, create, fork, read, with_leader_timeout};
 use crate::ledger::{Call, CallerId, Command, Proposal};
 use crate::peers::propose;
-use crate::request::Outcome;
+use crate::request::ClientResult;
 use crate::{Error, Request};
 
 /// Carries out a request for which [`Request::is_change`] holds.
-pub(super) async fn respond(cx: &Rc<Gateway>, call: Option<Call>, request: Request) -> Outcome {
+pub(super) async fn respond(
+    cx: &Rc<Gateway>,
+    call: Option<Call>,
+    request: Request,
+) -> ClientResult {
     let tagged = match request {
         Request::Tag { sim, iteration, .. } => Some((sim, iteration)),
         _ => None,
@@ -36,14 +40,14 @@ fn new_call(cx: &Gateway) -> Call {
 
 /// Gives the call's one outcome. This node can refuse a request without proposing it, so a refusal
 /// is logged too: otherwise another attempt could succeed after the client was told of a failure.
-async fn decide(cx: &Rc<Gateway>, call: Call, request: Request) -> Outcome {
+async fn decide(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult {
     match attempt(cx, call, request).await {
         Err(error) if !error.is_transient() => log_call(cx, call, Command::Refuse(error)).await,
         outcome => outcome,
     }
 }
 
-async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> Outcome {
+async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult {
     let command = match request {
         Request::Create { name, definition } => {
             return create::create(cx, call, name, definition).await;
@@ -70,6 +74,6 @@ async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> Outcome {
     log_call(cx, call, command).await
 }
 
-pub(super) async fn log_call(cx: &Rc<Gateway>, call: Call, command: Command) -> Outcome {
-    patiently(cx, propose(&cx.peers, Proposal { call: Some(call), command })).await?
+pub(super) async fn log_call(cx: &Rc<Gateway>, call: Call, command: Command) -> ClientResult {
+    with_leader_timeout(cx, propose(&cx.peers, Proposal { call: Some(call), command })).await?
 }

@@ -16,20 +16,20 @@ const FRESH: Duration = Duration::from_secs(2);
 
 /// For each doubted node, when the first and the last of its unbroken failures happened.
 #[derive(Default)]
-pub(crate) struct Doubts(RefCell<BTreeMap<NodeId, (Time, Time)>>);
+pub(crate) struct SuspectPeers(RefCell<BTreeMap<NodeId, (Time, Time)>>);
 
-impl Doubts {
+impl SuspectPeers {
     pub fn note(&self, node: NodeId, error: Option<LinkError>, now: Time) {
-        let mut doubts = self.0.borrow_mut();
+        let mut suspects = self.0.borrow_mut();
         let Some(error) = error else {
-            doubts.remove(&node);
+            suspects.remove(&node);
             return;
         };
         // Silence has already lasted a while by the time that it is reported.
         let began = if error == LinkError::Silent { now.saturating_sub(FRESH) } else { now };
-        let earlier = doubts.get(&node).filter(|&&(_, last)| now < last + MEMORY);
+        let earlier = suspects.get(&node).filter(|&&(_, last)| now < last + MEMORY);
         let first = earlier.map_or(began, |&(first, _)| first);
-        doubts.insert(node, (first, now));
+        suspects.insert(node, (first, now));
     }
 
     pub fn has(&self, node: NodeId, now: Time) -> bool {
@@ -37,12 +37,12 @@ impl Doubts {
     }
 
     /// The nodes to complain of, and for how long each has been failing.
-    pub fn complaints(&self, now: Time) -> Vec<(NodeId, Duration)> {
-        let mut doubts = self.0.borrow_mut();
-        doubts.retain(|_, &mut (_, last)| now < last + MEMORY);
+    pub fn unreachable(&self, now: Time) -> Vec<(NodeId, Duration)> {
+        let mut suspects = self.0.borrow_mut();
+        suspects.retain(|_, &mut (_, last)| now < last + MEMORY);
         let serious =
             |&(first, last): &(Time, Time)| last >= first + PERSISTENT && now < last + FRESH;
-        let complaints = doubts.iter().filter(|(_, times)| serious(times));
-        complaints.map(|(&node, &(first, _))| (node, now - first)).collect()
+        let unreachable = suspects.iter().filter(|(_, times)| serious(times));
+        unreachable.map(|(&node, &(first, _))| (node, now - first)).collect()
     }
 }

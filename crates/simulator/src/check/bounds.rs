@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use stratus_protocol::ledger::{Ledger, Presence, Resource, Simulation};
+use stratus_protocol::ledger::{Ledger, NodeHealth, Resource, Simulation};
 
 use super::Promise;
 use crate::World;
@@ -10,10 +10,10 @@ use crate::ids::ProcessId;
 
 /// Far more than the blocks of a few small simulations times a window of iterations, and far less
 /// than what a queue that only grows reaches in a run.
-const MOST_QUEUED: usize = 2000;
+const MAX_QUEUED: usize = 2000;
 
 /// An idle node follows the leader and reports to it. The leader also calls those that are down.
-const MOST_IDLE_CALLS: usize = 4;
+const MAX_IDLE_CALLS: usize = 4;
 
 /// The ledger settles only the simulations that an entry changes. This looks at them all.
 pub(super) fn check_settled(ledger: &Ledger) {
@@ -29,8 +29,10 @@ pub(super) fn check_settled(ledger: &Ledger) {
         let counted = ledger.simulations.values().filter(is_counted).count() as u64;
         let is_right = ledger.usage(&sim.definition.owner, Resource::Simulations) == counted;
         Promise::Bounds.require(is_right, format_args!("the owner of {} is miscounted", sim.name));
-        let passing = sim.pins.keys().copied().chain(runs.map(|run| run.done));
-        kept.extend(sim.lasting().chain(sim.committed).chain(passing).map(|k| sim.state(k)));
+        let passing = sim.leases.keys().copied().chain(runs.map(|run| run.done));
+        kept.extend(
+            sim.durable_commits().chain(sim.committed).chain(passing).map(|k| sim.state(k)),
+        );
     }
     let unused = ledger.checkpoints.keys().find(|state| !kept.contains(state));
     Promise::Bounds.require(unused.is_none(), format_args!("nothing keeps {unused:?}"));
@@ -46,7 +48,7 @@ impl World {
         Promise::CaughtUp.require(is_same, format_args!("the ledger of {id} has diverged"));
         let (jobs, writes) = (process.processor.queue.len(), process.disk_queue.len());
         let how = format_args!("{id} has queued {calls} calls, {jobs} jobs and {writes} writes");
-        Promise::Bounds.require(calls.max(jobs).max(writes) <= MOST_QUEUED, how);
+        Promise::Bounds.require(calls.max(jobs).max(writes) <= MAX_QUEUED, how);
         self.marks.extend((counters.backup_steps > 0).then_some("a backup step won"));
     }
 
@@ -58,7 +60,7 @@ impl World {
             + ledger.files.len()
             + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
-        let down = ledger.members.iter().filter(|it| it.presence == Presence::Down).count();
+        let down = ledger.members.iter().filter(|it| it.health == NodeHealth::Down).count();
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
             let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
             let (calls, held) = (self.network.calls_from(id), process.node.values_held());
@@ -66,7 +68,7 @@ impl World {
                 format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
             let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
             let summons = if self.leader() == Some(id.host) { down } else { 0 };
-            Promise::Bounds.require(is_empty && calls <= MOST_IDLE_CALLS + summons, how);
+            Promise::Bounds.require(is_empty && calls <= MAX_IDLE_CALLS + summons, how);
         }
     }
 }

@@ -286,7 +286,7 @@ impl World {
                 ledger.checkpoints.get(&sim.base).into_iter().flat_map(Checkpoint::all_holders);
             match sim.committed {
                 None => pieces.all(|holders| holders.is_empty() || machines(&holders) >= wanted),
-                Some(_) => sim.lasting().all(|k| ledger.has_copies(sim.state(k), wanted)),
+                Some(_) => sim.durable_commits().all(|k| ledger.has_copies(sim.state(k), wanted)),
             }
         };
         let is_listed = ledger.simulations.values().all(is_copied)

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::{Cells, Digest};
-use stratus_protocol::ledger::{Ack, Cause, Member, Presence, Run, Simulation, Table};
+use stratus_protocol::ledger::{Ack, Cause, Member, NodeHealth, Run, Simulation, Table};
 use stratus_protocol::{Iteration, Log, SimId};
 
 use super::{Batches, Promise, Seen, reference};
@@ -12,7 +12,7 @@ use crate::{World, model};
 /// For data that cannot be recomputed: three where more than three machines have been neither
 /// drained nor removed, and otherwise two.
 fn machines_owed(members: &[Member]) -> usize {
-    let staying = members.iter().filter(|it| it.presence != Presence::Gone && !it.draining);
+    let staying = members.iter().filter(|it| it.health != NodeHealth::Gone && !it.draining);
     let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
     if machines.len() > 3 { 3 } else { 2 }
 }
@@ -96,7 +96,7 @@ impl World {
             .clone()
             .into_iter()
             .partition(|it| it.1.sequence >= seen.next_sequence);
-        let unsealed = seen.batches.iter().filter(|it| it.1.sequence >= sim.archive.batches_end);
+        let unsealed = seen.batches.iter().filter(|it| it.1.sequence >= sim.lsm.batches_end);
         Promise::Acknowledged
             .require(unsealed.eq(&old), format_args!("a batch of {} changed", sim.name));
         let sequences: BTreeSet<_> = new.values().map(|ack| ack.sequence).collect();
@@ -183,12 +183,12 @@ impl World {
         let ledger = self.consensus.log.ledger();
         let placements = || ledger.runs.values().flat_map(|run| &run.open);
         let mut assignments = placements().flat_map(|placement| &placement.plan.assignments);
-        let has = |presence| ledger.members.iter().any(|member| member.presence == presence);
+        let has = |health| ledger.members.iter().any(|member| member.health == health);
         let is_lost = |run: &Run| {
             run.replay_to.is_none() && Some(run.done) < ledger.simulations[&run.sim].committed
         };
         let is_sealed =
-            |table| ledger.simulations.values().any(|sim| !sim.archive[table].all.is_empty());
+            |table| ledger.simulations.values().any(|sim| !sim.lsm[table].all.is_empty());
         let marks = [
             ("observations were divided", assignments.any(|it| it.shards.len() > 1)),
             ("inputs were prefetched", ledger.runs.values().any(|run| run.is_prefetching)),
@@ -200,9 +200,9 @@ impl World {
             ),
             ("batch ids were sealed", is_sealed(Table::Ids)),
             ("commits were sealed", is_sealed(Table::Commits)),
-            ("a node was given up for dead", has(Presence::Down)),
-            ("a node was slow", has(Presence::Late(Cause::Slow))),
-            ("a node was cut off", has(Presence::Late(Cause::Cut))),
+            ("a node was given up for dead", has(NodeHealth::Down)),
+            ("a node was slow", has(NodeHealth::Degraded(Cause::Slow))),
+            ("a node was cut off", has(NodeHealth::Degraded(Cause::Partitioned))),
         ];
         self.marks.extend(marks.into_iter().filter(|&(_, reached)| reached).map(|(mark, _)| mark));
     }

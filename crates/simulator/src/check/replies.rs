@@ -24,7 +24,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
         Request::Read { sim, iteration, .. } | Request::Tag { sim, iteration, .. } => {
             (Some(sim), Some(iteration))
         }
-        Request::Pin { sim, iteration, .. } => (Some(sim), iteration),
+        Request::TakeLease { sim, iteration, .. } => (Some(sim), iteration),
         Request::Fork(ref fork) => (Some(fork.parent), Some(fork.iteration)),
         Request::Load { sim, .. }
         | Request::Observe { sim, .. }
@@ -124,7 +124,7 @@ impl World {
             (&Request::Wait { iteration, .. }, &Response::Iteration(got)) => {
                 (Promise::Durable, iteration <= got && Some(got) <= newest)
             }
-            (&Request::Pin { iteration, .. }, &Response::Iteration(got)) => {
+            (&Request::TakeLease { iteration, .. }, &Response::Iteration(got)) => {
                 let is_wanted = iteration.map_or(Some(got) >= then.committed, |it| it == got);
                 (Promise::CaughtUp, is_wanted && Some(got) <= newest)
             }
@@ -142,7 +142,7 @@ impl World {
             (
                 Request::Observe { .. }
                 | Request::Wait { .. }
-                | Request::Pin { .. }
+                | Request::TakeLease { .. }
                 | Request::Read { .. },
                 _,
             ) => (Promise::WholeReads, false),

@@ -28,7 +28,7 @@ fn work_goes_on_under_a_plan_that_names_a_forgotten_node_which_then_returns() {
         let node = plan.nodes().find(|&node| Some(scene.host_of(node)) != leader).unwrap();
         let host = scene.host_of(node);
         scene.world.set_paused(host, true);
-        scene.world.until("it is silent", |it| !it.ledger().member(node).responds());
+        scene.world.until("it is silent", |it| !it.ledger().member(node).is_reachable());
         scene.world.call(Request::Remove { node }).unwrap();
         forget_departures(&mut scene);
         let ledger = scene.world.ledger();
@@ -49,7 +49,7 @@ fn a_draining_node_that_is_forgotten_still_leaves() {
     let node = scene.member(host).id;
     scene.world.set_paused(host, true);
     scene.world.drain(host);
-    scene.world.until("it is silent", |it| !it.ledger().member(node).responds());
+    scene.world.until("it is silent", |it| !it.ledger().member(node).is_reachable());
     scene.world.call(Request::Remove { node }).unwrap();
     forget_departures(&mut scene);
     scene.world.set_paused(host, false);

@@ -1,7 +1,7 @@
 //! Particular faults, most of which once broke a promise in some random run.
 
 use crate::scene::{SECOND, Scene, each_seed};
-use stratus_protocol::ledger::Presence;
+use stratus_protocol::ledger::NodeHealth;
 use stratus_protocol::{Error, Request};
 use stratus_simulator::{HostId, Slowness};
 use stratus_store::Failure;
@@ -29,7 +29,7 @@ fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
         scene.world.set_disk_full(host, true);
         scene.world.call(Request::Run { sim: scene.sim, until: 5 }).unwrap();
         let (node, sim) = (scene.member(host).id, scene.sim);
-        scene.world.until("it is late", |it| it.ledger().member(node).presence != Presence::Up);
+        scene.world.until("it is late", |it| it.ledger().member(node).health != NodeHealth::Up);
         scene.world.call_once(host, Request::Sync, 60 * SECOND).unwrap().unwrap();
         let batch = Request::Observe { sim, id: "batch".into(), rows: scene.rows(5).into() };
         let reply = scene.world.call_once(host, batch, 60 * SECOND);
@@ -49,7 +49,7 @@ fn a_commit_that_only_a_lease_keeps_can_be_read_but_not_tagged_or_forked() {
         scene.world.run(sim, 5).unwrap();
         scene
             .world
-            .call(Request::Pin { sim, iteration: Some(5), reader: None, user: None })
+            .call(Request::TakeLease { sim, iteration: Some(5), reader: None, user: None })
             .unwrap();
         scene.world.run(sim, 50).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
@@ -92,9 +92,9 @@ fn leadership_stays_put_when_every_voter_is_late() {
             .hosts()
             .into_iter()
             .for_each(|it| scene.world.fail_disk(it, Some(Failure::Flushes)));
-        scene
-            .world
-            .until("two are late", |it| !it.ledger().has_machines(2, |member| member.works()));
+        scene.world.until("two are late", |it| {
+            !it.ledger().has_machines(2, |member| member.is_schedulable())
+        });
         scene.world.pass(10 * SECOND);
         let leader = scene.world.leader();
         for _ in 0..100 {
@@ -169,7 +169,7 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
         let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
         scene.world.cut(&[leader], &[host]);
         scene.world.pass(60 * SECOND);
-        assert_eq!(scene.member(host).presence, Presence::Down);
+        assert_eq!(scene.member(host).health, NodeHealth::Down);
     });
 }
 
@@ -206,11 +206,11 @@ fn replace_all_but_a_paused_node(seed: u64, awaits_heirs: bool) {
         });
     }
     let node = scene.member(lost).id;
-    scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+    scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
     scene.world.elect();
     scene.world.pass(10 * SECOND);
     scene.world.set_paused(lost, false);
-    scene.world.until("it is back", |it| it.ledger().member(node).presence == Presence::Up);
+    scene.world.until("it is back", |it| it.ledger().member(node).health == NodeHealth::Up);
 }
 
 #[test]
@@ -234,7 +234,7 @@ fn what_a_disk_that_hangs_holds_is_copied_again() {
         let node = scene.member(host).id;
         scene.world.set_disk_hung(host, true);
         scene.world.run(scene.sim, 10).unwrap();
-        scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+        scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
         scene.world.await_repair();
     });
 }
@@ -334,7 +334,7 @@ fn two_machines_of_four_take_no_batch_until_another_is_removed() {
         for (&host, node) in others.iter().zip(nodes) {
             scene.world.cut_power(host);
             scene.world.pass(16 * SECOND);
-            assert_eq!(scene.world.ledger().member(node).presence, Presence::Down);
+            assert_eq!(scene.world.ledger().member(node).health, NodeHealth::Down);
         }
         let request = Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into() };
         let reply = scene.world.call_once(others[2], request, 30 * SECOND);

@@ -45,7 +45,7 @@ fn a_fork_shares_its_parents_archive_and_can_take_again_what_it_left_out() {
         scene.sim = child;
         scene.world.run(child, 3).unwrap();
         scene.world.until("it is sealed", |it| {
-            it.ledger().simulations[&child].archive.batches_end > again.sequence
+            it.ledger().simulations[&child].lsm.batches_end > again.sequence
         });
         assert_eq!(scene.world.observe(child, "left out", rows), Ok(again));
     });
@@ -65,7 +65,7 @@ fn a_fork_does_not_see_the_batches_that_its_parent_merges_into_their_shared_segm
         let fork = scene.fork(1);
         let child = make(&mut scene, fork).unwrap();
         let first_segment = |world: &World, sim| {
-            world.ledger().simulations[&sim].archive[Table::Batches].all[0].clone()
+            world.ledger().simulations[&sim].lsm[Table::Batches].all[0].clone()
         };
         let mut sent = 2;
         while first_segment(&scene.world, sim).last_visible_key < 2 {

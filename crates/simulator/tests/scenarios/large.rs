@@ -17,7 +17,7 @@ fn the_leader_of_many_has_no_blocks_and_neither_has_its_heir() {
             let plan = world.ledger().plan_of(world.ledger().head(sim).unwrap().1).unwrap();
             plan.assignments.iter().all(|it| !it.nodes.contains(&node))
         });
-        assert!(scene.member(leader).works());
+        assert!(scene.member(leader).is_schedulable());
         scene.world.kill(leader);
         scene.world.until("another leads", |it| it.leader().is_some_and(|heir| heir != leader));
     }
@@ -38,7 +38,10 @@ fn entries_that_nobody_else_waits_for_go_out_together_and_the_rest_at_once() {
         scene.world.pass(SECOND / 25);
         soon
     };
-    assert_eq!(told_soon_of(Request::Pin { sim, iteration: None, reader: None, user: None }), 1);
+    assert_eq!(
+        told_soon_of(Request::TakeLease { sim, iteration: None, reader: None, user: None }),
+        1
+    );
     assert_eq!(told_soon_of(Request::Release { sim, readers: [].into() }), 1);
     assert_eq!(told_soon_of(Request::Cancel { sim }), 56);
 }

@@ -5,13 +5,13 @@ use stratus_protocol::{Error, Iteration, Reader, Request};
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
     let (sim, reader) = (scene.sim, reader.map(Reader));
-    scene.world.call(Request::Pin { sim, iteration: None, reader, user: None }).unwrap();
+    scene.world.call(Request::TakeLease { sim, iteration: None, reader, user: None }).unwrap();
 }
 
 fn release(scene: &mut Scene, reader: u64) -> Vec<Iteration> {
     let readers = [Reader(reader)].into();
     scene.world.call(Request::Release { sim: scene.sim, readers }).unwrap();
-    scene.simulation().pins.keys().copied().collect()
+    scene.simulation().leases.keys().copied().collect()
 }
 
 fn read_if_stored(scene: &mut Scene, iteration: Iteration) -> Result<(), Error> {
@@ -46,7 +46,7 @@ fn a_read_that_arrives_after_its_release_starts_no_replay() {
         release(&mut scene, 7);
         scene.world.pass(SECOND);
         assert!(matches!(read_if_stored(&mut scene, 4), Err(Error::Conflict(_))));
-        assert!(scene.simulation().pins.is_empty());
+        assert!(scene.simulation().leases.is_empty());
     });
 }
 

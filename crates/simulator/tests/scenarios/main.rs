@@ -4,7 +4,6 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
-mod archive;
 mod backups;
 mod cones;
 mod copies;
@@ -14,6 +13,7 @@ mod forks;
 mod large;
 mod leases;
 mod loading;
+mod lsm;
 mod prefetching;
 mod room;
 mod rules;

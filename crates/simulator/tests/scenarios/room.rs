@@ -1,7 +1,7 @@
 //! Clusters in which every disk is short of room.
 
 use stratus_grid::Grid;
-use stratus_protocol::ledger::{Cause, FOR_EVER, Member, Presence};
+use stratus_protocol::ledger::{Cause, FOR_EVER, Member, NodeHealth};
 use stratus_protocol::{Error, Request};
 use stratus_simulator::World;
 
@@ -9,7 +9,7 @@ use crate::scene::{SECOND, Scene, each_seed};
 
 fn full_disks(world: &World) -> usize {
     let members = world.ledger().members.iter();
-    members.filter(|member| member.presence == Presence::Late(Cause::Disk)).count()
+    members.filter(|member| member.health == NodeHealth::Degraded(Cause::Disk)).count()
 }
 
 fn fill_every_disk(scene: &mut Scene) {
@@ -39,12 +39,15 @@ fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_compute
         let mut scene = Scene::new(seed, 3, |definition| definition.retention = FOR_EVER);
         let sim = scene.sim;
         scene.world.run(sim, 5).unwrap();
-        scene.world.call(Request::Pin { sim, iteration: None, reader: None, user: None }).unwrap();
+        scene
+            .world
+            .call(Request::TakeLease { sim, iteration: None, reader: None, user: None })
+            .unwrap();
         scene.start_running(100_000);
         fill_every_disk(&mut scene);
-        scene.world.until("no two work", |it| !it.ledger().has_machines(2, Member::works));
+        scene.world.until("no two work", |it| !it.ledger().has_machines(2, Member::is_schedulable));
         scene.world.pass(5 * SECOND);
-        assert!(scene.simulation().pins.is_empty());
+        assert!(scene.simulation().leases.is_empty());
         scene.world.heal();
         scene.world.call(Request::Cancel { sim }).unwrap();
         scene.world.read(sim, 5).unwrap();
@@ -70,13 +73,13 @@ fn free_disks_in_turn(seed: u64, is_cancelled: bool) -> usize {
     for (freed, &host) in others[..4].iter().enumerate() {
         scene.world.set_disk_full(host, false);
         let node = scene.member(host).id;
-        let presence = |world: &World| world.ledger().member(node).presence;
-        scene.world.until("it has room", |it| presence(it) != Presence::Late(Cause::Disk));
+        let health = |world: &World| world.ledger().member(node).health;
+        scene.world.until("it has room", |it| health(it) != NodeHealth::Degraded(Cause::Disk));
         // The first two find four disks that really are full.
         if freed >= 2 && scene.world.ledger().index.0 >= all_full_at + LATELY_FULL_ENTRIES {
             return freed;
         }
-        assert_eq!(presence(&scene.world), Presence::Up);
+        assert_eq!(health(&scene.world), NodeHealth::Up);
         assert_eq!(scene.world.leader(), leader);
     }
     4
@@ -101,7 +104,7 @@ fn the_first_disks_to_have_room_wait_a_little_for_the_others_and_then_go_on_alon
         scene.world.until("all are full", |world| full_disks(world) >= 5);
         scene.world.until("it gives up", |it| it.ledger().head(sim).unwrap().1.open.is_empty());
         hosts[..3].iter().for_each(|&host| scene.world.set_disk_full(host, false));
-        scene.world.until("three work", |it| it.ledger().has_machines(3, Member::works));
+        scene.world.until("three work", |it| it.ledger().has_machines(3, Member::is_schedulable));
         scene.world.pass(SECOND / 2);
         assert!(scene.head().open.is_empty());
         let iteration = scene.head().done + 3;
@@ -175,7 +178,7 @@ fn a_run_that_is_paused_for_space_does_not_go_before_readers() {
         scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
     }
     scene.world.read(sim, 3).unwrap();
-    assert!(scene.world.ledger().is_cramped());
+    assert!(scene.world.ledger().under_disk_pressure());
     scene.world.read(sim, 53).unwrap();
 }
 
@@ -192,7 +195,7 @@ fn a_node_that_was_down_drops_the_copies_that_were_made_again_without_it() {
         });
         scene.world.pass(5 * SECOND);
         scene.world.set_paused(host, false);
-        scene.world.until("it is back", |world| world.ledger().member(node).works());
+        scene.world.until("it is back", |world| world.ledger().member(node).is_schedulable());
         let ledger = scene.world.ledger();
         assert!(ledger.checkpoints[&initial].all_holders().all(|it| !it.contains(&node)));
         assert!(ledger.parcels.values().all(|parcel| !parcel.holders.contains(&node)));

@@ -2,13 +2,13 @@
 
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::Fork;
-use stratus_protocol::ledger::{Cause, Presence};
+use stratus_protocol::ledger::{Cause, NodeHealth};
 use stratus_protocol::{Error, Request, Response};
 use stratus_simulator::model::{ENDLESS, POISON, with_last_value};
 use stratus_simulator::{HostId, Slowness};
 
 #[test]
-fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
+fn an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |it| it.model.lifetime = Some(4));
         scene.observe_a_crowd();
@@ -25,7 +25,7 @@ fn rule_1_an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change()
 }
 
 #[test]
-fn rule_2_nothing_opens_unasked_and_a_resent_batch_keeps_its_first_iteration() {
+fn nothing_opens_unasked_and_a_resent_batch_keeps_its_first_iteration() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
         scene.world.run(scene.sim, 5).unwrap();
@@ -41,7 +41,7 @@ fn rule_2_nothing_opens_unasked_and_a_resent_batch_keeps_its_first_iteration() {
 }
 
 #[test]
-fn rule_3_one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
+fn one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         scene.observe("batch");
@@ -57,7 +57,7 @@ fn rule_3_one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
 }
 
 #[test]
-fn rule_3_an_upload_is_kept_until_the_log_gives_it_up() {
+fn an_upload_is_kept_until_the_log_gives_it_up() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
         scene.world.pass(5 * SECOND);
@@ -75,7 +75,7 @@ fn rule_3_an_upload_is_kept_until_the_log_gives_it_up() {
 }
 
 #[test]
-fn rule_4_a_node_back_with_an_old_disk_is_listed_only_for_what_it_has() {
+fn a_node_back_with_an_old_disk_is_listed_only_for_what_it_has() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         let host = scene.follower();
@@ -95,7 +95,7 @@ fn rule_4_a_node_back_with_an_old_disk_is_listed_only_for_what_it_has() {
 
 /// That it does not vote either is shown by the consensus crate's own simulation.
 #[test]
-fn rule_5_a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_it_up() {
+fn a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_it_up() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         let (host, all) = (scene.world.leader().unwrap(), scene.world.hosts());
@@ -104,7 +104,8 @@ fn rule_5_a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_i
         scene.world.run(scene.sim, 4).unwrap();
         scene.world.cut(&all, &[host]);
         scene.world.start(host);
-        let newest = Request::Pin { sim: scene.sim, iteration: None, reader: None, user: None };
+        let newest =
+            Request::TakeLease { sim: scene.sim, iteration: None, reader: None, user: None };
         let reply = scene.world.call_once(host, newest.clone(), 60 * SECOND);
         assert!(matches!(reply, Some(Err(Error::Unavailable(_)))) && !scene.world.is_ready(host));
         scene.world.heal();
@@ -114,7 +115,7 @@ fn rule_5_a_restarted_node_answers_nothing_until_a_confirmed_leader_has_caught_i
 }
 
 #[test]
-fn rule_6_halos_that_went_to_a_paused_node_are_asked_for_again() {
+fn halos_that_went_to_a_paused_node_are_asked_for_again() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         scene.observe("batch");
@@ -130,7 +131,7 @@ fn rule_6_halos_that_went_to_a_paused_node_are_asked_for_again() {
 }
 
 #[test]
-fn rule_7_a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_batch() {
+fn a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_batch() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
         scene.observe("good");
@@ -151,7 +152,7 @@ fn rule_7_a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_ba
 }
 
 #[test]
-fn rule_7_one_machine_that_runs_out_of_time_stops_nothing() {
+fn one_machine_that_runs_out_of_time_stops_nothing() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
         scene.world.set_starved(HostId(seed as usize % 4), true);
@@ -160,7 +161,7 @@ fn rule_7_one_machine_that_runs_out_of_time_stops_nothing() {
 }
 
 #[test]
-fn rule_7_a_machine_that_runs_out_of_time_and_cannot_be_spared_stops_nothing() {
+fn a_machine_that_runs_out_of_time_and_cannot_be_spared_stops_nothing() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
         let [starved, down] = [seed, seed + 1].map(|it| HostId(it as usize % 4));
@@ -171,7 +172,7 @@ fn rule_7_a_machine_that_runs_out_of_time_and_cannot_be_spared_stops_nothing() {
 }
 
 #[test]
-fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
+fn leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
     each_seed(|seed| {
         let mut scene =
             Scene::with_disk(seed, 3, 3 * Scene::STATE_BYTES + Scene::MODULE_BYTES, |_| {});
@@ -179,14 +180,19 @@ fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expi
             scene.world.run(scene.sim, iteration).unwrap();
             scene
                 .world
-                .call(Request::Pin { sim: scene.sim, iteration: None, reader: None, user: None })
+                .call(Request::TakeLease {
+                    sim: scene.sim,
+                    iteration: None,
+                    reader: None,
+                    user: None,
+                })
                 .unwrap();
         }
         scene.world.pass(SECOND);
-        assert!(scene.simulation().pins.keys().eq(&[7, 8]));
+        assert!(scene.simulation().leases.keys().eq(&[7, 8]));
         scene.world.read(scene.sim, 3).unwrap();
         let sim = scene.sim;
-        scene.world.until("leases lapse", |it| it.ledger().simulations[&sim].pins.is_empty());
+        scene.world.until("leases lapse", |it| it.ledger().simulations[&sim].leases.is_empty());
         scene.world.run(sim, 51).unwrap();
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         assert!(matches!(scene.world.read(sim, 3), Err(Error::Expired(_))));
@@ -194,7 +200,7 @@ fn rule_8_leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expi
 }
 
 #[test]
-fn rule_8_a_replay_that_nobody_waits_for_is_given_up() {
+fn a_replay_that_nobody_waits_for_is_given_up() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         let sim = scene.sim;
@@ -205,12 +211,12 @@ fn rule_8_a_replay_that_nobody_waits_for_is_given_up() {
         assert!(scene.world.call_once(reader, read, SECOND).is_none(), "the reader gives up");
         scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
         scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
-        assert!(scene.simulation().pins.is_empty());
+        assert!(scene.simulation().leases.is_empty());
     });
 }
 
 #[test]
-fn rule_8_a_damaged_block_is_never_served() {
+fn a_damaged_block_is_never_served() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         scene.world.run(scene.sim, 10).unwrap();
@@ -227,7 +233,7 @@ fn rule_8_a_damaged_block_is_never_served() {
 }
 
 #[test]
-fn rule_9_the_window_shrinks_to_fit_the_disk() {
+fn the_window_shrinks_to_fit_the_disk() {
     each_seed(|seed| {
         let widest_window = |disk_bytes| {
             let mut scene = Scene::with_disk(seed, 3, disk_bytes, |_| {});
@@ -246,13 +252,15 @@ fn rule_9_the_window_shrinks_to_fit_the_disk() {
 }
 
 #[test]
-fn rule_9_the_window_stays_shut_for_a_while_after_disks_were_full() {
+fn the_window_stays_shut_for_a_while_after_disks_were_full() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         let (sim, hosts) = (scene.sim, scene.world.hosts());
         scene.start_running(400);
         hosts.iter().for_each(|&host| scene.world.set_disk_full(host, true));
-        scene.world.until("no two work", |it| !it.ledger().has_machines(2, |node| node.works()));
+        scene
+            .world
+            .until("no two work", |it| !it.ledger().has_machines(2, |node| node.is_schedulable()));
         hosts.iter().for_each(|&host| scene.world.set_disk_full(host, false));
         let resumed = scene.head().opened() + 10;
         scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= resumed);
@@ -262,38 +270,38 @@ fn rule_9_the_window_stays_shut_for_a_while_after_disks_were_full() {
 }
 
 #[test]
-fn rule_9_disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
+fn disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
         let hosts = scene.world.hosts();
         let full = |world: &stratus_simulator::World| {
             let members = world.ledger().members.iter();
-            members.filter(|member| member.presence == Presence::Late(Cause::Disk)).count()
+            members.filter(|member| member.health == NodeHealth::Degraded(Cause::Disk)).count()
         };
         scene.start_running(2000);
         hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, true));
         scene.world.until("two are full", |world| full(world) == 2);
         hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, false));
         scene.world.until("they have room", |world| full(world) == 0);
-        assert!(scene.world.ledger().has_machines(3, |member| member.works()));
+        assert!(scene.world.ledger().has_machines(3, |member| member.is_schedulable()));
     });
 }
 
 #[test]
-fn rule_4_a_node_that_is_removed_while_it_drains_joins_again_and_hands_over() {
+fn a_node_that_is_removed_while_it_drains_joins_again_and_hands_over() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         let host = scene.follower();
         let (node, before) = (scene.member(host).id, scene.member(host).incarnation);
         scene.world.set_paused(host, true);
         scene.world.drain(host);
-        scene.world.until("it is silent", |it| !it.ledger().member(node).responds());
+        scene.world.until("it is silent", |it| !it.ledger().member(node).is_reachable());
         scene.world.call(Request::Drain { node }).unwrap();
         scene.world.call(Request::Remove { node }).unwrap();
         scene.world.set_paused(host, false);
         scene.world.until("it has left in a new incarnation", |it| {
             let member = it.ledger().member(node);
-            member.incarnation != before && member.presence == Presence::Gone
+            member.incarnation != before && member.health == NodeHealth::Gone
         });
     });
 }

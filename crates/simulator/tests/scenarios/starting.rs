@@ -16,10 +16,10 @@ fn slow_scene(seed: u64) -> Scene {
 }
 
 /// Whether nodes would be sent an entry at once if it had only this decision about the head.
-fn is_pressing(scene: &Scene, decision: impl Fn(RunId) -> Decision) -> bool {
+fn is_urgent(scene: &Scene, decision: impl Fn(RunId) -> Decision) -> bool {
     let ledger = scene.world.ledger();
     let (decisions, commands) = (vec![decision(ledger.head(scene.sim).unwrap().0)], Vec::new());
-    ledger.is_pressing(&Entry { mark: (Term(1), 0), basis: ledger.index, decisions, commands })
+    ledger.is_urgent(&Entry { mark: (Term(1), 0), basis: ledger.index, decisions, commands })
 }
 
 fn opening(run: RunId) -> Decision {
@@ -63,7 +63,7 @@ fn iterations_that_cost_less_than_a_log_entry_start_together() {
         scene.start_running(20);
         assert_eq!(scene.simulation().started, scene.head().opened());
         assert!(scene.head().open.len() > 1);
-        assert!(is_pressing(&scene, opening));
+        assert!(is_urgent(&scene, opening));
     });
 }
 
@@ -72,7 +72,7 @@ fn an_opening_waits_for_the_next_start_while_nodes_know_of_an_unstarted_iteratio
     each_seed(|seed| {
         let mut scene = slow_scene(seed);
         scene.start_running(20);
-        assert!(!is_pressing(&scene, opening));
+        assert!(!is_urgent(&scene, opening));
     });
 }
 
@@ -100,7 +100,7 @@ fn speeds_and_plans_wait_for_a_later_entry() {
         let mut scene = slow_scene(seed);
         scene.start_running(20);
         let plan = &scene.head().open[0].plan;
-        assert!(!is_pressing(&scene, |run| Decision::Plan(run, PlanDelta::between(None, plan))));
-        assert!(!is_pressing(&scene, |_| Decision::Speed(NodeId(1), 50)));
+        assert!(!is_urgent(&scene, |run| Decision::Plan(run, PlanDelta::between(None, plan))));
+        assert!(!is_urgent(&scene, |_| Decision::Speed(NodeId(1), 50)));
     });
 }

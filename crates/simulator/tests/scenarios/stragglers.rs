@@ -1,6 +1,6 @@
 //! Nodes that are slow, or stop for a moment, and what the leader makes of them.
 
-use stratus_protocol::ledger::{Cause, Presence};
+use stratus_protocol::ledger::{Cause, NodeHealth};
 use stratus_protocol::{Request, Response};
 use stratus_simulator::{HostId, Slowness, World};
 
@@ -14,7 +14,7 @@ fn stutter_until_slow(scene: &mut Scene, host: HostId) {
         scene.world.pass(SECOND * 48 / 1000);
         scene.world.set_paused(host, false);
         scene.world.pass(SECOND * 15 / 1000);
-        if scene.member(host).presence == Presence::Late(Cause::Slow) {
+        if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
             return;
         }
     }
@@ -27,7 +27,9 @@ fn a_node_that_is_mostly_stopped_is_found_without_work_and_taken_back_afterwards
         let mut scene = Scene::new(seed, 5, |_| {});
         let host = scene.follower();
         stutter_until_slow(&mut scene, host);
-        scene.world.until("all work", |it| it.ledger().has_machines(5, |member| member.works()));
+        scene
+            .world
+            .until("all work", |it| it.ledger().has_machines(5, |member| member.is_schedulable()));
     });
 }
 
@@ -40,7 +42,7 @@ fn a_slow_leader_of_many_sheds_its_work_at_once_and_its_office_only_later() {
         stutter_until_slow(&mut scene, leader);
         // A verdict takes longer than this to wear off, and a hand-over much less.
         scene.world.pass(SECOND / 2);
-        assert_eq!(scene.member(leader).presence, Presence::Late(Cause::Slow));
+        assert_eq!(scene.member(leader).health, NodeHealth::Degraded(Cause::Slow));
         assert_eq!(scene.world.leader(), Some(leader));
         scene.world.until("it hands over", |it| it.leader().is_some_and(|heir| heir != leader));
     });
@@ -69,14 +71,16 @@ fn a_node_that_keeps_falling_silent_is_not_given_its_work_back_at_once() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         let host = scene.follower();
-        for expected in [Presence::Up, Presence::Late(Cause::Slow)] {
+        for expected in [NodeHealth::Up, NodeHealth::Degraded(Cause::Slow)] {
             scene.world.set_paused(host, true);
             scene.world.pass(3 * SECOND);
             scene.world.set_paused(host, false);
             scene.world.pass(SECOND);
-            assert_eq!(scene.member(host).presence, expected);
+            assert_eq!(scene.member(host).health, expected);
         }
-        scene.world.until("all work", |it| it.ledger().has_machines(5, |member| member.works()));
+        scene
+            .world
+            .until("all work", |it| it.ledger().has_machines(5, |member| member.is_schedulable()));
     });
 }
 
@@ -93,10 +97,12 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
             scene.observe(&format!("batch {batch}"));
         }
         let node = scene.member(host).id;
-        scene.world.until("it is found", |it| !it.ledger().member(node).works());
-        assert_eq!(scene.member(host).presence, Presence::Late(Cause::Slow));
+        scene.world.until("it is found", |it| !it.ledger().member(node).is_schedulable());
+        assert_eq!(scene.member(host).health, NodeHealth::Degraded(Cause::Slow));
         scene.world.set_slowness(host, Slowness::NONE);
-        scene.world.until("all work", |it| it.ledger().has_machines(7, |member| member.works()));
+        scene
+            .world
+            .until("all work", |it| it.ledger().has_machines(7, |member| member.is_schedulable()));
     });
 }
 
@@ -116,7 +122,7 @@ fn a_mended_disk_gets_its_share_back_where_speeds_cannot_be_compared() {
             other => panic!("{other:?}"),
         };
         scene.world.set_slowness(host, Slowness { disk: 200, ..Slowness::NONE });
-        scene.world.until("it is found", |it| !it.ledger().member(node).works());
+        scene.world.until("it is found", |it| !it.ledger().member(node).is_schedulable());
         assert!(speed(&mut scene.world) < 1.0);
         scene.world.set_slowness(host, Slowness::NONE);
         scene.world.until("it has its share", |world| {

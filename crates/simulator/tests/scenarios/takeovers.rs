@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use stratus_protocol::Request;
-use stratus_protocol::ledger::Presence;
+use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::World;
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -48,7 +48,7 @@ fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_o
         scene.world.run(sim, 10).unwrap();
         scene
             .world
-            .call(Request::Pin { sim, iteration: Some(10), reader: None, user: None })
+            .call(Request::TakeLease { sim, iteration: Some(10), reader: None, user: None })
             .unwrap();
         scene.world.run(sim, 20).unwrap();
         let (leased, leading) = (scene.simulation().state(10), scene.member(leader).id);
@@ -57,7 +57,7 @@ fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_o
         scene.world.destroy(scene.host_of(holders[0]));
         scene
             .world
-            .until("it is down", |it| it.ledger().member(holders[0]).presence == Presence::Down);
+            .until("it is down", |it| it.ledger().member(holders[0]).health == NodeHealth::Down);
         scene.world.await_repair();
 
         let (cut_off, mut others) = ([scene.host_of(holders[1])], scene.world.hosts());

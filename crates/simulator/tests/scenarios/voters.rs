@@ -2,14 +2,14 @@
 
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::Request;
-use stratus_protocol::ledger::Presence;
+use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::HostId;
 
 /// Cuts the power of a host, and waits until it has long been given up for dead.
 fn switch_off(scene: &mut Scene, host: HostId) {
     let node = scene.member(host).id;
     scene.world.cut_power(host);
-    scene.world.until("it is down", |it| it.ledger().member(node).presence == Presence::Down);
+    scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
     scene.world.pass(20 * SECOND);
 }
 
@@ -52,7 +52,7 @@ fn a_voter_drains_while_another_that_is_down_keeps_its_seat() {
         let node = scene.member(leaving).id;
         scene.world.cut_power(off);
         scene.world.drain(leaving);
-        scene.world.until("it has left", |it| it.ledger().member(node).presence == Presence::Gone);
+        scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
         assert_eq!(voters(&scene).len(), 4);
     });
 }
@@ -70,7 +70,7 @@ fn a_drain_waits_while_it_would_leave_five_machines_with_fewer_voters() {
         scene.world.pass(30 * SECOND);
         assert_eq!(voters(&scene), seated);
         scene.world.start(spare);
-        scene.world.until("it has left", |it| it.ledger().member(node).presence == Presence::Gone);
+        scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
         assert_eq!(voters(&scene).len(), 5);
     });
 }
@@ -84,7 +84,7 @@ fn a_machine_stays_enrolled_when_another_member_takes_its_address() {
         scene.world.swap_addresses(HostId(1), HostId(2));
         scene.world.start(HostId(1));
         scene.world.pass(30 * SECOND);
-        assert_eq!(scene.world.ledger().member(displaced).presence, Presence::Down);
+        assert_eq!(scene.world.ledger().member(displaced).health, NodeHealth::Down);
         assert_eq!(voters(&scene).len(), 4);
         scene.world.recover();
     });

@@ -2,7 +2,7 @@
 
 use std::array::from_fn;
 
-use super::sums::{Footprint, MOST_VECTORS, Strip, Sums, Target};
+use super::sums::{Footprint, MAX_VECTORS, Strip, Sums, Target};
 use super::vectors::{Index, LINE_LANES, SMALL, Vectors};
 use crate::wasm::abi::Word;
 use crate::wasm::abi::record::BOX_PADDING_WORDS;
@@ -64,7 +64,7 @@ impl Sums {
                 1 => self.box_strip::<N, 1, UNDO>(v, target, part),
                 2 => self.box_strip::<N, 2, UNDO>(v, target, part),
                 3 => self.box_strip::<N, 3, UNDO>(v, target, part),
-                _ => self.box_strip::<N, MOST_VECTORS, UNDO>(v, target, part),
+                _ => self.box_strip::<N, MAX_VECTORS, UNDO>(v, target, part),
             };
             next = strip.next::<N>();
         }
@@ -84,8 +84,8 @@ impl Sums {
         let mut masks = [v.mask(&[cells.end; N], cells.clone()); VECTORS];
         let mut scales = [v.splat(0.0); VECTORS];
         for n in 0..VECTORS {
-            masks[n] = v.mask(&strip.of::<_, N, VECTORS>(&self.meanings.cells)[n], cells.clone());
-            scales[n] = v.load(&strip.of::<_, N, VECTORS>(&self.meanings.scales)[n]);
+            masks[n] = v.mask(&strip.of::<_, N, VECTORS>(&self.lane_map.cells)[n], cells.clone());
+            scales[n] = v.load(&strip.of::<_, N, VECTORS>(&self.lane_map.scales)[n]);
         }
         let (row_words, row_lanes) = (self.widths[2] * self.scales.len(), target.row_lanes);
         let first_word = BOX_PADDING_WORDS + rows.start * row_words + strip.meaning - LINE_LANES;

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use stratus_grid::{Cell, Origin, Region};
 
+use super::error::{FoldError, malformed};
 use super::lanes::{Lanes, Quick};
 use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
-use super::refusal::{Refusal, malformed};
 use super::shard::{Shard, ShardWriter};
 use super::statistics::Statistics;
 use super::sums::Footprint;
@@ -222,16 +222,16 @@ impl Collector {
     }
 
     #[inline(never)]
-    fn point(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+    fn point(&mut self, item: usize, words: &[Word]) -> Result<(), FoldError> {
         let offset = unpack_offset(words[0]);
         if (0..3).any(|axis| offset[axis].abs() > self.model.reach.emit[axis].into()) {
-            return Err(Refusal::Malformed);
+            return Err(FoldError::Malformed);
         }
         self.fold(item, offset, words[1..].iter().map(|&word| f64::from_le_bytes(word)))
     }
 
     #[inline(never)]
-    fn spread(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+    fn spread(&mut self, item: usize, words: &[Word]) -> Result<(), FoldError> {
         let reach = self.model.reach.emit.map(|cells| cells as usize);
         let (values, weights) = words.split_at(self.model.transition.len());
         let (along_z, weights) = weights.split_at(2 * reach[0] + 1);
@@ -256,7 +256,7 @@ impl Collector {
     }
 
     #[inline(never)]
-    fn cells(&mut self, item: usize, words: &[Word]) -> Result<(), Refusal> {
+    fn cells(&mut self, item: usize, words: &[Word]) -> Result<(), FoldError> {
         if let Keep::Ordered(lists) = &mut self.keep {
             let Item { origin, footprint, emitted } = &mut self.items[item];
             let first = (*origin, *emitted + 1);
@@ -295,7 +295,7 @@ impl Collector {
         item: usize,
         offset: [i64; 3],
         values: impl Iterator<Item = f64>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), FoldError> {
         let target = self.inside(item, offset);
         match &mut self.keep {
             Keep::Combined(lanes) => target.map_or(Ok(()), |cell| lanes.add(cell, values)),

@@ -7,15 +7,15 @@
 use super::sums::Footprint;
 use super::vectors::{Divisor, LINE_LANES, ROUNDER, Vectors, is_power_of_two};
 use crate::Fold;
-use crate::model::MOST_REACH;
+use crate::model::MAX_REACH;
 use crate::wasm::abi::Word;
 use crate::wasm::abi::record::ABSENT;
 
 /// One vector of weights for each of this many spreads fits in registers.
-pub(super) const MOST_SPREADS: usize = 8;
+pub(super) const MAX_SPREADS: usize = 8;
 /// The most cells that a spread may reach at one x.
-pub(super) const MOST_FACE: usize = 1096;
-pub(super) const MOST_FIELDS: usize = 64;
+pub(super) const MAX_FACE: usize = 1096;
+pub(super) const MAX_FIELDS: usize = 64;
 /// With this scale, an extreme of up to 2^251 passes the check that a sum's value must pass.
 const EXTREME_SCALE: f64 = f64::from_bits((1023 - 200) << 52);
 
@@ -24,9 +24,9 @@ const EXTREME_SCALE: f64 = f64::from_bits((1023 - 200) << 52);
 #[repr(C, align(64))]
 struct Spread {
     /// The products of the weights along z and y.
-    face: [Word; MOST_FACE + LINE_LANES],
-    along_x: [Word; 2 * MOST_REACH as usize + LINE_LANES],
-    values: [Word; MOST_FIELDS],
+    face: [Word; MAX_FACE + LINE_LANES],
+    along_x: [Word; 2 * MAX_REACH as usize + LINE_LANES],
+    values: [Word; MAX_FIELDS],
 }
 
 impl Spread {
@@ -34,15 +34,15 @@ impl Spread {
 }
 
 pub(super) struct Group {
-    spreads: Box<[Spread; MOST_SPREADS]>,
+    spreads: Box<[Spread; MAX_SPREADS]>,
     folds: Vec<Fold>,
     /// The cells within reach along each axis.
     widths: [usize; 3],
     /// Each value is multiplied by its field's factor first. That negates a `Min`, and applies a
     /// quantum that is a power of two, which does not change a bit of the result.
-    factors: [f64; MOST_FIELDS],
+    factors: [f64; MAX_FIELDS],
     /// What turns each field's value into quanta.
-    scales: [f64; MOST_FIELDS],
+    scales: [f64; MAX_FIELDS],
     /// The sums with such a quantum, the other sums, and the other fields.
     scaled: Vec<usize>,
     divided: Vec<(usize, Divisor)>,
@@ -52,7 +52,7 @@ pub(super) struct Group {
 impl Group {
     pub fn new(folds: &[Fold], widths: [usize; 3]) -> Group {
         let (mut scaled, mut divided, mut extremes) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut factors, mut scales) = ([1.0; MOST_FIELDS], [EXTREME_SCALE; MOST_FIELDS]);
+        let (mut factors, mut scales) = ([1.0; MAX_FIELDS], [EXTREME_SCALE; MAX_FIELDS]);
         for (field, &fold) in folds.iter().enumerate() {
             let Fold::Sum(quantum) = fold else {
                 factors[field] = if fold == Fold::Min { -1.0 } else { 1.0 };
@@ -67,7 +67,7 @@ impl Group {
                 divided.push((field, Divisor::new(quantum)));
             }
         }
-        let spreads = Box::new([Spread::EMPTY; MOST_SPREADS]);
+        let spreads = Box::new([Spread::EMPTY; MAX_SPREADS]);
         Group { spreads, folds: folds.to_vec(), widths, factors, scales, scaled, divided, extremes }
     }
 
@@ -204,7 +204,7 @@ impl Group {
         // SAFETY: the caller's promise. Only one of these references exists at a time.
         let totals = |field: usize| unsafe { &mut *totals.add(field * stride).cast::<[Word; N]>() };
         if self.scaled.len() == self.folds.len() {
-            for field in 0..self.scaled.len().min(MOST_FIELDS) {
+            for field in 0..self.scaled.len().min(MAX_FIELDS) {
                 add_rounded(v, totals(field), self.products(v, weights, field));
             }
             return;

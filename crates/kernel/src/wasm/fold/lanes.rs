@@ -9,9 +9,9 @@ use std::collections::BTreeMap;
 
 use stratus_grid::{Cell, Region};
 
+use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
 use super::mixed_boxes::MixedBoxes;
-use super::refusal::{MOST_TOTALS_BYTES, Refusal, too_many_totals};
-use super::runs::Run;
+use super::row_buffer::RowBuffer;
 use super::shard::{Shard, ShardWriter};
 use super::sums::{Sums, Target};
 use super::vectors::{LINE_LANES, SMALL, rank, round_small};
@@ -20,7 +20,7 @@ use crate::wasm::abi::record::ABSENT;
 use crate::{Failure, Fold, Model};
 
 /// Cells are aggregated in patches whose totals fit the first-level cache.
-pub(in crate::wasm) const MOST_PATCH_CELLS: usize = 256;
+pub(in crate::wasm) const MAX_PATCH_CELLS: usize = 256;
 
 /// The integer nearest to `scaled`, if it is finite and fits.
 #[inline(always)]
@@ -40,7 +40,7 @@ pub(super) struct Lanes {
     sums: Option<Sums>,
     mixed_boxes: Option<MixedBoxes>,
     /// Holds spreads that are counted in `headroom`, but are not in the ring yet.
-    run: Option<Run>,
+    run: Option<RowBuffer>,
     region: Region,
     /// The open planes, up to `depth` of them. Every row starts a cache line. All zero between
     /// steps.
@@ -57,7 +57,7 @@ pub(super) struct Lanes {
 pub(super) struct Quick<'a> {
     pub sums: Option<&'a Sums>,
     pub mixed_boxes: Option<&'a MixedBoxes>,
-    pub run: Option<&'a mut Run>,
+    pub run: Option<&'a mut RowBuffer>,
 }
 
 impl Lanes {
@@ -71,11 +71,11 @@ impl Lanes {
         let extremes = Vec::from_iter(folds.iter().map(|fold| quantum(fold).is_none()));
         Lanes {
             mixed_boxes: MixedBoxes::new(&folds, model.reach.emit),
-            run: Run::new(&folds, model.reach.emit),
+            run: RowBuffer::new(&folds, model.reach.emit),
             folds,
             sums: quanta.as_ref().and_then(|quanta| Sums::new(quanta, model.reach.emit)),
-            patch_factors: factors.repeat(MOST_PATCH_CELLS),
-            patch_extremes: extremes.repeat(if quanta.is_some() { 0 } else { MOST_PATCH_CELLS }),
+            patch_factors: factors.repeat(MAX_PATCH_CELLS),
+            patch_extremes: extremes.repeat(if quanta.is_some() { 0 } else { MAX_PATCH_CELLS }),
             region: Region { low: [0; 3], high: [0; 3] },
             ring: Vec::new(),
             depth: 2 * model.reach.emit[0] as usize + 1,
@@ -87,7 +87,7 @@ impl Lanes {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.ring) + self.run.as_ref().map_or(0, Run::bytes)
+        size_of_val(&*self.ring) + self.run.as_ref().map_or(0, RowBuffer::bytes)
     }
 
     pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
@@ -97,7 +97,7 @@ impl Lanes {
         let (plane_lanes, depth) = (((ny * row_lines) | 1) * LINE_LANES, self.depth.min(nz));
         // One line more aligns it, and one is for a vector that sticks out of the last row.
         let lanes = depth * plane_lanes + 2 * LINE_LANES;
-        if lanes > MOST_TOTALS_BYTES / 8 {
+        if lanes > MAX_TOTALS_BYTES / 8 {
             return Err(too_many_totals());
         }
         if self.ring.len() < lanes {
@@ -120,7 +120,7 @@ impl Lanes {
 
     /// Folds one transition into a cell of the region.
     #[inline(always)]
-    pub fn add(&mut self, cell: Cell, values: impl Iterator<Item = f64>) -> Result<(), Refusal> {
+    pub fn add(&mut self, cell: Cell, values: impl Iterator<Item = f64>) -> Result<(), FoldError> {
         // A run adds without looking for overflow, so it may not come after a large value.
         self.flush();
         let (first, mut largest) = (self.first_lane(cell), 0);
@@ -132,7 +132,7 @@ impl Lanes {
                 Fold::Min => value.is_finite().then(|| rank(-value)),
                 _ => value.is_finite().then(|| rank(value)),
             };
-            let addend = addend.ok_or(Refusal::Value(field, value))?;
+            let addend = addend.ok_or(FoldError::Value(field, value))?;
             largest |= if let Fold::Sum(_) = fold { addend.unsigned_abs() } else { 0 };
             if combine(fold, lane, addend) {
                 *self.carries.entry((cell, field)).or_default() += addend.signum();
@@ -258,8 +258,8 @@ fn to_float(lane: i64) -> f64 {
 }
 
 #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn deliver_any(ring: &mut [i64], row_lanes: usize, meanings: (&[f64], &[bool]), out: &mut [Word]) {
-    let (factors, extremes) = meanings;
+fn deliver_any(ring: &mut [i64], row_lanes: usize, lane_map: (&[f64], &[bool]), out: &mut [Word]) {
+    let (factors, extremes) = lane_map;
     for (lanes, out) in ring.chunks_mut(row_lanes).zip(out.chunks_mut(factors.len())) {
         for (((word, factor), &is_extreme), lane) in
             out.iter_mut().zip(factors).zip(extremes).zip(lanes)

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use stratus_grid::{Cell, Origin, Region};
 
-use super::refusal::{MOST_TOTALS_BYTES, Refusal};
+use super::error::{FoldError, MAX_TOTALS_BYTES};
 use super::sums::Footprint;
 use crate::Model;
 use crate::wasm::abi::Word;
@@ -28,7 +28,7 @@ impl Segment {
     /// One integer, so that comparing takes no branch.
     fn order(&self) -> u128 {
         let origin =
-            self.origin.sequence() * Origin::MOST_ROWS as u64 + u64::from(self.origin.row());
+            self.origin.sequence() * Origin::MAX_ROWS as u64 + u64::from(self.origin.row());
         u128::from(origin) << 64 | u128::from(self.number)
     }
 }
@@ -99,7 +99,7 @@ impl Lists {
         (origin, number): (Origin, u64),
         length: usize,
         may_join: bool,
-    ) -> Result<&mut Plane, Refusal> {
+    ) -> Result<&mut Plane, FoldError> {
         let slot = z as usize % self.ring.len();
         let last = self.ring[slot].segments.last();
         let follows = may_join
@@ -107,8 +107,8 @@ impl Lists {
                 it.origin == origin && it.number + u64::from(it.length) == number
             });
         self.open_bytes += self.bytes_of(usize::from(!follows), length);
-        if self.open_bytes > MOST_TOTALS_BYTES {
-            return Err(Refusal::OutOfMemory);
+        if self.open_bytes > MAX_TOTALS_BYTES {
+            return Err(FoldError::OutOfMemory);
         }
         let (plane, length) = (&mut self.ring[slot], length as u32);
         match plane.segments.last_mut() {
@@ -129,13 +129,13 @@ impl Lists {
         cell: Cell,
         order: (Origin, u64),
         values: impl Iterator<Item = f64>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), FoldError> {
         let index = self.index_in_plane(cell);
         let plane = self.extend(cell[0], order, 1, true)?;
         plane.cells.push(index);
         for (field, value) in values.enumerate() {
             if !value.is_finite() {
-                return Err(Refusal::Value(field, value));
+                return Err(FoldError::Value(field, value));
             }
             plane.values.push(value.to_le_bytes());
         }
@@ -149,7 +149,7 @@ impl Lists {
         Footprint { kept: [planes, rows, cells], first, .. }: &Footprint,
         (origin, number): (Origin, u64),
         values: &[Word],
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), FoldError> {
         let (fields, [_, height, width]) = (self.fields, self.widths);
         let region_width = self.region.extent()[2] as usize;
         for (z, plane) in (self.region.low[0] + first[0] as u32..).zip(planes.clone()) {
@@ -173,7 +173,7 @@ impl Lists {
             if !added.clone().fold(true, |all, value| all & value.is_finite())
                 && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
             {
-                return Err(Refusal::Value(index % fields, value));
+                return Err(FoldError::Value(index % fields, value));
             }
         }
         Ok(())

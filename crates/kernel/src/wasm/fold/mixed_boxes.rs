@@ -8,7 +8,7 @@ use std::array::from_fn;
 use stratus_grid::Margin;
 
 use super::groups::vector_at;
-use super::sums::{Footprint, MOST_ROW_LANES, Target};
+use super::sums::{Footprint, MAX_ROW_LANES, Target};
 use super::vectors::{LINE_LANES, SMALL, is_power_of_two, rank, round_small};
 use crate::Fold;
 use crate::wasm::abi::Word;
@@ -39,7 +39,7 @@ impl MixedBoxes {
     /// `None` if a row is too long.
     pub fn new(folds: &[Fold], reach: Margin) -> Option<MixedBoxes> {
         let (fields, widths) = (folds.len(), reach.map(|cells| 2 * cells as usize + 1));
-        if !(1..=MOST_ROW_LANES).contains(&(fields * widths[2])) {
+        if !(1..=MAX_ROW_LANES).contains(&(fields * widths[2])) {
             return None;
         }
         let quantum = |fold| if let Fold::Sum(quantum) = fold { Some(quantum) } else { None };

@@ -7,14 +7,14 @@
 
 mod boxes;
 mod collector;
+mod error;
 mod groups;
 mod lanes;
 mod lists;
 mod log;
 mod mixed_boxes;
 mod points;
-mod refusal;
-mod runs;
+mod row_buffer;
 mod shard;
 mod spreads;
 mod statistics;
@@ -22,6 +22,6 @@ mod sums;
 mod vectors;
 
 pub(super) use collector::Collector;
-pub(super) use lanes::MOST_PATCH_CELLS;
-pub(super) use refusal::name_observation;
+pub(super) use error::name_observation;
+pub(super) use lanes::MAX_PATCH_CELLS;
 pub(super) use shard::{Shard, ShardWriter};

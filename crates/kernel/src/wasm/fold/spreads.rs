@@ -1,6 +1,6 @@
 //! The hot loop for a spread: a value for each field, and weights along each axis.
 
-use super::sums::{Footprint, MOST_VECTORS, Strip, Sums, Target};
+use super::sums::{Footprint, MAX_VECTORS, Strip, Sums, Target};
 use super::vectors::{SMALL, Vectors};
 use crate::wasm::abi::Word;
 
@@ -57,7 +57,7 @@ impl Sums {
                 1 => self.spread_strip::<N, 1, _>(v, &spread, strip, target),
                 2 => self.spread_strip::<N, 2, _>(v, &spread, strip, target),
                 3 => self.spread_strip::<N, 3, _>(v, &spread, strip, target),
-                _ => self.spread_strip::<N, MOST_VECTORS, _>(v, &spread, strip, target),
+                _ => self.spread_strip::<N, MAX_VECTORS, _>(v, &spread, strip, target),
             }
             next = strip.next::<N>();
         }
@@ -73,9 +73,9 @@ impl Sums {
         strip: Strip,
         target: &mut Target<'_>,
     ) {
-        let cells = strip.of::<_, N, VECTORS>(&self.meanings.cells);
-        let fields = strip.of::<_, N, VECTORS>(&self.meanings.fields);
-        let scales = strip.of::<_, N, VECTORS>(&self.meanings.scales);
+        let cells = strip.of::<_, N, VECTORS>(&self.lane_map.cells);
+        let fields = strip.of::<_, N, VECTORS>(&self.lane_map.fields);
+        let scales = strip.of::<_, N, VECTORS>(&self.lane_map.scales);
         let (mut gx, mut scaled) = ([v.splat(0.0); VECTORS], [v.splat(0.0); VECTORS]);
         for n in 0..VECTORS {
             gx[n] = v.pick(spread.along_x, &cells[n]);

@@ -1,13 +1,13 @@
 //! Exact sums over the observations whose nearest cell is in the region.
 
+use super::error::FoldError;
 use super::lanes::quanta;
-use super::refusal::Refusal;
 use super::vectors::{LINE_LANES, Vectors, is_power_of_two};
 use crate::Statistic;
 use crate::wasm::abi::Word;
 
 /// This many values below 2^51 cannot overflow an i64.
-const MOST_RECENT: usize = 1 << 11;
+const MAX_RECENT: usize = 1 << 11;
 
 pub(super) struct Statistics {
     quanta: Vec<f64>,
@@ -39,7 +39,7 @@ impl Statistics {
         &mut self,
         v: impl Vectors<N>,
         values: &[Word],
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), FoldError> {
         let Some(scales) = &self.scales else { return self.add_from(0, values) };
         for (index, scales) in scales.as_chunks().0.iter().enumerate() {
             let scaled = v.multiply(v.part(v.table(values), index), v.load(scales));
@@ -53,7 +53,7 @@ impl Statistics {
             }
         }
         self.recent_count += 1;
-        if self.recent_count == MOST_RECENT {
+        if self.recent_count == MAX_RECENT {
             self.carry();
         }
         Ok(())
@@ -61,10 +61,11 @@ impl Statistics {
 
     /// The careful way, for the values from `first` on.
     #[inline(never)]
-    pub fn add_from(&mut self, first: usize, values: &[Word]) -> Result<(), Refusal> {
+    pub fn add_from(&mut self, first: usize, values: &[Word]) -> Result<(), FoldError> {
         for (index, &word) in values.iter().enumerate().skip(first) {
             let value = f64::from_le_bytes(word);
-            let addend = quanta(value / self.quanta[index]).ok_or(Refusal::Statistic(index, value));
+            let addend =
+                quanta(value / self.quanta[index]).ok_or(FoldError::Statistic(index, value));
             self.earlier[index] += i128::from(addend?);
         }
         Ok(())

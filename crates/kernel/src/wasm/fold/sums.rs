@@ -15,9 +15,9 @@ use stratus_grid::Margin;
 use super::vectors::{Index, LINE_LANES, is_power_of_two};
 
 /// What a strip of this many vectors needs fits in registers.
-pub(super) const MOST_VECTORS: usize = 4;
+pub(super) const MAX_VECTORS: usize = 4;
 /// Bounds the table of meanings.
-pub(super) const MOST_ROW_LANES: usize = 4096;
+pub(super) const MAX_ROW_LANES: usize = 4096;
 
 /// The open totals of a region.
 pub(super) struct Target<'a> {
@@ -55,7 +55,7 @@ impl Footprint {
 
 /// What a lane stands for in a row of a spread or a box, from a cache line before the row's start
 /// to a strip beyond its end.
-pub(super) struct Meanings {
+pub(super) struct LaneMap {
     /// Along x, from the start of the row; its width, for a lane that sticks out.
     pub cells: Vec<Index>,
     pub fields: Vec<Index>,
@@ -69,7 +69,7 @@ pub(super) struct Strip {
     pub first_lane: usize,
     /// Which of the meanings that lane has.
     pub meaning: usize,
-    /// How many vectors are left of the row, of which it takes up to [`MOST_VECTORS`].
+    /// How many vectors are left of the row, of which it takes up to [`MAX_VECTORS`].
     pub vectors: usize,
 }
 
@@ -80,7 +80,7 @@ pub(super) struct Sums {
     /// weights without changing a bit.
     pub scales: Vec<f64>,
     pub largest_scale: f64,
-    pub meanings: Meanings,
+    pub lane_map: LaneMap,
 }
 
 impl Sums {
@@ -88,19 +88,19 @@ impl Sums {
     pub fn new(quanta: &[f64], reach: Margin) -> Option<Sums> {
         let (fields, widths) = (quanta.len(), reach.map(|cells| 2 * cells as usize + 1));
         let exact = quanta.iter().copied().all(is_power_of_two);
-        if !(exact && (1..=MOST_ROW_LANES).contains(&(fields * widths[2]))) {
+        if !(exact && (1..=MAX_ROW_LANES).contains(&(fields * widths[2]))) {
             return None;
         }
         let scales: Vec<f64> = quanta.iter().map(|quantum| 1.0 / quantum).collect();
-        let lanes = (0..fields * widths[2] + (1 + MOST_VECTORS) * LINE_LANES)
+        let lanes = (0..fields * widths[2] + (1 + MAX_VECTORS) * LINE_LANES)
             .map(|meaning| meaning.wrapping_sub(LINE_LANES));
-        let meanings = Meanings {
+        let lane_map = LaneMap {
             cells: lanes.clone().map(|lane| Index::new(widths[2].min(lane / fields))).collect(),
             fields: lanes.clone().map(|lane| Index::new(lane % fields)).collect(),
             scales: lanes.map(|lane| scales[lane % fields]).collect(),
         };
         let largest_scale = scales.iter().copied().fold(0.0, f64::max);
-        Some(Sums { widths, scales, largest_scale, meanings })
+        Some(Sums { widths, scales, largest_scale, lane_map })
     }
 
     /// The first strip of a footprint, for vectors of `N` lanes.
@@ -119,10 +119,10 @@ impl Sums {
 impl Strip {
     #[inline(always)]
     pub fn next<const N: usize>(self) -> Option<Strip> {
-        (self.vectors > MOST_VECTORS).then(|| Strip {
-            first_lane: self.first_lane + MOST_VECTORS * N,
-            meaning: self.meaning + MOST_VECTORS * N,
-            vectors: self.vectors - MOST_VECTORS,
+        (self.vectors > MAX_VECTORS).then(|| Strip {
+            first_lane: self.first_lane + MAX_VECTORS * N,
+            meaning: self.meaning + MAX_VECTORS * N,
+            vectors: self.vectors - MAX_VECTORS,
         })
     }
 

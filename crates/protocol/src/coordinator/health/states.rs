@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::settings::{BACKOFF, DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT};
 use crate::Time;
-use crate::ledger::{Cause, Presence};
+use crate::ledger::{Cause, NodeHealth};
 
 /// The gravest thing that is now known about a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,17 +26,19 @@ pub enum Symptom {
 }
 
 /// The transition table. `quarantine` is the cause of one that has yet to end.
-pub fn next(status: Presence, symptom: Symptom, quarantine: Option<Cause>) -> Presence {
-    use Presence::{Down, Late, Up};
+pub fn next(status: NodeHealth, symptom: Symptom, quarantine: Option<Cause>) -> NodeHealth {
+    use NodeHealth::{Degraded, Down, Up};
     match (status, symptom, quarantine) {
         (_, Symptom::Dead, _) => Down,
-        (_, Symptom::Silent, _) => Late(Cause::Silent),
+        (_, Symptom::Silent, _) => Degraded(Cause::Silent),
         (_, Symptom::Unknown, _) => status,
-        (_, Symptom::DiskError, _) => Late(Cause::Disk),
-        (_, Symptom::Unreachable, _) | (_, _, Some(Cause::Cut)) => Late(Cause::Cut),
-        (_, Symptom::Straggling, _) | (_, _, Some(_)) => Late(Cause::Slow),
+        (_, Symptom::DiskError, _) => Degraded(Cause::Disk),
+        (_, Symptom::Unreachable, _) | (_, _, Some(Cause::Partitioned)) => {
+            Degraded(Cause::Partitioned)
+        }
+        (_, Symptom::Straggling, _) | (_, _, Some(_)) => Degraded(Cause::Slow),
         // It has no work, so it is being stopped, or new writes would queue behind old ones.
-        (Late(Cause::Slow), Symptom::Busy, None) => Late(Cause::Slow),
+        (Degraded(Cause::Slow), Symptom::Busy, None) => Degraded(Cause::Slow),
         (_, Symptom::Busy | Symptom::Idle, None) => Up,
     }
 }
@@ -44,32 +46,32 @@ pub fn next(status: Presence, symptom: Symptom, quarantine: Option<Cause>) -> Pr
 /// A node's recent statuses. Whether a link or a disk is well again shows only under work, so a
 /// node is tried again after a quarantine, with exponential backoff.
 #[derive(Default)]
-pub struct History {
+pub struct StatusHistory {
     /// Its status at the last review, and since when it has had that.
-    pub status: Option<(Presence, Time)>,
+    pub status: Option<(NodeHealth, Time)>,
     /// The cause and the end of its last quarantine.
     pub quarantine: Option<(Cause, Time)>,
     quarantine_length: Duration,
     silence_ended: Option<Time>,
 }
 
-impl History {
+impl StatusHistory {
     /// Takes in its status by the ledger. So a new leader also quarantines the nodes that are late.
-    pub fn record(&mut self, status: Presence, now: Time) {
-        let (was, since) = self.status.unwrap_or((Presence::Down, Time::ZERO));
+    pub fn record(&mut self, status: NodeHealth, now: Time) {
+        let (was, since) = self.status.unwrap_or((NodeHealth::Down, Time::ZERO));
         if status == was {
             return;
         }
         self.status = Some((status, now));
         // A node whose link is choked falls silent whenever it is given work.
         let is_silent_again = self.silence_ended.is_some_and(|then| now < then + DOWN_TIMEOUT);
-        if was == Presence::Late(Cause::Silent) {
+        if was == NodeHealth::Degraded(Cause::Silent) {
             self.silence_ended = Some(now);
         }
         match status {
-            Presence::Late(Cause::Silent) if !is_silent_again => {}
-            Presence::Late(_) if self.quarantined_for(now).is_some() => {}
-            Presence::Late(cause) => {
+            NodeHealth::Degraded(Cause::Silent) if !is_silent_again => {}
+            NodeHealth::Degraded(_) if self.quarantined_for(now).is_some() => {}
+            NodeHealth::Degraded(cause) => {
                 let is_relapse = now < since + MAX_QUARANTINE;
                 let longer =
                     if is_relapse { self.quarantine_length * BACKOFF } else { Duration::ZERO };

@@ -1,6 +1,6 @@
 //! Gathers the spreads of one cell from the log, so that they are folded together.
 
-use super::super::groups::MOST_SPREADS;
+use super::super::groups::MAX_SPREADS;
 use super::super::log::unpack_header;
 use super::{Collector, Keep, Quick, Vectors, Word, record};
 use crate::Failure;
@@ -16,7 +16,7 @@ impl Collector {
         sizes: &[usize; 4],
         first: usize,
     ) -> Result<&'a [Word], Failure> {
-        let (mut spreads, mut sources) = ([&log[..0]; MOST_SPREADS], [(0, 0); MOST_SPREADS]);
+        let (mut spreads, mut sources) = ([&log[..0]; MAX_SPREADS], [(0, 0); MAX_SPREADS]);
         let (footprint, is_counted) =
             (self.items[first].footprint, self.inside(first, [0; 3]).is_some());
         let mut found = 0;
@@ -26,7 +26,7 @@ impl Collector {
         {
             // Each kind has its own branch, so that finding the next record need not wait for this.
             if kind == record::SPREAD
-                && found < MOST_SPREADS
+                && found < MAX_SPREADS
                 && let Some((words, rest)) = body.split_at_checked(sizes[record::SPREAD as usize])
             {
                 (spreads[found], sources[found]) = (words, (item, site));

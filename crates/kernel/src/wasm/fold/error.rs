@@ -4,10 +4,10 @@ use stratus_grid::Origin;
 
 use crate::{Failure, Model};
 
-pub(super) const MOST_TOTALS_BYTES: usize = 2 << 30;
+pub(super) const MAX_TOTALS_BYTES: usize = 2 << 30;
 
 /// Why a record was not folded.
-pub(super) enum Refusal {
+pub(super) enum FoldError {
     /// This field's value is not finite, or is too large to count in its quanta.
     Value(usize, f64),
     /// Likewise, for a statistic.
@@ -17,14 +17,14 @@ pub(super) enum Refusal {
     OutOfMemory,
 }
 
-impl Refusal {
+impl FoldError {
     #[cold]
     pub fn explain(self, model: &Model, origin: Origin, site: u32) -> Failure {
         let (name, value) = match self {
-            Refusal::Value(field, value) => (&model.transition[field].name, value),
-            Refusal::Statistic(index, value) => (&model.statistics[index].name, value),
-            Refusal::Malformed => return malformed(),
-            Refusal::OutOfMemory => return too_many_totals(),
+            FoldError::Value(field, value) => (&model.transition[field].name, value),
+            FoldError::Statistic(index, value) => (&model.statistics[index].name, value),
+            FoldError::Malformed => return malformed(),
+            FoldError::OutOfMemory => return too_many_totals(),
         };
         let why = match value.is_finite() {
             true => "overflows its sum. Give that `Sum` a larger quantum",
@@ -49,6 +49,6 @@ pub(super) fn malformed() -> Failure {
 pub(super) fn too_many_totals() -> Failure {
     Failure::uncertain(format!(
         "the model ran out of memory: a few planes of one block's transitions take over {} GiB",
-        MOST_TOTALS_BYTES >> 30
+        MAX_TOTALS_BYTES >> 30
     ))
 }

@@ -8,23 +8,23 @@ use futures_util::future::BoxFuture;
 use openraft::raft::Precondition;
 use openraft::{ChangeMembers, EntryPayload};
 
+use crate::check_quorum::QuorumCheck;
 use crate::message::Request;
 use crate::peers::FLUSH_DEADLINE;
-use crate::roll::Roll;
-use crate::types::{LogId, Membership, Seat, StoredMembership, Types, VoterId};
+use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
 use crate::voter::Voter;
 
 /// Ends when it has committed or failed. One that fails is decided afresh.
 pub(crate) type Change<'a> = BoxFuture<'a, ()>;
 
 /// Makes one change to a committed membership, which must still be the latest.
-pub(crate) struct Reshape<'a> {
+pub(crate) struct MembershipChange<'a> {
     pub voter: &'a Voter,
     pub term: u64,
     pub from: StoredMembership,
 }
 
-impl<'a> Reshape<'a> {
+impl<'a> MembershipChange<'a> {
     fn voters(&self) -> BTreeSet<VoterId> {
         self.from.voter_ids().collect()
     }
@@ -47,7 +47,7 @@ impl<'a> Reshape<'a> {
         self.append(vec![goal], nodes).boxed()
     }
 
-    pub fn dismiss(self, learner: VoterId) -> Change<'a> {
+    pub fn remove_member(self, learner: VoterId) -> Change<'a> {
         let (sets, mut nodes) = (vec![self.voters()], self.nodes());
         nodes.remove(&learner);
         self.append(sets, nodes).boxed()
@@ -63,23 +63,25 @@ impl<'a> Reshape<'a> {
     }
 
     /// Seats the vacant nodes that answer, each under a fresh id, and makes them learners.
-    pub fn recruit(
+    pub fn add_learner(
         self,
         vacant: BTreeSet<SocketAddr>,
-        roll: &Roll,
+        quorum_check: &QuorumCheck,
         recruits: &mut u64,
         since: Option<LogId>,
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
         let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
         for address in vacant {
-            let Some(report) = roll.confirmed(address, self.from.membership()) else { continue };
+            let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
+                continue;
+            };
             if report.voter_in(peers.cluster).is_none_or(|id| !nodes.contains_key(&id)) {
                 *recruits += 1;
                 let id = VoterId { term: self.term, serial: *recruits };
-                let seat = Seat { cluster: peers.cluster, voter: Some(id), since };
+                let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
                 ids.insert(address, id);
-                calls.insert(address, Request::Seat(report.incarnation, seat));
+                calls.insert(address, Request::VoterIdentity(report.boot_id, identity));
             }
         }
         if calls.is_empty() {

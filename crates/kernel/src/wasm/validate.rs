@@ -6,9 +6,9 @@ use super::abi::VERSION;
 use super::engine::engine;
 use super::math;
 
-const MOST_DATA_PAGES: u64 = 256;
-pub(super) const MOST_TABLE_ENTRIES: u64 = 1024;
-const MOST_CODE_BYTES: u32 = 1 << 20;
+const MAX_DATA_PAGES: u64 = 256;
+pub(super) const MAX_TABLE_ENTRIES: u64 = 1024;
+const MAX_CODE_BYTES: u32 = 1 << 20;
 
 /// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.
 pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
@@ -33,7 +33,7 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
             | Payload::StartSection { .. } => {
                 return Err("it has a memory, table, global or start function of its own".into());
             }
-            Payload::CodeSectionStart { size, .. } if size > MOST_CODE_BYTES => {
+            Payload::CodeSectionStart { size, .. } if size > MAX_CODE_BYTES => {
                 return Err("its code takes over 1 MiB".into());
             }
             _ => {}
@@ -63,8 +63,8 @@ fn check_version(module: &[u8]) -> Result<(), String> {
 
 fn is_offered(name: &str, kind: TypeRef) -> bool {
     match (name, kind) {
-        ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MOST_DATA_PAGES,
-        ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MOST_TABLE_ENTRIES,
+        ("__linear_memory", TypeRef::Memory(memory)) => memory.initial <= MAX_DATA_PAGES,
+        ("__indirect_function_table", TypeRef::Table(table)) => table.initial <= MAX_TABLE_ENTRIES,
         ("__stack_pointer", TypeRef::Global(_)) => true,
         ("flush" | "fail" | "interpolate", TypeRef::Func(_)) => true,
         (name, TypeRef::Func(_)) => math::NAMES.contains(&name),

@@ -10,7 +10,7 @@ use super::prefetch::prefetch;
 use crate::{Failure, Input, Model};
 
 /// Each image of a cell is copied, and each image of an observation is triggered.
-const MOST_IMAGES: u64 = 1 << 12;
+const MAX_IMAGES: u64 = 1 << 12;
 /// How far ahead the old state is prefetched. The processor's own prefetcher stops at each page,
 /// and does not follow the short rows that are cut from a neighbouring block.
 const PREFETCH_ROWS: usize = 4;
@@ -19,7 +19,7 @@ const PREFETCH_ROWS: usize = 4;
 pub(super) fn check_laps(model: &Model, grid: &Grid) -> Result<(), Failure> {
     let laps = |axis: usize| u64::from(2 * model.reach.halo()[axis] / grid.shape()[axis] + 1);
     match (0..3).filter(|&axis| grid.periodic()[axis]).map(laps).product::<u64>() {
-        ..=MOST_IMAGES => Ok(()),
+        ..=MAX_IMAGES => Ok(()),
         _ => Err(Failure::certain("the model's reach is far longer than the periodic axes")),
     }
 }
@@ -48,7 +48,7 @@ struct Piece<'a> {
     offset: [i64; 3],
 }
 
-pub(super) struct Window<'a> {
+pub(super) struct PlaneRing<'a> {
     pieces: Vec<Piece<'a>>,
     span: [Range<i64>; 3],
     address: usize,
@@ -59,8 +59,8 @@ pub(super) struct Window<'a> {
     next_plane: i64,
 }
 
-impl<'a> Window<'a> {
-    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> Window<'a> {
+impl<'a> PlaneRing<'a> {
+    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
         let reach = model.reach;
         let mut pieces = Vec::new();
         for image in input.grid.images(&input.region, reach.halo()) {
@@ -79,7 +79,7 @@ impl<'a> Window<'a> {
             (read.max(emit + neighbours), read.max(neighbours.saturating_sub(emit)));
         let depth = length(&span[0]).min((behind + 1 + ahead) as usize);
         let (cell_bytes, next_plane) = (model.state.bytes(), span[0].start);
-        Window { pieces, span, address, cell_bytes, depth, ahead: ahead.into(), next_plane }
+        PlaneRing { pieces, span, address, cell_bytes, depth, ahead: ahead.into(), next_plane }
     }
 
     pub fn row_bytes(&self) -> usize {

@@ -13,10 +13,10 @@ use crate::error::{Kind, Result};
 /// The limit on connections bounds the memory of answers that are smaller than this.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 
-pub(crate) async fn aside<T: Send + 'static>(
+pub(crate) async fn offload<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let stopping = |_| Kind::Unavailable.says("this node is stopping; try another");
+    let stopping = |_| Kind::Unavailable.with_message("this node is stopping; try another");
     tokio::task::spawn_blocking(work).await.map_err(stopping)?
 }
 
@@ -28,7 +28,7 @@ pub(crate) async fn json_task<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let turn = server.json_tasks.reserve(caller, 1).await?;
-    aside(move || work().inspect(|_| drop(turn))).await
+    offload(move || work().inspect(|_| drop(turn))).await
 }
 
 /// Builds an answer and writes it out as JSON, aside.

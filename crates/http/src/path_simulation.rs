@@ -16,20 +16,20 @@ use crate::{Server, Shared};
 
 /// What never changes about a simulation.
 #[derive(Clone, Debug)]
-pub(crate) struct Subject {
+pub(crate) struct PathSimulation {
     pub id: SimId,
     pub name: String,
     pub definition: Arc<Definition>,
 }
 
 /// The simulation in the path, which the caller may read.
-pub(crate) struct Readable(pub Subject);
+pub(crate) struct Readable(pub PathSimulation);
 /// The simulation in the path, which the caller may change.
-pub(crate) struct Owned(pub Subject);
+pub(crate) struct Owned(pub PathSimulation);
 
-impl Subject {
-    pub fn of(sim: &Simulation) -> Subject {
-        Subject { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone() }
+impl PathSimulation {
+    pub fn of(sim: &Simulation) -> PathSimulation {
+        PathSimulation { id: sim.id, name: sim.name.clone(), definition: sim.definition.clone() }
     }
 
     pub fn is_readable_by(&self, caller: &Caller) -> bool {
@@ -46,23 +46,24 @@ impl Subject {
     }
 
     pub fn refusal(&self, deed: &str) -> Error {
-        let Subject { name, definition, .. } = self;
+        let PathSimulation { name, definition, .. } = self;
         let owner = &definition.owner;
         Kind::Forbidden
-            .says(format!("{name:?} belongs to {owner}, and this token may not {deed} it"))
+            .with_message(format!("{name:?} belongs to {owner}, and this token may not {deed} it"))
     }
 
-    async fn find(server: &Server, caller: &Caller, name: String) -> Result<Subject> {
+    async fn find(server: &Server, caller: &Caller, name: String) -> Result<PathSimulation> {
         let cluster = &server.cluster;
         if let Some(id) = name.strip_prefix('~').and_then(|id| id.parse().ok()).map(SimId) {
-            let found =
-                cluster.find(caller.arrived, move |ledger| Ok(Subject::of(ledger.simulation(id)?)));
+            let found = cluster
+                .find(caller.arrived, move |ledger| Ok(PathSimulation::of(ledger.simulation(id)?)));
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
         // In a ledger that is behind, the name may still belong to one that was deleted.
         cluster.sync(caller.arrived).await?;
-        let missing = Kind::NotFound.says(format!("there is no simulation named '{name:.200}'"));
-        cluster.look(move |ledger| ledger.named(&name).map(Subject::of).ok_or(missing)).await
+        let missing =
+            Kind::NotFound.with_message(format!("there is no simulation named '{name:.200}'"));
+        cluster.look(move |ledger| ledger.named(&name).map(PathSimulation::of).ok_or(missing)).await
     }
 }
 
@@ -71,14 +72,14 @@ pub(crate) fn on_three_axes<T: Copy>(seen: &[T], value: T) -> Option<[T; 3]> {
     [[value; 3].get(seen.len()..)?, seen].concat().try_into().ok()
 }
 
-async fn in_path(parts: &mut Parts, server: &Shared) -> Result<(Subject, Caller)> {
+async fn in_path(parts: &mut Parts, server: &Shared) -> Result<(PathSimulation, Caller)> {
     #[derive(Deserialize)]
     struct Named {
         sim: String,
     }
     let Path(Named { sim }) = Path::from_request_parts(parts, server).await?;
     let caller = parts.extensions.get::<Caller>().expect("the route is guarded").clone();
-    Ok((Subject::find(server, &caller, sim).await?, caller))
+    Ok((PathSimulation::find(server, &caller, sim).await?, caller))
 }
 
 impl FromRequestParts<Shared> for Readable {

@@ -19,8 +19,8 @@ fn an_old_id_counts_once_after_every_disk_that_held_it_has_been_replaced() {
         };
         let acks = send(&mut scene);
         scene.world.until("they are sealed and merged", |world| {
-            let archive = &world.ledger().simulations[&sim].archive;
-            archive.batches_end > 35 && archive[Table::Ids].all.len() <= 2
+            let lsm = &world.ledger().simulations[&sim].lsm;
+            lsm.batches_end > 35 && lsm[Table::Ids].all.len() <= 2
         });
         for (number, host) in scene.world.hosts().into_iter().enumerate() {
             if number % 2 == 0 {

@@ -49,7 +49,7 @@ struct Header {
 
 /// The cluster id of a node's folder. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Binding(Arc<Shared>);
+pub(crate) struct ClusterIdentity(Arc<Shared>);
 
 struct Shared {
     dir: PathBuf,
@@ -61,7 +61,7 @@ struct Shared {
     conflict: Mutex<Option<(SocketAddr, Instant)>>,
 }
 
-impl Binding {
+impl ClusterIdentity {
     pub fn load(dir: &Path, epochs: Arc<EpochFile>) -> io::Result<Self> {
         let id = OnceLock::new();
         if cluster_ids(dir)?.into_iter().any(|found| id.set(found).is_err()) {
@@ -143,25 +143,25 @@ impl Binding {
         lane: Lane,
         parts: Parts,
     ) -> impl Future<Output = Result<Bytes, LinkError>> + Send + use<Parts> {
-        let (binding, link, parts) = (self.clone(), link.clone(), Vec::from_iter(parts));
+        let (cluster_identity, link, parts) = (self.clone(), link.clone(), Vec::from_iter(parts));
         let mut call = link.call(to, lane, self.wrap(parts.iter().cloned()));
         async move {
             let mut ancestor = None;
             loop {
-                ancestor = match binding.unwrap(&call.await?) {
+                ancestor = match cluster_identity.unwrap(&call.await?) {
                     Ok((header, response)) if !header.is_refusal => return Ok(response),
                     Ok((Header { epoch, .. }, _))
-                        if epoch != ancestor && binding.0.epochs.includes(epoch) =>
+                        if epoch != ancestor && cluster_identity.0.epochs.includes(epoch) =>
                     {
                         epoch
                     }
                     Ok(_) | Err(LinkError::Gone) => {
-                        binding.note_conflict(to);
+                        cluster_identity.note_conflict(to);
                         return Err(LinkError::Gone);
                     }
                     Err(error) => return Err(error),
                 };
-                let header = Header { ancestor, ..binding.header() };
+                let header = Header { ancestor, ..cluster_identity.header() };
                 call = link.call(to, lane, with_header(&header, parts.iter().cloned()));
             }
         }

@@ -34,7 +34,7 @@ pub struct Options {
 }
 
 /// A port that is bound but not yet served.
-pub struct Door {
+pub struct HttpListener {
     pub listener: TcpListener,
     pub url: String,
     pub config: stratus_http::Config,
@@ -47,7 +47,7 @@ impl Options {
         authority: &Authority,
         admin_token: String,
         advertise: Option<&str>,
-    ) -> Result<Door> {
+    ) -> Result<HttpListener> {
         let listener =
             bind(self.http).with_context(|| format!("cannot listen on {}", self.http))?;
         let host = self.host(advertise);
@@ -64,7 +64,11 @@ impl Options {
         let host = if host.contains(':') { format!("[{host}]") } else { host };
         let url = format!("{scheme}://{host}:{}", listener.local_addr()?.port());
         let decoder = Decoder::this_program(DECODE);
-        Ok(Door { listener, url, config: stratus_http::Config { admin_token, tls, decoder } })
+        Ok(HttpListener {
+            listener,
+            url,
+            config: stratus_http::Config { admin_token, tls, decoder },
+        })
     }
 
     fn host(&self, advertise: Option<&str>) -> String {

@@ -9,7 +9,7 @@ use futures_util::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::{EntryPayload, RaftSnapshotBuilder};
 
-use crate::event::Herald;
+use crate::event::EventSender;
 use crate::log::{Log, weigh};
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::types::{Vote, VoterId, lock};
@@ -53,7 +53,7 @@ impl<M: StateMachine> State for M {
     }
 }
 
-pub(crate) struct Machine {
+pub(crate) struct StateMachineAdapter {
     id: VoterId,
     /// The term found on disk. Any leadership in it belonged to an earlier incarnation.
     opening_term: u64,
@@ -61,18 +61,18 @@ pub(crate) struct Machine {
     state: Mutex<Box<dyn State>>,
     applied: SnapshotMeta,
     log: Log,
-    herald: Arc<Herald>,
+    event_sender: Arc<EventSender>,
     snapshot_bytes: usize,
     bytes_since_snapshot: usize,
     pub snapshot_due: Arc<AtomicBool>,
 }
 
-impl Machine {
+impl StateMachineAdapter {
     pub fn new(
         id: VoterId,
         state: Box<dyn State>,
         log: Log,
-        herald: Arc<Herald>,
+        event_sender: Arc<EventSender>,
     ) -> io::Result<Self> {
         let mut machine = Self {
             id,
@@ -80,7 +80,7 @@ impl Machine {
             state: Mutex::new(state),
             applied: SnapshotMeta::default(),
             log,
-            herald,
+            event_sender,
             snapshot_bytes: 0,
             bytes_since_snapshot: 0,
             snapshot_due: Arc::default(),
@@ -111,16 +111,16 @@ impl Machine {
         match entry.payload {
             // Each term opens with a blank entry.
             EntryPayload::Blank => {
-                self.herald.end(term.saturating_sub(1)).await;
+                self.event_sender.end(term.saturating_sub(1)).await;
                 let won = Vote::new_committed(term, self.id);
                 if term > self.opening_term && self.log.vote() == won {
                     let snapshot = lock(&self.state).snapshot();
-                    self.herald.leading(term, index, snapshot).await;
+                    self.event_sender.leading(term, index, snapshot).await;
                 }
             }
             EntryPayload::Normal(command) => {
                 lock(&self.state).apply(index, &command.0);
-                self.herald.applied(term, index, command.0).await;
+                self.event_sender.applied(term, index, command.0).await;
             }
             EntryPayload::Membership(membership) => {
                 self.applied.last_membership =
@@ -130,7 +130,7 @@ impl Machine {
     }
 }
 
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for StateMachineAdapter {
     type SnapshotData = Bytes;
     type SnapshotBuilder = Compaction;
 

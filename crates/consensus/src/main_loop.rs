@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use openraft::async_runtime::WatchReceiver;
 
-use crate::standing::STAGGER;
+use crate::election::STAGGER;
 use crate::types::{VoterId, lock};
 use crate::voter::{TICK, Voter};
 use crate::{campaign, leader};
@@ -15,7 +15,7 @@ pub(crate) async fn run(voter: &Voter) -> io::Error {
     tokio::select! {
         biased;
         error = tick(voter) => error,
-        error = steer(voter) => error,
+        error = run_role(voter) => error,
     }
 }
 
@@ -24,8 +24,8 @@ async fn tick(voter: &Voter) -> io::Error {
         if let Err(fatal) = &voter.raft.metrics().borrow_watched().running_state {
             return io::Error::other(fatal.to_string());
         }
-        let led = lock(&voter.me.standing).is_led();
-        voter.herald.leader_is(voter.leader().filter(|_| led)).await;
+        let led = lock(&voter.me.election).is_led();
+        voter.event_sender.leader_is(voter.leader().filter(|_| led)).await;
         if voter.snapshot_due.swap(false, Ordering::Relaxed) {
             voter.raft.trigger().snapshot().await.ok();
         }
@@ -33,13 +33,13 @@ async fn tick(voter: &Voter) -> io::Error {
     }
 }
 
-async fn steer(voter: &Voter) -> io::Error {
+async fn run_role(voter: &Voter) -> io::Error {
     campaign::prepare(voter);
     loop {
         let result = if let Some(term) = voter.leading_term() {
             leader::lead(voter, term).await
         } else if is_due_to_stand(voter) {
-            campaign::stand(voter).await
+            campaign::start_election(voter).await
         } else {
             tokio::time::sleep(TICK).await;
             Ok(())
@@ -53,7 +53,7 @@ async fn steer(voter: &Voter) -> io::Error {
 fn is_due_to_stand(voter: &Voter) -> bool {
     let (membership, leader) = (voter.me.log.membership(), voter.me.log.vote().leader_id);
     let ahead = |id: &VoterId| *id < voter.me.peers.id && *id != leader.voted_for;
-    let mut standing = lock(&voter.me.standing);
-    standing.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
-    standing.is_due_to_stand()
+    let mut election = lock(&voter.me.election);
+    election.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
+    election.is_due_to_stand()
 }

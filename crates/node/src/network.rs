@@ -11,11 +11,11 @@ use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
 use stratus_rpc::{Arrival, Link, Responder};
 use tokio::sync::mpsc;
 
-use crate::binding::Binding;
+use crate::cluster_identity::ClusterIdentity;
 
-pub(crate) struct Peers {
+pub(crate) struct Network {
     link: Link,
-    binding: Binding,
+    cluster_identity: ClusterIdentity,
     arrivals: mpsc::Receiver<Arrival>,
     asked: HashMap<Ticket, Responder>,
     /// Each gives nothing if it was cancelled.
@@ -23,10 +23,14 @@ pub(crate) struct Peers {
     cancels: HashMap<Op, AbortHandle>,
 }
 
-impl Peers {
-    pub fn new(link: Link, binding: Binding, arrivals: mpsc::Receiver<Arrival>) -> Self {
+impl Network {
+    pub fn new(
+        link: Link,
+        cluster_identity: ClusterIdentity,
+        arrivals: mpsc::Receiver<Arrival>,
+    ) -> Self {
         let (asked, calls, cancels) = Default::default();
-        Self { link, binding, arrivals, asked, calls, cancels }
+        Self { link, cluster_identity, arrivals, asked, calls, cancels }
     }
 
     pub fn ask(&mut self, op: Op, to: SocketAddr, lane: Lane, parts: Vec<Bytes>) {
@@ -35,10 +39,10 @@ impl Peers {
             Lane::Halo => stratus_rpc::Lane::Halo,
             Lane::Bulk => stratus_rpc::Lane::Bulk,
         };
-        let (call, cancel) = abortable(self.binding.call(&self.link, to, lane, parts));
+        let (call, cancel) = abortable(self.cluster_identity.call(&self.link, to, lane, parts));
         self.cancels.insert(op, cancel);
         self.calls.push(Box::pin(async move {
-            Some(Event::Answered { op, result: call.await.ok()?.map_err(|why| verdict(&why)) })
+            Some(Event::PeerResponded { op, result: call.await.ok()?.map_err(|why| verdict(&why)) })
         }));
     }
 
@@ -57,13 +61,13 @@ impl Peers {
 
     pub fn answer(&mut self, ticket: Ticket, parts: Vec<Bytes>) {
         if let Some(responder) = self.asked.remove(&ticket) {
-            responder.answer(self.binding.wrap(parts));
+            responder.answer(self.cluster_identity.wrap(parts));
         }
     }
 
     pub fn poll_answer(&mut self, context: &mut Context<'_>) -> Option<Event> {
         while let Poll::Ready(Some(ended)) = self.calls.poll_next_unpin(context) {
-            if let Some(event @ Event::Answered { op, .. }) = ended {
+            if let Some(event @ Event::PeerResponded { op, .. }) = ended {
                 self.cancels.remove(&op);
                 return Some(event);
             }
@@ -82,11 +86,11 @@ impl Peers {
 
     fn route(&mut self, arrival: Arrival) -> Option<Event> {
         match arrival {
-            Arrival::Question(message, responder) => {
-                let (message, responder) = self.binding.accept(message, responder)?;
+            Arrival::Request(message, responder) => {
+                let (message, responder) = self.cluster_identity.accept(message, responder)?;
                 let ticket = Ticket(responder.ticket().0);
                 self.asked.insert(ticket, responder);
-                Some(Event::Asked { ticket, message })
+                Some(Event::PeerRequested { ticket, message })
             }
             Arrival::Abandoned(ticket) => {
                 let ticket = Ticket(ticket.0);

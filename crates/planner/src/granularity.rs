@@ -14,7 +14,7 @@ const MANY_NODES: [f64; 2] = [16.0, 32.0];
 
 /// Amounts are parts of a node's share.
 #[derive(Clone, Copy, Debug)]
-pub struct Grain {
+pub struct Granularity {
     /// From 0 for large shares to 1 for small ones, with no step for one more node to cross.
     pub smallness: f64,
     /// The most state that a node runs. What it lacks of two shares, it holds as copies.
@@ -26,14 +26,14 @@ pub struct Grain {
     pub tolerance: f64,
 }
 
-impl Grain {
-    pub fn of(problem: &Problem<'_>, nodes: usize) -> Grain {
+impl Granularity {
+    pub fn of(problem: &Problem<'_>, nodes: usize) -> Granularity {
         let ramp =
             |value: f64, [low, high]: [f64; 2]| ((value - low) / (high - low)).clamp(0.0, 1.0);
         let count = nodes as f64;
         let smallness = ramp(halo_share(problem, count), SMALL_HALO) * ramp(count, MANY_NODES);
         let between = |large: f64, small: f64| large + smallness * (small - large);
-        Grain {
+        Granularity {
             smallness,
             most_state: between(1.0, 2.1),
             most_block: between(0.28, 0.6),

@@ -33,7 +33,7 @@ pub struct Place {
 }
 
 /// A piece's contents.
-pub struct Piece<'a> {
+pub struct Fragment<'a> {
     pub stamp: Stamp,
     pub name: &'a [u8],
     pub label: &'a [u8],
@@ -49,7 +49,7 @@ pub fn header_bytes(name: &[u8], label: &[u8]) -> usize {
     FIXED_BYTES + name.len() + label.len()
 }
 
-impl<'a> Piece<'a> {
+impl<'a> Fragment<'a> {
     /// The pages that it takes.
     pub fn pages(&self) -> u64 {
         pages_for(header_bytes(self.name, self.label) + self.part.len())
@@ -76,7 +76,7 @@ impl<'a> Piece<'a> {
     }
 
     /// The piece at the start of `bytes`, which were read from `page`, if there is a sound one.
-    pub fn verify(secret: u128, page: u64, bytes: &'a [u8]) -> Option<Piece<'a>> {
+    pub fn verify(secret: u128, page: u64, bytes: &'a [u8]) -> Option<Fragment<'a>> {
         let [part_bytes, name_bytes, label_bytes] = lengths(secret, bytes)?;
         let body = bytes.get(SEAL_BYTES..FIXED_BYTES + name_bytes + label_bytes + part_bytes)?;
         if (&bytes[16..]).get_u64_le() != checksum(page, body) {
@@ -86,7 +86,14 @@ impl<'a> Piece<'a> {
         let [sequence, opening, total_bytes, offset] = [(); 4].map(|()| rest.get_u64_le());
         let (name, rest) = rest.split_at(name_bytes);
         let (label, part) = rest.split_at(label_bytes);
-        Some(Piece { stamp: Stamp { sequence, opening }, name, label, total_bytes, offset, part })
+        Some(Fragment {
+            stamp: Stamp { sequence, opening },
+            name,
+            label,
+            total_bytes,
+            offset,
+            part,
+        })
     }
 }
 

@@ -9,18 +9,18 @@
 
 use stratus_grid::Margin;
 
-use super::groups::{Group, MOST_FACE, MOST_FIELDS, MOST_SPREADS, vector_at};
+use super::groups::{Group, MAX_FACE, MAX_FIELDS, MAX_SPREADS, vector_at};
 use super::sums::{Footprint, Target};
 use super::vectors::{LINE_LANES, SMALL, Vectors, merge};
 use crate::Fold;
 use crate::wasm::abi::Word;
 
 /// A run ends once it has moved this far along x, so that it stays in the cache.
-const MOST_STEPS: usize = 24;
+const MAX_STEPS: usize = 24;
 /// Bounds a run's memory to 8 MiB.
-const MOST_LANES: usize = 1 << 20;
+const MAX_LANES: usize = 1 << 20;
 
-pub(super) struct Run {
+pub(super) struct RowBuffer {
     group: Group,
     /// Which of the fields are sums.
     sums: Vec<bool>,
@@ -41,21 +41,19 @@ pub(super) struct Run {
     columns: usize,
 }
 
-impl Run {
+impl RowBuffer {
     /// `None` if the reach is too long.
-    pub fn new(folds: &[Fold], reach: Margin) -> Option<Run> {
+    pub fn new(folds: &[Fold], reach: Margin) -> Option<RowBuffer> {
         let widths = reach.map(|cells| 2 * cells as usize + 1);
-        let (face, columns) = (widths[0] * widths[1], widths[2] + MOST_STEPS + LINE_LANES);
+        let (face, columns) = (widths[0] * widths[1], widths[2] + MAX_STEPS + LINE_LANES);
         let (across, along) = (columns * face * folds.len(), LINE_LANES * folds.len() * columns);
-        if face > MOST_FACE
-            || !(1..=MOST_FIELDS).contains(&folds.len())
-            || across + along > MOST_LANES
+        if face > MAX_FACE || !(1..=MAX_FIELDS).contains(&folds.len()) || across + along > MAX_LANES
         {
             return None;
         }
         let lanes = vec![[0; 8]; LINE_LANES + across + along];
         let first_lane = lanes.as_ptr().addr().wrapping_neg() / 8 % LINE_LANES;
-        Some(Run {
+        Some(RowBuffer {
             group: Group::new(folds, widths),
             sums: folds.iter().map(|fold| matches!(fold, Fold::Sum(_))).collect(),
             start: None,
@@ -95,7 +93,7 @@ impl Run {
         })
     }
 
-    /// Adds up to [`MOST_SPREADS`] spreads of one footprint, or returns false and adds none.
+    /// Adds up to [`MAX_SPREADS`] spreads of one footprint, or returns false and adds none.
     #[inline(always)]
     pub fn add<const N: usize>(
         &mut self,
@@ -110,7 +108,7 @@ impl Run {
         }
         *target.headroom -= bound;
         let Footprint { first, kept, .. } = footprint;
-        let has_room = |start: &Footprint| first[2] <= start.first[2] + MOST_STEPS;
+        let has_room = |start: &Footprint| first[2] <= start.first[2] + MAX_STEPS;
         if !(self.leads_to(footprint) && self.start.as_ref().is_some_and(has_room)) {
             if let Some(start) = self.start.replace(footprint.clone()) {
                 self.move_whole_vectors(v, target.ring, start.first[2]);
@@ -135,7 +133,7 @@ impl Run {
             5 => self.fold::<N, 5, _>(v, steps, cells),
             6 => self.fold::<N, 6, _>(v, steps, cells),
             7 => self.fold::<N, 7, _>(v, steps, cells),
-            _ => self.fold::<N, MOST_SPREADS, _>(v, steps, cells),
+            _ => self.fold::<N, MAX_SPREADS, _>(v, steps, cells),
         }
         true
     }

@@ -11,61 +11,66 @@ use std::num::NonZeroU64;
 use bytes::Bytes;
 use stratus_consensus::{Config, Consensus, Event as News, Folder, StateMachine, Transport};
 use stratus_protocol::{Event, Log, Term};
-use stratus_rpc::{Arrival, Desk, Lane, Link};
+use stratus_rpc::{Arrival, Inbound, Lane, Link};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::binding::Binding;
+use crate::cluster_identity::ClusterIdentity;
 
 /// The thread, which ends when this is dropped. It sleeps unless the node is a voter.
-pub(crate) struct Chamber {
+pub(crate) struct ConsensusThread {
     runtime: Handle,
     _open: oneshot::Sender<()>,
 }
 
-impl Chamber {
+impl ConsensusThread {
     pub fn open() -> io::Result<Self> {
         let runtime = Builder::new_current_thread().thread_name("log").enable_all().build()?;
         let (_open, closed) = oneshot::channel();
-        let chamber = Self { runtime: runtime.handle().clone(), _open };
+        let consensus_thread = Self { runtime: runtime.handle().clone(), _open };
         std::thread::Builder::new()
             .name("consensus".into())
             .spawn(move || runtime.block_on(closed))?;
-        Ok(chamber)
+        Ok(consensus_thread)
     }
 
-    pub fn desk(&self) -> (Desk, mpsc::Receiver<Arrival>) {
-        Desk::new(self.runtime.clone())
+    pub fn inbound(&self) -> (Inbound, mpsc::Receiver<Arrival>) {
+        Inbound::new(self.runtime.clone())
     }
 
-    /// Starts consensus, and has it answer what arrives at [`Self::desk`].
-    pub async fn convene(
+    /// Starts consensus, and has it answer what arrives at [`Self::inbound`].
+    pub async fn spawn(
         &self,
         config: Config,
         folder: Folder,
         link: Link,
-        binding: Binding,
+        cluster_identity: ClusterIdentity,
         arrivals: mpsc::Receiver<Arrival>,
     ) -> io::Result<(Consensus, mpsc::Receiver<News>)> {
-        let starting = Consensus::start::<Replica>(config, folder, Voters(link, binding.clone()));
+        let starting =
+            Consensus::start::<Replica>(config, folder, Voters(link, cluster_identity.clone()));
         let (consensus, news) = self.runtime.spawn(starting).await??;
         if let Some(id) = consensus.cluster_id().and_then(NonZeroU64::new) {
-            binding.bind(id)?;
+            cluster_identity.bind(id)?;
         }
-        self.runtime.spawn(answer(consensus.clone(), binding, arrivals));
+        self.runtime.spawn(answer(consensus.clone(), cluster_identity, arrivals));
         Ok((consensus, news))
     }
 }
 
-async fn answer(consensus: Consensus, binding: Binding, mut arrivals: mpsc::Receiver<Arrival>) {
+async fn answer(
+    consensus: Consensus,
+    cluster_identity: ClusterIdentity,
+    mut arrivals: mpsc::Receiver<Arrival>,
+) {
     while let Some(arrival) = arrivals.recv().await {
-        if let Arrival::Question(request, responder) = arrival
-            && let Some((request, responder)) = binding.accept(request, responder)
+        if let Arrival::Request(request, responder) = arrival
+            && let Some((request, responder)) = cluster_identity.accept(request, responder)
         {
-            let (consensus, binding) = (consensus.clone(), binding.clone());
+            let (consensus, cluster_identity) = (consensus.clone(), cluster_identity.clone());
             tokio::spawn(async move {
                 let reply = consensus.handle(request).await;
-                responder.answer(binding.wrap([reply]));
+                responder.answer(cluster_identity.wrap([reply]));
             });
         }
     }
@@ -96,12 +101,12 @@ impl StateMachine for Replica {
 }
 
 /// How voters reach each other.
-struct Voters(Link, Binding);
+struct Voters(Link, ClusterIdentity);
 
 impl Transport for Voters {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
-        let Self(link, binding) = self;
-        binding.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
+        let Self(link, cluster_identity) = self;
+        cluster_identity.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
     }
 }
 
@@ -110,9 +115,9 @@ pub(crate) fn event(news: News) -> Event {
     match news {
         News::Leading { term, snapshot, .. } => Event::Leading { term: Term(term), snapshot },
         News::Applied { command, .. } => Event::Applied(command),
-        News::Deposed => Event::Deposed,
+        News::LostLeadership => Event::LostLeadership,
         News::LeaderIs(leader) => Event::LeaderIs(leader),
-        News::Voters(voters) => Event::Voters(voters),
-        News::Seats(seats) => Event::Seats(seats),
+        News::ReadyVoters(voters) => Event::ReadyVoters(voters),
+        News::ConfiguredVoters(seats) => Event::ConfiguredVoters(seats),
     }
 }

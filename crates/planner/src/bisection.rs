@@ -3,33 +3,38 @@
 //! The pieces and the nodes are halved together, again and again. Within the tolerance each cut
 //! goes to the shallowest fork of the tree, so that a stretch is as nearly one box as it can be.
 
-use crate::tiling::{Piece, Tiler};
+use crate::tiling::{Tiler, WorkUnit};
 
 /// A node with room.
 #[derive(Clone, Copy)]
-pub struct Taker {
-    pub seat: usize,
+pub struct Recipient {
+    pub worker_index: usize,
     pub speed: f64,
     /// The weight that it already has.
     pub load: f64,
 }
 
 /// One pouring. A node's level is its weight over its speed.
-pub struct Pour<'a, W> {
+pub struct Bisection<'a, W> {
     pub tiler: &'a Tiler<'a>,
     pub weight: W,
     /// The level that no node should pass.
     pub limit: f64,
 }
 
-impl<W: Fn(&Piece) -> f64> Pour<'_, W> {
+impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
     /// Seats `pool`, which is in key order, and appends it to `seated`.
-    pub fn run(&self, mut pool: Vec<Piece>, takers: &[Taker], seated: &mut Vec<Piece>) {
-        if takers.len() == 1 || pool.is_empty() {
-            let seat = Some(takers[0].seat);
-            return seated.extend(pool.into_iter().map(|piece| Piece { seat, ..piece }));
+    pub fn run(
+        &self,
+        mut pool: Vec<WorkUnit>,
+        recipients: &[Recipient],
+        seated: &mut Vec<WorkUnit>,
+    ) {
+        if recipients.len() == 1 || pool.is_empty() {
+            let worker_index = Some(recipients[0].worker_index);
+            return seated.extend(pool.into_iter().map(|unit| WorkUnit { worker_index, ..unit }));
         }
-        let (first, second) = takers.split_at(self.divide_takers(&pool, takers));
+        let (first, second) = recipients.split_at(self.divide_takers(&pool, recipients));
         let cut = self.cut(&mut pool, first, second);
         let rest = pool.split_off(cut);
         self.run(pool, first, seated);
@@ -37,37 +42,38 @@ impl<W: Fn(&Piece) -> f64> Pour<'_, W> {
     }
 
     /// The weight before each piece, and after the last.
-    fn running_weights(&self, pool: &[Piece]) -> Vec<f64> {
-        let sums = pool.iter().scan(0.0, |sum, piece| {
-            *sum += (self.weight)(piece);
+    fn running_weights(&self, pool: &[WorkUnit]) -> Vec<f64> {
+        let sums = pool.iter().scan(0.0, |sum, unit| {
+            *sum += (self.weight)(unit);
             Some(*sum)
         });
         std::iter::once(0.0).chain(sums).collect()
     }
 
     /// How many takers the pieces before the pool's main fork would fill.
-    fn divide_takers(&self, pool: &[Piece], takers: &[Taker]) -> usize {
+    fn divide_takers(&self, pool: &[WorkUnit], recipients: &[Recipient]) -> usize {
         let before = self.running_weights(pool);
         let total = before[pool.len()];
         let fork = shallowest(pool, &before, 0.25 * total, 0.75 * total);
-        let (mut left, level) = (fork.map_or(total / 2.0, |at| before[at]), level(takers, total));
-        let filled = takers.iter().take_while(|taker| {
-            let room = room(&[**taker], level);
+        let (mut left, level) =
+            (fork.map_or(total / 2.0, |at| before[at]), level(recipients, total));
+        let filled = recipients.iter().take_while(|recipient| {
+            let room = room(&[**recipient], level);
             left -= room;
             left > -room / 2.0
         });
-        filled.count().clamp(1, takers.len() - 1)
+        filled.count().clamp(1, recipients.len() - 1)
     }
 
     /// Where to cut the pool between two groups of takers. Splits pieces if no cut is fair.
-    fn cut(&self, pool: &mut Vec<Piece>, first: &[Taker], second: &[Taker]) -> usize {
+    fn cut(&self, pool: &mut Vec<WorkUnit>, first: &[Recipient], second: &[Recipient]) -> usize {
         loop {
             let before = self.running_weights(pool);
             let total = before[pool.len()];
             let even = level(first.iter().chain(second), total);
             let slack = (self.limit - even).max(self.tiler.tolerance() / 2.0);
             // A group keeps half of the slack for the cuts within it.
-            let most = |group: &[Taker]| room(group, even + slack / group.len().min(2) as f64);
+            let most = |group: &[Recipient]| room(group, even + slack / group.len().min(2) as f64);
             if let Some(cut) = shallowest(pool, &before, total - most(second), most(first)) {
                 return cut;
             }
@@ -85,7 +91,7 @@ impl<W: Fn(&Piece) -> f64> Pour<'_, W> {
 }
 
 /// The cut at the shallowest fork that leaves between `least` and `most` weight before it.
-fn shallowest(pool: &[Piece], before: &[f64], least: f64, most: f64) -> Option<usize> {
+fn shallowest(pool: &[WorkUnit], before: &[f64], least: f64, most: f64) -> Option<usize> {
     let cuts = before.partition_point(|&sum| sum < least)..before.partition_point(|&s| s <= most);
     let middle = (least + most) / 2.0;
     let depth = |at: usize| match at.checked_sub(1).zip(pool.get(at)) {
@@ -99,13 +105,14 @@ fn shallowest(pool: &[Piece], before: &[f64], least: f64, most: f64) -> Option<u
 }
 
 /// The level of a group that shared `added` more weight evenly.
-fn level<'a>(group: impl IntoIterator<Item = &'a Taker>, added: f64) -> f64 {
-    let sum = |(load, speed), taker: &Taker| (load + taker.load, speed + taker.speed);
+fn level<'a>(group: impl IntoIterator<Item = &'a Recipient>, added: f64) -> f64 {
+    let sum =
+        |(load, speed), recipient: &Recipient| (load + recipient.load, speed + recipient.speed);
     let (load, speed) = group.into_iter().fold((added, 0.0), sum);
     load / speed
 }
 
 /// The weight that would bring a group to `level`.
-pub fn room(group: &[Taker], level: f64) -> f64 {
-    group.iter().map(|taker| level * taker.speed - taker.load).sum()
+pub fn room(group: &[Recipient], level: f64) -> f64 {
+    group.iter().map(|recipient| level * recipient.speed - recipient.load).sum()
 }
