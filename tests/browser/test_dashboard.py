@@ -13,7 +13,7 @@ from stratus.models import storm
 from stratus.synthetic import SyntheticStorm
 
 pytestmark = pytest.mark.browser
-PATIENCE_MS = 120_000
+TIMEOUT_MS = 120_000
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +42,7 @@ def forecast(cluster, weather):
 def expect():
     from playwright.sync_api import expect
 
-    expect.set_options(timeout=PATIENCE_MS)
+    expect.set_options(timeout=TIMEOUT_MS)
     return expect
 
 
@@ -55,7 +55,7 @@ def page():
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=next(found, None))
         page = browser.new_page(viewport={"width": 1440, "height": 1100})
-        page.set_default_timeout(PATIENCE_MS)
+        page.set_default_timeout(TIMEOUT_MS)
         errors, urls = [], []
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda line: "Content Security" in line.text and errors.append(line))

@@ -26,8 +26,8 @@ DOCUMENTED = {200, 400, 401, 403, 404, 405, 409, 410, 413, 414, 422, 429, 503, 5
 NUMBERS = [0, 1, 2, 3, -1, 49, 50, 128, 1 << 16, 1 << 30, (1 << 32) - 1, 1 << 48, (1 << 64) - 1]
 ODDITIES = [None, True, "", "*", "..", "\0", "é" * 300, "newest", "~1", "t", 0.5, 1e308, [], {}]
 #: More than this and the cluster spends its time on the fuzzer's simulations.
-MOST_ITERATIONS = 200
-MOST_CELLS = 1 << 22
+MAX_ITERATIONS = 200
+MAX_CELLS = 1 << 22
 
 
 class Fuzzer:
@@ -82,7 +82,7 @@ class Fuzzer:
                 * [
                     ("POST", f"{sim}/batches/{maybe(self.random.randrange(99))}", pick(self.tables))
                 ],
-                ("POST", f"{sim}/run", {"until": self.random.randrange(MOST_ITERATIONS)}),
+                ("POST", f"{sim}/run", {"until": self.random.randrange(MAX_ITERATIONS)}),
                 ("POST", f"{sim}/cancel", None),
                 ("POST", f"{sim}/fork", fork | pick([{}, {"model": self.definition["model"]}])),
                 (pick(["PUT", "DELETE"]), f"{sim}/tags/{maybe('a')}", {"iteration": small}),
@@ -148,7 +148,7 @@ class Fuzzer:
     def load(self, name, sim):
         cell_bytes = sum(int(field["dtype"][1]) for field in sim["model"]["state"])
         pieces = self.clients[0].ok("GET", f"/v1/simulations/{name}/pieces")["pieces"]
-        for piece in pieces if math.prod(sim["shape"]) < MOST_CELLS else pieces[:1]:
+        for piece in pieces if math.prod(sim["shape"]) < MAX_CELLS else pieces[:1]:
             size = cell_bytes
             for low, high in zip(piece["low"], piece["high"], strict=True):
                 size *= high - low

@@ -7,7 +7,7 @@ import pytest
 from http_api import bombs
 from http_api.client import SHAPE, arrow, definition, initial, parquet, table
 
-MOST_BATCH_BYTES = 256 << 20
+MAX_BATCH_BYTES = 256 << 20
 
 
 @pytest.fixture(scope="module")
@@ -63,7 +63,7 @@ def test_a_refusal_reaches_a_client_that_is_still_sending(admin):
 
 
 def test_uploads_are_refused_before_they_are_read_when_too_large_or_too_many(admin, sim):
-    lengths = [MOST_BATCH_BYTES + 1, MOST_BATCH_BYTES, MOST_BATCH_BYTES, 1]
+    lengths = [MAX_BATCH_BYTES + 1, MAX_BATCH_BYTES, MAX_BATCH_BYTES, 1]
     uploads = [admin.announce(f"{sim}/batches/big", length) for length in lengths]
     try:
         assert [head.split()[1] for _, head in uploads] == [b"413", b"100", b"100", b"429"]
