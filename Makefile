@@ -5,6 +5,9 @@ BIN := $(CURDIR)/.venv/bin
 export PATH := $(BIN):$(PATH)
 # The demo alone needs no linter and no radar library, which are a third of the download.
 PACKAGES = $(if $(filter-out demo,$(MAKECMDGOALS)),--extra netcdf --extra radar --group dev,--group build)
+# Some verbs need more. `dependencies` runs only once, so it installs those of every verb on the command line.
+PACKAGES += $(addprefix --group ,$(filter browser docs fuzz hooks wheel,$(MAKECMDGOALS:test-wheel=wheel)))
+PACKAGES += $(if $(filter launchers,$(MAKECMDGOALS)),--extra ray)
 
 # rustup looks for its toolchains in the home folder. Under sudo, or with another HOME, use the
 # toolchains beside the `cargo` that is on the PATH.
@@ -79,7 +82,6 @@ planted: setup
 	PYTHONPATH=tests $(BIN)/python -m planted $(ARGS)
 
 ## A cycle under a real Slurm and a real Ray, on this machine. As root, on Debian or Ubuntu.
-launchers: PACKAGES += --extra ray
 launchers: setup
 	which slurmd slurmctld sbatch munged ip || $(APT_INSTALL) slurmctld slurmd slurm-client munge iproute2
 	$(BIN)/pytest -m launchers $(ARGS)
@@ -87,7 +89,6 @@ launchers: setup
 		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
 
 ## Test the dashboard in Chromium. If there is none, it installs Debian's.
-browser: PACKAGES += --group browser
 browser: setup
 	command -v chromium || command -v chromium-browser || command -v google-chrome || \
 		$(APT_INSTALL) chromium
@@ -96,7 +97,6 @@ browser: setup
 ## Fuzz the HTTP interface and every decoder, each for FUZZ_S seconds. It needs a C++ compiler.
 FUZZ_S ?= 600
 COVERAGE = level=4 inline-8bit-counters pc-table trace-compares
-fuzz: PACKAGES += --group fuzz
 fuzz: setup
 	RUSTFLAGS="-Cpasses=sancov-module $(COVERAGE:%=-Cllvm-args=-sanitizer-coverage-%)" \
 	CARGO_PROFILE_DEV_DEBUG=false CARGO_INCREMENTAL=0 cargo build --locked -p stratus-fuzz \
@@ -105,12 +105,10 @@ fuzz: setup
 	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
 
 ## Build the documentation site into target/site. A broken link fails it.
-docs: PACKAGES += --group docs
 docs: dependencies
 	NO_MKDOCS_2_WARNING=1 PYTHONPATH=python $(BIN)/mkdocs build --strict $(ARGS)
 
 ## Build a wheel into dist/ that runs on any Linux with glibc 2.28 or later.
-wheel: PACKAGES += --group wheel
 wheel: dependencies
 	$(BIN)/python tests/release/licences.py --notices python/stratus/THIRD_PARTY_LICENCES.txt
 	rm -f dist/*.whl
@@ -118,7 +116,6 @@ wheel: dependencies
 		--target-dir target/wheel --out dist
 
 ## Check the wheel's symbols, install it where there is no compiler, and run the tutorial.
-test-wheel: PACKAGES += --group wheel
 test-wheel: wheel
 	$(BIN)/pytest -m wheel tests/release $(ARGS)
 
@@ -131,7 +128,6 @@ golden: setup
 	PYTHONPATH=tests $(BIN)/python -m formats
 
 ## Install the git hook that checks formatting before each commit.
-hooks: PACKAGES += --group hooks
 hooks: dependencies
 	$(BIN)/pre-commit install
 

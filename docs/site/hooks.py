@@ -52,6 +52,8 @@ def on_page_markdown(markdown, page, config, files):
         return f"[{text}]({config.repo_url}/blob/HEAD/{path}{anchor})" if config.repo_url else text
 
     markdown = re.sub(r"^(```\w+) file=(\S+)", r'\1 title="\2"', markdown, flags=re.MULTILINE)
+    # The documents write `console` for shell commands that the tests do not run.
+    markdown = re.sub(r"^```console", "```sh", markdown, flags=re.MULTILINE)
     return LINK.sub(rewrite, markdown)
 
 
