@@ -15,7 +15,7 @@ pub fn working_for() -> Option<SimId> {
     SIMULATION.get()
 }
 
-/// Does `work` for `sim`.
+/// Runs `work`, and attributes it to `sim`.
 pub(crate) fn attribute<T>(sim: Option<SimId>, work: impl FnOnce() -> T) -> T {
     let outer = SIMULATION.replace(sim);
     let value = work();

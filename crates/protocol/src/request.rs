@@ -16,9 +16,9 @@ use crate::{Error, Iteration, Reader, SimId, Status};
 pub enum Request {
     /// Bring this node's ledger up to everything that was logged before now.
     Sync,
-    /// Make a simulation, or find the same one again: [`Response::Simulation`].
+    /// Create a simulation, or find an identical existing one: [`Response::Simulation`].
     Create { name: String, definition: Definition },
-    /// End a call to create a simulation that already exists: [`Response::Simulation`].
+    /// Complete a call to create a simulation that already exists: [`Response::Simulation`].
     Resume { sim: SimId },
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
@@ -45,8 +45,8 @@ pub enum Request {
     },
     /// Give up the leases that these readers took.
     Release { sim: SimId, readers: BTreeSet<Reader> },
-    /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and
-    /// waits for as long as it takes to recompute the commit; or with `if_stored` does neither.
+    /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and waits
+    /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
@@ -72,13 +72,13 @@ pub enum Request {
     SetLimits { user: String, changes: BTreeMap<Resource, Option<u64>> },
     /// What the coordinator sees: [`Response::Status`].
     Status,
-    /// The same, with the blocks of this simulation even if it is idle.
+    /// As `Status`, and includes the blocks of this simulation even if it is idle.
     Blocks { sim: SimId },
 }
 
 impl Request {
     /// Whether a late duplicate could undo a later request, so that it needs a
-    /// [`Call`](crate::ledger::Call). Pieces and batches have names of their own, and leases lapse.
+    /// [`Call`](crate::ledger::Call). Pieces and batches have unique names, and leases expire.
     pub fn is_change(&self) -> bool {
         use Request::*;
         match self {
@@ -93,10 +93,10 @@ impl Request {
     }
 }
 
-/// What a request gave. Those that name no other response give `Done`.
+/// The result of a successful request. A request that documents no other response returns `Done`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
-    /// It was done.
+    /// The request succeeded.
     Done,
     /// A simulation.
     Simulation(SimId),
@@ -114,10 +114,10 @@ pub enum Response {
     Batches(Page<(String, Ack)>),
 }
 
-/// A part of a list. It can be shorter than was asked for, or empty, and still not be the last.
+/// One page of a list. A page can be shorter than requested, or empty, without being the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Page<T> {
-    /// In order.
+    /// The page's items, in order.
     pub items: Vec<T>,
     /// Where the next page begins, if there is one.
     pub next: Option<u64>,
@@ -134,5 +134,5 @@ impl From<Applied> for Response {
     }
 }
 
-/// What a request gave, or why it failed.
+/// A request's response, or its error.
 pub(crate) type ClientResult = Result<Response, Error>;

@@ -19,34 +19,34 @@ pub struct Status {
     pub planning_s: f64,
 }
 
-/// One node, by its last report.
+/// The status of one node, from its last report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     /// The node.
     pub node: NodeId,
     /// The report's age.
     pub silent_s: f64,
-    /// The recent share of time in which its busiest resource was busy, from 0 to 1.
+    /// The recent share of time in which the node's busiest resource was busy, from 0 to 1.
     pub load: f64,
-    /// Its speed as the planner takes it, where a typical node has 1.
+    /// The node's speed as used by the planner. A typical node has 1.
     pub speed: f64,
-    /// What it was doing.
+    /// What the node was doing.
     pub activity: Activity,
-    /// What it has done.
+    /// The node's counters.
     pub counters: Counters,
 }
 
 /// What a node is doing about its oldest open iteration.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Activity {
-    /// It has done its part.
+    /// The node has done its part.
     #[default]
     Idle,
     /// Steps are running or queued.
     Computing,
-    /// It waits for its disk.
+    /// The node waits for its disk.
     Flushing,
-    /// It waits for answers from these nodes.
+    /// The node waits for responses from these nodes.
     Waiting(Vec<NodeId>),
 }
 
@@ -55,70 +55,72 @@ pub enum Activity {
 pub struct Counters {
     /// Steps taken, repeated ones included.
     pub steps: u64,
-    /// Those of them that it took as a block's second holder, and ended before the runner did.
+    /// Steps that the node took as a block's second holder, and finished before the runner did.
     pub backup_steps: u64,
-    /// Cells in those steps.
+    /// Cells computed.
     pub cells: u64,
     /// Observations triggered, those beyond a block's border included.
     pub observations: u64,
-    /// Block records that it read from its store and decoded, because their cells were not cached.
+    /// Block records read from the store and decoded, because their cells were not cached.
     pub decoded_records: u64,
     /// Processor time in trigger and aggregate, and in the digests and coding that follow them.
     pub step_s: f64,
-    /// The part of that in trigger.
+    /// The part of `step_s` spent in trigger.
     pub trigger_s: f64,
-    /// The part in aggregate.
+    /// The part of `step_s` spent in aggregate.
     pub aggregate_s: f64,
     /// Processor time in all other jobs: sorting, selecting, decoding.
     pub other_s: f64,
-    /// Time with a step running or queued. While an iteration is open, a moment counts towards
-    /// this or one of the four waits that follow: the first that applies.
+    /// Time with a step running or queued. While an iteration is open, time is added to the first
+    /// that applies of this counter and the four `*_wait_s` counters.
     pub computing_s: f64,
     /// Time in which a step lacked its halo or its observations.
     pub halo_wait_s: f64,
-    /// Time in which a copy had yet to come from its runner.
+    /// Time spent waiting for copies from their runners.
     pub copy_wait_s: f64,
-    /// Time in which only its own disk kept it from having done its part.
+    /// Time spent waiting only for the node's own disk.
     pub flush_wait_s: f64,
-    /// Time in which it had done its part of every open iteration.
+    /// Time in which the node had done its part of every open iteration.
     pub commit_wait_s: f64,
-    /// Time with a write under way, whatever else was.
+    /// Time with a write in progress. It overlaps the other times.
     pub flush_s: f64,
-    /// Halos and totals.
+    /// Bytes received as halos and totals.
     pub halo_bytes: u64,
-    /// Whole blocks, for steps that have moved here.
+    /// Bytes received as whole blocks, for steps that have moved to this node.
     pub migrated_bytes: u64,
-    /// Copies of blocks and parcels.
+    /// Bytes received as copies of blocks and parcels.
     pub copy_bytes: u64,
-    /// Observations for steps.
+    /// Bytes received as observations for steps.
     pub observation_bytes: u64,
-    /// Payloads flushed.
+    /// Bytes of payloads flushed.
     pub flushed_bytes: u64,
-    /// Payloads on the disk now.
+    /// Bytes of payloads that are on the disk now.
     pub stored_bytes: u64,
-    /// Times that its ledger differed from the leader's, and was replaced. Any is an alarm.
+    /// How often the node's ledger differed from the leader's, and was replaced. Any value above 0
+    /// is an alarm.
     pub ledger_mismatches: u64,
 }
 
-/// How one simulation is getting on.
+/// The progress of one simulation.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Progress {
     /// The simulation.
     pub sim: SimId,
     /// The time that each recent iteration took, oldest first.
     pub iterations_s: Vec<(Iteration, f64)>,
-    /// Who holds up the next commit, if one is due.
+    /// What delays the next commit, if a commit is due.
     pub holdup: Option<Holdup>,
-    /// The blocks of the newest plan. Those of an idle simulation have to be asked for.
+    /// The blocks of the newest plan. Empty for an idle simulation, unless its blocks were
+    /// requested.
     pub blocks: Vec<BlockStatus>,
 }
 
 /// Why the next commit has not happened yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdup {
-    /// The node, if it is one node.
+    /// The node that delays the commit, if a single node does.
     pub node: Option<NodeId>,
-    /// In words.
+    /// The reason, for people to read.
     pub why: String,
     /// For how long the commit has been due.
     pub waited_s: f64,
@@ -127,12 +129,12 @@ pub struct Holdup {
 /// One block of a plan.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockStatus {
-    /// Its cells.
+    /// The block's cells.
     pub region: Region,
-    /// The node that runs it.
+    /// The node that computes the block.
     pub runner: Option<NodeId>,
-    /// The node that keeps its second copy.
+    /// The node that keeps the block's second copy.
     pub replica: Option<NodeId>,
-    /// Its processor time in a recent iteration.
+    /// The block's processor time in a recent iteration.
     pub cpu_s: f32,
 }

@@ -1,0 +1,34 @@
+//! The settings of the top-level files. Each folder has a `settings.rs` of its own.
+
+use std::time::Duration;
+
+// Used by `context.rs`.
+
+/// The least memory that a request is charged, which covers its task and buffers.
+pub const MIN_REQUEST_BYTES: usize = 16 << 10;
+
+// Used by `kernels.rs`.
+
+/// A simulation with this many cells for each node will probably use every node, so every node
+/// compiles its model ahead of time.
+pub const CELLS_PER_NODE: usize = 4096;
+
+// Used by `meter.rs`.
+
+/// Smaller responses are not timed, because their time measures latency and not bandwidth.
+pub const MIN_TIMED_BYTES: usize = 32 << 10;
+/// The weight that earlier samples of a link's speed keep when a new sample is added.
+pub const EWMA_DECAY: f32 = 0.75;
+/// After this long without a transfer from a peer, the next transfer is not timed, because it may
+/// include the time to connect.
+pub const CONNECTION_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The most nodes that a report lists as awaited, which keeps reports small.
+pub const MAX_NODES_IN_ACTIVITY: usize = 8;
+
+// Used by `runtime.rs`.
+
+/// A disk is stuck if it finishes no operation for this long, plus the time for its pending bytes.
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(20);
+/// The throughput assumed of the slowest working disk, so that large writes are not taken for a
+/// hang.
+pub const MIN_DISK_BYTES_PER_S: usize = 1 << 20;

@@ -1,0 +1,49 @@
+//! The settings of the `worker` module.
+
+use std::time::Duration;
+
+// Used by `backup.rs`.
+
+/// A step is offered only if it has an observation for this many cells. With fewer observations,
+/// sending the halo and decoding the block cost too much of the saving (journal 165).
+pub const MAX_CELLS_PER_OBSERVATION: usize = 2;
+/// Steps for each thread that are not offered, because the runner will finish them before a second
+/// holder could.
+pub const RESERVED_STEPS: usize = 2;
+/// The least speed, as a fraction of the runner's, at which a node takes backup steps. A slower
+/// node would only delay the steps.
+pub const MIN_HELPER_SPEED: f64 = 0.5;
+
+// Used by `copy.rs`.
+
+/// The pause before a copy is requested or sent again after a failed write.
+pub const COPY_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// A block's usual size divided by its record's size. It is only used to size requests.
+pub const USUAL_COMPRESSION_RATIO: usize = 10;
+
+// Used by `observations.rs`.
+
+/// Rows are kept for this many iterations after their last use, because a degraded node usually
+/// gets its blocks back soon.
+pub const GRACE_ITERATIONS: u64 = 8;
+/// The rows of a backup step are kept for this many iterations, because a runner that fell behind
+/// will probably do so again.
+pub const BORROWED_ITERATIONS: u64 = 32;
+/// Above this many members, connections are costly enough that a node fetches rows from only a
+/// third of the members.
+pub const MANY_MEMBERS: usize = 64;
+/// The most parcels per member at which all three holders serve a parcel. Three times this many
+/// large parcels still fit in a node's spare memory.
+pub const FEW_PARCELS_EACH: usize = 5;
+/// The delay between a node's first prefetch requests to consecutive members, which spreads out the
+/// new connections.
+pub const RAMP_PER_MEMBER: Duration = Duration::from_millis(12);
+/// Prefetched rows may take the node's memory divided by this. A plan that was made before most
+/// rows arrived can give a node more than its share.
+pub const PREFETCH_MEMORY_DIVISOR: u64 = 4;
+
+// Used by `step.rs`.
+
+/// The pause before a step is retried, after a failed write or a failure that may be this machine's
+/// fault.
+pub const STEP_RETRY_DELAY: Duration = Duration::from_millis(500);
