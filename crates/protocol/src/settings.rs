@@ -17,6 +17,8 @@ pub const CELLS_PER_NODE: usize = 4096;
 
 /// Smaller responses are not timed, because their time measures latency and not bandwidth.
 pub const MIN_TIMED_BYTES: usize = 32 << 10;
+/// The processor time for less traffic than this is mostly that of waking, and of other work.
+pub const MIN_BURST_BYTES: u64 = 128 << 10;
 /// The weight that earlier samples of a link's speed keep when a new sample is added.
 pub const EWMA_DECAY: f32 = 0.75;
 /// After this long without a transfer from a peer, the next transfer is not timed, because it may

@@ -50,6 +50,8 @@ pub struct Slowness {
     pub disk: u32,
     /// Messages in either direction.
     pub link: u32,
+    /// The time that each byte adds to a message in either direction. It is usually zero.
+    pub link_byte: Duration,
 }
 
 pub(crate) struct Process {
@@ -75,7 +77,8 @@ pub(crate) struct Process {
 
 impl Slowness {
     /// Full speed.
-    pub const NONE: Slowness = Slowness { processor: 1, disk: 1, link: 1 };
+    pub const NONE: Slowness =
+        Slowness { processor: 1, disk: 1, link: 1, link_byte: Duration::ZERO };
 }
 
 impl World {

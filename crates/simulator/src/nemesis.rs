@@ -268,7 +268,8 @@ impl Nemesis {
             }
             Fault::Slow => {
                 let [processor, disk, link] = [(); 3].map(|()| [1, 10, 100][world.rng.usize(..3)]);
-                world.set_slowness(host, Slowness { processor, disk, link });
+                let link_byte = Duration::from_micros([0, 0, 10, 100][world.rng.usize(..4)]);
+                world.set_slowness(host, Slowness { processor, disk, link, link_byte });
                 later(world, move |world| world.set_slowness(host, Slowness::NONE))
             }
             Fault::Clock => {
@@ -326,7 +327,8 @@ pub(crate) fn afflict(world: &mut World, host: HostId) {
         7 => world.set_disk_full(host, true),
         8 => world.set_starved(host, true),
         10 => world.set_disk_hung(host, true),
-        _ => world.set_slowness(host, Slowness { processor: 100, disk: 100, link: 10 }),
+        _ => world
+            .set_slowness(host, Slowness { processor: 100, disk: 100, link: 10, ..Slowness::NONE }),
     }
 }
 

@@ -163,11 +163,18 @@ impl World {
     }
 
     fn send(&mut self, ticket: Ticket) {
-        let Some(&Call { from, to, lane, .. }) = self.network.calls.get(&ticket) else { return };
+        let Some(&Call { from, to, lane, ref stage, .. }) = self.network.calls.get(&ticket) else {
+            return;
+        };
+        let bytes = match stage {
+            Stage::Asking(message) | Stage::Answering(Ok(message)) => message.len() as u32,
+            _ => 0,
+        };
+        let carrying = self[from.host].slowness.link_byte.max(self[to].slowness.link_byte) * bytes;
         let slowness = self[from.host].slowness.link.max(self[to].slowness.link);
         let delay =
             self.about(self.pace.message) * slowness * if lane == Lane::Bulk { 2 } else { 1 };
-        self.after(delay, move |world| world.arrive(ticket));
+        self.after(delay + carrying, move |world| world.arrive(ticket));
     }
 
     fn arrive(&mut self, ticket: Ticket) {

@@ -1,7 +1,7 @@
 //! Steps that a block's second holder takes, with no verdict from the leader.
 
 use stratus_protocol::Counters;
-use stratus_simulator::{HostId, Slowness};
+use stratus_simulator::Slowness;
 
 use crate::scene::{SECOND, Scene};
 
@@ -9,15 +9,10 @@ fn total(scene: &Scene, count: impl Fn(Counters) -> u64) -> u64 {
     scene.world.hosts().into_iter().map(|host| count(scene.world.counters(host))).sum()
 }
 
-fn non_voter(scene: &Scene) -> HostId {
-    let is_voter = |host: &HostId| scene.world.ledger().voters.contains(&host.address());
-    scene.world.hosts().into_iter().rfind(|host| !is_voter(host)).unwrap()
-}
-
 /// The backup steps in a few iterations with so many observations, while one node is slower.
 fn backups_beside_a_slow_node(seed: u64, observations: usize) -> u64 {
     let mut scene = Scene::new(seed, 7, |_| {});
-    let (sim, host, rows) = (scene.sim, non_voter(&scene), scene.rows(observations));
+    let (sim, host, rows) = (scene.sim, scene.non_voter(), scene.rows(observations));
     if observations > 0 {
         scene.world.observe(sim, "batch", rows).unwrap();
     }

@@ -122,7 +122,7 @@ fn halos_that_went_to_a_paused_node_are_asked_for_again() {
         scene.start_running(30);
         let (host, sim) = (scene.follower(), scene.sim);
         // The others run as far ahead of it as the window allows, and then it stops altogether.
-        scene.world.set_slowness(host, Slowness { processor: 100, disk: 100, link: 1 });
+        scene.world.set_slowness(host, Slowness { processor: 100, disk: 100, ..Slowness::NONE });
         scene.world.pass(SECOND / 10);
         scene.world.set_paused(host, true);
         scene.world.until("the run ends", |it| it.ledger().simulations[&sim].committed == Some(30));

@@ -86,6 +86,11 @@ impl Scene {
         self.world.hosts().into_iter().find(|&host| Some(host) != self.world.leader()).unwrap()
     }
 
+    pub fn non_voter(&self) -> HostId {
+        let is_voter = |host: &HostId| self.world.ledger().voters.contains(&host.address());
+        self.world.hosts().into_iter().rfind(|host| !is_voter(host)).unwrap()
+    }
+
     pub fn stored_bytes_but(&self, left_out: HostId) -> u64 {
         let others = self.world.hosts().into_iter().filter(|&host| host != left_out);
         others.map(|host| self.world.stored_bytes(host)).sum()

@@ -1,5 +1,7 @@
 //! Nodes that are slow, or stop for a moment, and what the leader makes of them.
 
+use std::sync::Arc;
+
 use stratus_protocol::ledger::{Cause, NodeHealth};
 use stratus_protocol::{Request, Response};
 use stratus_simulator::{HostId, Slowness, World};
@@ -104,6 +106,61 @@ fn a_slow_disk_is_found_by_its_uploads_before_any_iteration_waits_for_it() {
             .world
             .until("all work", |it| it.ledger().has_machines(7, |member| member.is_schedulable()));
     });
+}
+
+#[test]
+fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (sim, host) = (scene.sim, scene.non_voter());
+        scene.world.set_slowness(host, Slowness { link_byte: SECOND / 20_000, ..Slowness::NONE });
+        for batch in 0..10 {
+            let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
+            scene.world.call_once(host, Request::Observe { sim, id, rows }, 10 * SECOND);
+            if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
+                return;
+            }
+        }
+        panic!("it was never found slow");
+    });
+}
+
+#[test]
+fn a_node_whose_requests_fail_under_load_returns_with_a_small_share() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (host, leader) = (scene.non_voter(), scene.world.leader().unwrap());
+        let (node, mut others) = (scene.member(host).id, scene.world.hosts());
+        others.retain(|&other| other != leader);
+        scene.world.set_times(SECOND / 100, SECOND / 1000);
+        scene.start_running(1_000_000);
+        scene.world.cut(&[host], &others);
+        scene.world.until("it is found", |it| !it.ledger().member(node).is_schedulable());
+        assert_eq!(scene.member(host).health, NodeHealth::Degraded(Cause::Partitioned));
+        scene.world.mend(&[host], &others);
+        scene.world.until("it returns", |it| it.ledger().member(node).is_schedulable());
+        assert!(scene.member(host).speed() < 0.1);
+    });
+}
+
+#[test]
+fn blocks_are_not_moved_for_a_slow_node_just_before_the_observations_expire() {
+    let is_corrected = |seed, lifetime| {
+        let mut scene = Scene::new(seed, 7, |it| it.model.lifetime = lifetime);
+        let host = scene.non_voter();
+        scene.observe("batch");
+        scene.world.set_times(SECOND / 1000, SECOND / 200);
+        scene.world.set_slowness(host, Slowness { processor: 2, ..Slowness::NONE });
+        let plan = |scene: &Scene| scene.world.ledger().plan_of(scene.head()).unwrap().clone();
+        scene.start_running(15);
+        let first = plan(&scene);
+        scene.world.run(scene.sim, 15).unwrap();
+        // A change of nodes gets a plan at any time.
+        let has_same_nodes = scene.world.ledger().members.iter().all(|it| it.times_late == 0);
+        has_same_nodes && !Arc::ptr_eq(&first, &plan(&scene))
+    };
+    each_seed(|seed| assert!(!is_corrected(seed, Some(15))));
+    assert!((0..6).any(|seed| is_corrected(seed, None)));
 }
 
 #[test]
