@@ -8,7 +8,7 @@ use crate::peers::propose;
 use crate::request::ClientResult;
 use crate::{Error, Request};
 
-/// Carries out a request for which [`Request::is_change`] holds.
+/// Handles a request for which [`Request::is_change`] is true.
 pub(super) async fn respond(
     cx: &Rc<Gateway>,
     call: Option<Call>,
@@ -31,15 +31,17 @@ pub(super) async fn respond(
     Ok(response)
 }
 
-/// An identity for a request that came without one, since this node may propose it twice.
+/// Creates a call for a request that came without one, because this node may propose the request
+/// twice.
 fn new_call(cx: &Gateway) -> Call {
     let serial = cx.calls_made.replace(cx.calls_made.get() + 1);
     let caller = CallerId(cx.config.process ^ serial.wrapping_mul(0x9e37_79b9_7f4a_7c15));
     Call { caller, sequence: 0, after: cx.ledger().index }
 }
 
-/// Gives the call's one outcome. This node can refuse a request without proposing it, so a refusal
-/// is logged too: otherwise another attempt could succeed after the client was told of a failure.
+/// Returns the call's only outcome. This node can refuse a request without proposing it, so a
+/// refusal is logged too: otherwise another attempt could succeed after the client was told of a
+/// failure.
 async fn decide(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult {
     match attempt(cx, call, request).await {
         Err(error) if !error.is_transient() => log_call(cx, call, Command::Refuse(error)).await,

@@ -1,4 +1,4 @@
-//! The nodes that this one has lately failed to reach.
+//! The nodes that this node has recently failed to reach.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -6,15 +6,10 @@ use std::time::Duration;
 
 use stratus_planner::NodeId;
 
+use super::settings::{MAX_FAILURE_AGE, MIN_UNREACHABLE_TIME, SUSPICION_TIMEOUT};
 use crate::{LinkError, Time};
 
-/// Other sources are preferred for this long after a failure.
-const MEMORY: Duration = Duration::from_secs(10);
-/// The leader is told of a node that has been failing for this long, and has failed this recently.
-const PERSISTENT: Duration = Duration::from_millis(500);
-const FRESH: Duration = Duration::from_secs(2);
-
-/// For each doubted node, when the first and the last of its unbroken failures happened.
+/// For each suspect node, the times of the first and the last of its consecutive failures.
 #[derive(Default)]
 pub(crate) struct SuspectPeers(RefCell<BTreeMap<NodeId, (Time, Time)>>);
 
@@ -25,23 +20,25 @@ impl SuspectPeers {
             suspects.remove(&node);
             return;
         };
-        // Silence has already lasted a while by the time that it is reported.
-        let began = if error == LinkError::Silent { now.saturating_sub(FRESH) } else { now };
-        let earlier = suspects.get(&node).filter(|&&(_, last)| now < last + MEMORY);
+        // A silent connection had already failed some time before the error was reported.
+        let began =
+            if error == LinkError::Silent { now.saturating_sub(MAX_FAILURE_AGE) } else { now };
+        let earlier = suspects.get(&node).filter(|&&(_, last)| now < last + SUSPICION_TIMEOUT);
         let first = earlier.map_or(began, |&(first, _)| first);
         suspects.insert(node, (first, now));
     }
 
     pub fn has(&self, node: NodeId, now: Time) -> bool {
-        self.0.borrow().get(&node).is_some_and(|&(_, last)| now < last + MEMORY)
+        self.0.borrow().get(&node).is_some_and(|&(_, last)| now < last + SUSPICION_TIMEOUT)
     }
 
-    /// The nodes to complain of, and for how long each has been failing.
+    /// The nodes to report to the leader as unreachable, and for how long each has been failing.
     pub fn unreachable(&self, now: Time) -> Vec<(NodeId, Duration)> {
         let mut suspects = self.0.borrow_mut();
-        suspects.retain(|_, &mut (_, last)| now < last + MEMORY);
-        let serious =
-            |&(first, last): &(Time, Time)| last >= first + PERSISTENT && now < last + FRESH;
+        suspects.retain(|_, &mut (_, last)| now < last + SUSPICION_TIMEOUT);
+        let serious = |&(first, last): &(Time, Time)| {
+            last >= first + MIN_UNREACHABLE_TIME && now < last + MAX_FAILURE_AGE
+        };
         let unreachable = suspects.iter().filter(|(_, times)| serious(times));
         unreachable.map(|(&node, &(first, _))| (node, now - first)).collect()
     }

@@ -1,0 +1,33 @@
+//! The settings of the `gateway` module.
+
+use std::time::Duration;
+
+// Used by `history.rs`.
+
+/// The most commits or batches in a page, which bounds the size of a response.
+pub const MAX_PAGE_ITEMS: u64 = 10_000;
+/// The most values of statistics in a page of commits, because a model may have many statistics.
+pub const MAX_PAGE_STATISTICS: u64 = 50_000;
+
+// Used by `ingest.rs`.
+
+/// A parcel takes no more batches once it has this size. A larger batch gets a parcel of its own.
+pub const PARCEL_BYTES: usize = 1 << 20;
+/// The most batches in a parcel, which bounds the size of its command and of a lookup of ids.
+pub const PARCEL_BATCHES: usize = 1024;
+/// The most parcels of small batches that this node stores at once for one simulation. Few, so that
+/// batches which arrive meanwhile share a parcel.
+pub const PARCELS_AT_ONCE: usize = 2;
+
+// Used by `mod.rs`.
+
+/// How long a request waits for a leader. After this, the client should try another node.
+pub const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+
+// Used by `read.rs`.
+
+/// A read fails after this long without progress. It is long enough for the leader to declare a
+/// holder down.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// A node renews a lease at most this often, because each renewal is a command in the log.
+pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);

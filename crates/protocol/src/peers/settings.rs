@@ -1,0 +1,34 @@
+//! The settings of the `peers` module.
+
+use std::time::Duration;
+
+// Used by `fetch.rs`.
+
+/// Items from one source share a request up to about this size, which bounds a message and the cost
+/// of a retry.
+pub const MAX_FETCH_BYTES: usize = 4 << 20;
+/// The base of the exponential backoff after a source has failed.
+pub const MIN_FETCH_RETRY_DELAY: Duration = Duration::from_millis(10);
+/// The limit of that backoff, so that a source which recovers is soon used again.
+pub const MAX_FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
+
+// Used by `leader.rs`.
+
+/// The first pause before a request to the leader is repeated. It grows by half with each attempt.
+pub const MIN_LEADER_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The longest pause between attempts to find the leader, so that a new leader is soon found.
+pub const MAX_LEADER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// Each member adds this to the time between a node's requests for entries. So the leader handles
+/// at most ten thousand such requests a second, however many nodes and entries there are.
+pub const FEED_GAP: Duration = Duration::from_micros(100);
+
+// Used by `suspects.rs`.
+
+/// Other sources are preferred for this long after a node has failed to respond.
+pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node is reported as unreachable only after failing for this long, so that one reset connection
+/// is not reported.
+pub const MIN_UNREACHABLE_TIME: Duration = Duration::from_millis(500);
+/// A node is reported as unreachable only if it has failed this recently, since it may have
+/// recovered.
+pub const MAX_FAILURE_AGE: Duration = Duration::from_secs(2);

@@ -1,0 +1,42 @@
+//! The settings of the `recompute` module.
+
+use std::time::Duration;
+
+// Used by `cone.rs`.
+
+/// Each computed box lies within a block of at most this many cells, which bounds the memory of one
+/// step.
+pub const TILE_CELLS: usize = 1 << 18;
+
+// Used by `evaluate.rs`.
+
+/// A cone's cells may take the node's memory divided by this, and so may its observations.
+pub const CONE_MEMORY_DIVISOR: u64 = 8;
+/// The most stored ranges that one cone fetches at once, which hides latency without flooding the
+/// holders.
+pub const FETCHES_AT_ONCE: usize = 32;
+
+// Used by `lost_blocks.rs`.
+
+/// A rebuild does not use the chains of a node that has not listed them within this time.
+pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A group of lost blocks may cost this many times one node's share of a replay. A replay also
+/// codes, copies and flushes every iteration, so it takes longer than that.
+pub const MAX_REBUILD_SHARES: u32 = 2;
+
+// Used by `rows.rs`.
+
+/// Rows are fetched in rounds that double up to this many parcels. Their size is checked after each
+/// round, so this bounds the overshoot.
+pub const MAX_PARCELS_PER_ROUND: usize = 256;
+
+// Used by `window.rs`.
+
+/// A commit's budget for cones is the cost of a replay divided by the number of nodes, or by this
+/// if there are fewer nodes.
+pub const MIN_CONE_BUDGET_DIVISOR: u64 = 8;
+/// A commit's budget for cones is renewed after this long.
+pub const CONE_BUDGET_PERIOD: Duration = Duration::from_secs(60);
+/// A read falls back to a replay after this long, because observations can make a cone far slower
+/// than its size suggests.
+pub const CONE_TIMEOUT: Duration = Duration::from_secs(10);

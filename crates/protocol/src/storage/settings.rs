@@ -1,0 +1,53 @@
+//! The settings of the `storage` module.
+
+use std::time::Duration;
+
+// Used by `cache.rs`.
+
+/// How long a block that no run needs stays cached after its last use. A reader takes a few
+/// requests to read a commit.
+pub const IDLE_RUNNING: Duration = Duration::from_secs(2);
+/// How long a parcel stays cached after its last use. Every node requests it at the start of a
+/// cycle.
+pub const IDLE_PARCEL: Duration = Duration::from_secs(20);
+/// How long a block or halo stays cached when its simulation is stopped. A user may then read it
+/// field by field, or run one more iteration.
+pub const IDLE_STOPPED: Duration = Duration::from_secs(30);
+/// How long an uploaded parcel stays cached. If no node requests it by then, it is not being
+/// prefetched from this node.
+pub const IDLE_UPLOAD: Duration = Duration::from_secs(3);
+/// Extra memory for values that may be requested again, on a node of ordinary size.
+pub const SPARE_BYTES: usize = 192 << 20;
+
+// Used by `catalog.rs`.
+
+/// Superseded chains may take the disk's size divided by this, until the next anchor. Without them,
+/// rebuilding a lost block would have to recompute its neighbours too.
+pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
+
+// Used by `group_flush.rs`.
+
+/// The longest that a write waits to share a flush, so that the disk works while the steps do.
+pub const MAX_LINGER: Duration = Duration::from_millis(150);
+
+// Used by `halo_cache.rs`.
+
+/// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
+pub const HALO_MEMORY_DIVISOR: usize = 12;
+
+// Used by `mod.rs`.
+
+/// An upload waits while this many bytes of other uploads are being written, which keeps a slow
+/// disk's queue short.
+pub const MAX_UPLOADING_BYTES: usize = 16 << 20;
+/// The least size of the write that probes a failed disk: one page.
+pub const MIN_PROBE_BYTES: usize = 4 << 10;
+/// The first pause between probes of a disk that has failed. It doubles if the disk fails again soon.
+pub const MIN_PROBE_PAUSE: Duration = Duration::from_millis(500);
+/// The longest pause between probes. It is shorter than the time that a run waits for full disks.
+pub const MAX_PROBE_PAUSE: Duration = Duration::from_secs(4);
+
+// Used by `parcel.rs`.
+
+/// A range of at most this many rows is scanned, which is quicker than dividing it further.
+pub const LINEAR_SCAN_ROWS: usize = 24;
