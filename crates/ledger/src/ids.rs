@@ -1,4 +1,4 @@
-//! Names. None is ever given to two different things, so a value found under a name is never stale.
+//! Identifiers. No identifier is ever reused, so a value that is found under one is never stale.
 
 use std::fmt;
 
@@ -28,7 +28,7 @@ id! {
     Index
 }
 id! {
-    /// A simulation. A new one under an old name gets a new id.
+    /// Identifies a simulation. A new simulation with an old name gets a new id.
     SimId
 }
 id! {
@@ -36,34 +36,35 @@ id! {
     RunId
 }
 id! {
-    /// One stay of a node in the cluster. What a node promised ends with its incarnation.
+    /// One period of a node's membership. A node's promises to hold data end with its incarnation.
     Incarnation
 }
 id! {
-    /// A disk, by a random number that was written on it when it was empty.
+    /// Identifies a node's folder, by a random number that was written to it when it was empty.
     DiskId
 }
 id! {
-    /// The time from one start of the whole cluster to the next, by a random number.
+    /// Identifies the time from one start of the whole cluster to the next, by a random number.
     EpochId
 }
 id! {
-    /// One holder of a lease, by a random number of its own choosing.
+    /// Identifies one holder of a lease, by a random number that the holder chooses.
     Reader
 }
 id! {
-    /// A client that makes one change at a time, by a random number or a hash of its name.
+    /// Identifies a client that makes one change at a time, by a random number or a hash of its
+    /// name.
     CallerId
 }
 id! {
-    /// One leader's time in office.
+    /// A Raft term, which has at most one leader.
     Term
 }
 
 /// A simulation's whole state after one iteration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct StateId {
-    /// The simulation that computed it.
+    /// The simulation that computed the state.
     pub sim: SimId,
     /// The iteration.
     pub iteration: Iteration,
@@ -72,7 +73,7 @@ pub struct StateId {
 /// One block of one state. The versions of a block are adjacent in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
-    /// The simulation that computed it.
+    /// The simulation that computed the block.
     pub sim: SimId,
     /// The block.
     pub block: Block,
@@ -81,14 +82,14 @@ pub struct BlockId {
 }
 
 impl StateId {
-    /// One of its blocks.
+    /// The id of one block of this state.
     pub fn block(self, block: Block) -> BlockId {
         BlockId { sim: self.sim, block, iteration: self.iteration }
     }
 }
 
 impl BlockId {
-    /// The state that it is a part of.
+    /// The state that this block belongs to.
     pub fn state(self) -> StateId {
         StateId { sim: self.sim, iteration: self.iteration }
     }
@@ -102,13 +103,13 @@ impl BlockId {
 /// One or more batches that were sorted and stored together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ParcelId {
-    /// Who took the batches in.
+    /// The incarnation of the node that received the batches.
     pub origin: Incarnation,
-    /// Counts the parcels that it has made.
+    /// The parcel's serial number at that node.
     pub serial: u64,
 }
 
-/// A file. It is uploaded as a parcel is, and takes its id from the same series.
+/// Identifies a file. Files are uploaded like parcels, and share their serial numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId(pub ParcelId);
 
@@ -124,8 +125,8 @@ pub enum Name {
 }
 
 impl Name {
-    /// A number from 0 to 1. Those of neighbouring blocks, or of one node's parcels, are spread
-    /// evenly.
+    /// A deterministic number from 0 to 1, used to choose nodes. The numbers of neighbouring
+    /// blocks, or of one node's parcels, are spread evenly.
     pub fn scatter(self) -> f64 {
         let (family, member) = match self {
             Name::Block(id) => (id.sim.0 + u64::from(id.block.depth()), id.block.index()),

@@ -1,11 +1,12 @@
-//! A simulation's archive: the records of its batches and expired commits, kept on disk.
+//! A simulation's batch and commit tables: the records of its batches and expired commits, kept on
+//! disk.
 //!
-//! It is three log-structured merge trees. New records are in the ledger. They are *sealed* into a
-//! segment, which is sorted by key, and segments are merged so that the ledger lists only a few. A
-//! fork lists the same segments as its parent.
+//! They are three log-structured merge trees. New records are in the ledger. Those records are
+//! *sealed* into a segment, which is sorted by key, and segments are merged so that the ledger
+//! lists only a few. A fork lists the same segments as its parent.
 //!
 //! A large segment is divided into files of a bounded size. Each has holders of its own, so an old
-//! archive is spread over the cluster, and a drain or a repair moves only one node's share.
+//! table is spread over the cluster, and a drain or a repair moves only one node's share.
 
 use std::ops::{Index, IndexMut, Range, RangeInclusive};
 
@@ -13,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, FileId, Iteration, Ledger, NewFile, ParcelId, SimId, Simulation};
 
-/// One of an archive's trees.
+/// One of a simulation's LSM tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Table {
     /// A batch's sequence, by the hash of its id. Only `Batches` can confirm a match.
@@ -37,9 +38,9 @@ pub struct LsmTables {
 /// The segments of one table.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Segments {
-    /// Oldest first.
+    /// The segments, oldest first.
     pub all: Vec<Segment>,
-    /// How many of the oldest came from the simulation's parent.
+    /// How many of the oldest segments came from the simulation's parent.
     inherited: usize,
 }
 
@@ -47,21 +48,22 @@ pub struct Segments {
 /// each page an equal range of keys fills the pages evenly, and no index is needed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Segment {
-    /// Its first file. The others have the serial numbers that follow.
+    /// The first file. The other files have the serial numbers that follow.
     pub file: FileId,
-    /// Its number of pages.
+    /// The number of pages.
     pub pages: u32,
-    /// How many of them are in each file but the last.
+    /// The number of pages in each file except the last.
     pub pages_per_file: u32,
-    /// Its lowest and highest keys.
+    /// The lowest and highest keys.
     pub keys: RangeInclusive<u64>,
-    /// The size of its records.
+    /// The total size of the records.
     pub bytes: u64,
-    /// Records with higher keys are an ancestor's, from after this simulation was forked.
+    /// Records with higher keys are hidden: an ancestor added them after this simulation was
+    /// forked.
     pub last_visible_key: u64,
 }
 
-/// A change to an archive, whose files have been stored.
+/// A change to the LSM tables. Its files have already been stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum LsmChange {
@@ -73,7 +75,7 @@ pub enum LsmChange {
     Merge { table: Table, inputs: [FileId; 2], output: NewSegment },
 }
 
-/// A segment that has been stored, to be recorded.
+/// A segment that has been stored, and is to be recorded in the ledger.
 pub type NewSegment = (Segment, Vec<NewFile>);
 
 impl Table {
@@ -96,7 +98,7 @@ impl IndexMut<Table> for LsmTables {
 }
 
 impl LsmTables {
-    /// An empty one, for a simulation with this first commit.
+    /// Empty tables for a simulation whose first commit is `iteration`.
     pub(crate) fn starting_at(iteration: Iteration) -> LsmTables {
         LsmTables { commits_end: iteration, ..LsmTables::default() }
     }
@@ -112,7 +114,7 @@ impl LsmTables {
 }
 
 impl Segment {
-    /// One whose records are all visible.
+    /// A segment whose records are all visible.
     pub fn new(
         file: FileId,
         pages: u32,
@@ -123,13 +125,13 @@ impl Segment {
         Segment { file, pages, pages_per_file, last_visible_key: *keys.end(), keys, bytes }
     }
 
-    /// The file that has one of its pages, and the page's number within that file.
+    /// The file that contains `page`, and the page's number within that file.
     pub fn locate(&self, page: u32) -> (FileId, u32) {
         let serial = self.file.0.serial + u64::from(page / self.pages_per_file);
         (FileId(ParcelId { serial, ..self.file.0 }), page % self.pages_per_file)
     }
 
-    /// Its files, in order.
+    /// The segment's files, in order.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         (0..self.pages).step_by(self.pages_per_file as usize).map(|page| self.locate(page).0)
     }
@@ -139,7 +141,7 @@ impl Segment {
         *self.keys.start()..=self.last_visible_key
     }
 
-    /// About the size of those records.
+    /// The approximate size of the visible records.
     pub fn visible_bytes(&self) -> u64 {
         (u128::from(self.bytes) * width(&self.visible_keys())).div_ceil(width(&self.keys)) as u64
     }
@@ -159,8 +161,8 @@ impl Segments {
     /// The two segments to merge next, if there are more than `limit`. Taking the two whose sizes
     /// differ least keeps the sizes in a geometric series, whose ratio grows with the table.
     ///
-    /// Merging an inherited segment would copy it, so those have a `limit` of their own, which only
-    /// a fork of a fork can exceed.
+    /// Merging an inherited segment would copy it, so `limit` applies separately to inherited
+    /// segments, which only a fork of a fork can exceed.
     pub(crate) fn next_merge(&self, limit: usize) -> Option<[&Segment; 2]> {
         let (inherited, own) = self.all.split_at(self.inherited);
         let candidates = [own, inherited].into_iter().find(|it| it.len() > limit)?;
@@ -174,10 +176,11 @@ impl Segments {
         self.all.windows(2).position(|pair| [pair[0].file, pair[1].file] == inputs)
     }
 
-    /// Puts `output` in the place of the segment at `first`, and of the next if it is `second`.
+    /// Replaces the segment at position `first` by `output`. Also removes the next segment if its
+    /// file is `second`.
     fn replace(&mut self, table: Table, first: usize, second: FileId, mut output: Segment) {
         let last = first + usize::from(self.all.get(first + 1).is_some_and(|it| it.file == second));
-        // An extra id does no harm, since only the table of batches can confirm it.
+        // Ids need not be hidden, because a match counts only if the table of batches confirms it.
         if table != Table::Ids {
             output.last_visible_key = self.all[last].last_visible_key;
         }
@@ -187,17 +190,17 @@ impl Segments {
 }
 
 impl Simulation {
-    /// The files that it needs.
+    /// The files of the simulation's segments and module.
     pub fn files(&self) -> impl Iterator<Item = FileId> {
         self.segments().flat_map(Segment::files).chain([self.module_file])
     }
 
-    /// The segments of all its tables.
+    /// The segments of all the simulation's tables.
     pub fn segments(&self) -> impl Iterator<Item = &Segment> {
         self.lsm.tables.iter().flat_map(|table| &table.all)
     }
 
-    /// Drops the records of sealed commits, but for those that can still be read.
+    /// Drops the records of sealed commits, except those that can still be read.
     pub(crate) fn drop_sealed_commits(&mut self) {
         let Simulation { history, lsm, tags, leases, .. } = self;
         let is_kept = |k: &Iteration| leases.contains_key(k) || tags.values().any(|it| it == k);
@@ -206,7 +209,7 @@ impl Simulation {
 }
 
 impl Ledger {
-    /// A change that is repeated, or that another has overtaken, does nothing.
+    /// Applies a change to the LSM tables. A repeated or outdated change does nothing.
     pub(crate) fn update_lsm(&mut self, id: SimId, change: LsmChange) -> Result<(), Error> {
         let lsm = &self.simulation(id)?.lsm;
         match change {
@@ -239,8 +242,8 @@ impl Ledger {
         Ok(())
     }
 
-    /// Moves the simulation's forks to the merged segment too. Otherwise each would keep on disk
-    /// the segments that its parent had when it was made.
+    /// Replaces merged segments in a simulation and in its forks. Otherwise each fork would keep on
+    /// disk the segments that its parent had at the time of the fork.
     fn replace_segments(
         &mut self,
         id: SimId,
@@ -254,7 +257,7 @@ impl Ledger {
         let users = self.simulations.values().filter(|sim| is_complete || sim.id == id);
         let place = |sim: &Simulation| sim.lsm[table].all.iter().position(|it| it.file == old);
         for (user, first) in Vec::from_iter(users.filter_map(|sim| Some((sim.id, place(sim)?)))) {
-            let sim = self.simulations.get_mut(&user).expect("it was just read");
+            let sim = self.simulations.get_mut(&user).expect("the simulation was just found");
             sim.lsm[table].replace(table, first, new, output.clone());
         }
         self.drop_unused_files();

@@ -2,25 +2,23 @@
 
 use std::ops::Range;
 
+use super::settings::MAX_SEALED_COMMITS;
 use crate::{Iteration, Segment, Simulation, Table};
-
-/// The most commits in a new segment. A shorter retention can make millions expire at once.
-const MAX_SEALED_COMMITS: u64 = 4096;
 
 /// When records are sealed and merged. Nodes need not agree on these.
 #[derive(Clone, Copy, Debug)]
 pub struct LsmConfig {
     /// A simulation's batches are sealed when the ledger has this many.
     pub seal_batches: usize,
-    /// They are also sealed when this many have begun to take part, which leaves few in an idle
+    /// Batches are also sealed when this many have begun to take part, which leaves few in an idle
     /// simulation, and few for a fork to copy.
     pub seal_begun_batches: usize,
     /// Expired commits are sealed when the ledger has this many.
     pub seal_commits: u64,
     /// The size of a page of ids, which is read to check one id. Other pages are larger.
     pub page_bytes: u64,
-    /// A segment is divided into files of about this size at most. A file is the least that a
-    /// node can be given to hold, and each costs about 50 bytes of the ledger.
+    /// A segment is divided into files of about this size at most. A file is the unit of placement,
+    /// and each file costs about 50 bytes of the ledger.
     pub max_file_bytes: u64,
     /// Segments are merged when a table has more than this many. Checking an id reads one page of
     /// each; with fewer segments, each record is rewritten more often.

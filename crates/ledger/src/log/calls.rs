@@ -23,7 +23,7 @@ pub const MAX_CALLERS: usize = 1024;
 pub struct Call {
     /// A client that makes one call at a time.
     pub caller: CallerId,
-    /// Higher than that of each earlier call of the caller.
+    /// The call's number, which is higher than that of each earlier call of the caller.
     pub sequence: u64,
     /// Zero, or an index that the log had reached before the first attempt.
     pub after: Index,
@@ -60,8 +60,9 @@ struct Session {
 }
 
 impl Sessions {
-    /// The outcome of a call that must not be executed by the entry at `index`.
-    fn answer(&self, call: Call, index: Index) -> Option<CommandResult> {
+    /// The result to return instead of executing `call` in the entry at `index`, or `None` to
+    /// execute it.
+    fn recorded_result(&self, call: Call, index: Index) -> Option<CommandResult> {
         let stale = Some(Err(Error::StaleCall(index)));
         match self.by_caller.get(&call.caller) {
             // The caller has its index from another cluster, or from before a restore.
@@ -94,7 +95,7 @@ impl Ledger {
     /// Executes a proposal's command, unless its call is a duplicate, out of order or stale.
     pub(crate) fn apply_proposal(&mut self, Proposal { call, command }: Proposal) -> CommandResult {
         let Some(call) = call else { return self.apply_command(command) };
-        if let Some(outcome) = self.sessions.answer(call, self.index) {
+        if let Some(outcome) = self.sessions.recorded_result(call, self.index) {
             return outcome;
         }
         let outcome = self.apply_command(command);

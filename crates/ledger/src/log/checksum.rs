@@ -1,7 +1,7 @@
 //! Finds a replica that differs from the leader's, through faulty memory or a bug.
 //!
-//! From time to time the leader puts a hash of its ledger at the head of an entry, and whoever
-//! applies that entry compares it with a hash of their own.
+//! From time to time the leader puts a hash of its ledger at the start of an entry. Each node that
+//! applies the entry compares that hash with a hash of its own replica.
 
 use std::hash::Hasher as _;
 use std::time::Duration;
@@ -17,7 +17,8 @@ pub const CHECKSUM_PERIOD: Duration = Duration::from_secs(10);
 const CHECKSUM_PERIOD_PER_BYTE: Duration = Duration::from_micros(5);
 const BUFFER_BYTES: usize = 8192;
 
-/// When the leader logs checksums. It adds them only to entries that it logs anyway.
+/// Decides when the leader logs a checksum. Checksums are added only to entries that are logged
+/// anyway.
 #[derive(Default)]
 pub struct ChecksumTimer {
     due: Duration,
@@ -34,7 +35,7 @@ impl ChecksumTimer {
 }
 
 impl Ledger {
-    /// A hash of all of it.
+    /// A hash of the whole ledger.
     pub fn checksum(&self) -> u64 {
         Hasher::of(self).hash.finish()
     }
@@ -59,7 +60,7 @@ struct Hasher {
 
 impl Hasher {
     fn of(ledger: &Ledger) -> Hasher {
-        postcard::serialize_with_flavor(ledger, Hasher::default()).expect("it can be encoded")
+        postcard::serialize_with_flavor(ledger, Hasher::default()).expect("a ledger can be encoded")
     }
 
     fn flush(&mut self) {

@@ -1,4 +1,5 @@
-//! Epochs tell a cluster's history from one that it abandoned when it was restored from a backup.
+//! Epochs distinguish a cluster's history from a history that it abandoned when it was restored
+//! from a backup.
 //!
 //! A restored cluster gives out iterations, terms and ids a second time, so no name shows which
 //! history a record or a log belongs to. Nor can a node tell a restore from a restart. Therefore

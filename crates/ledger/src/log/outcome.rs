@@ -1,16 +1,16 @@
-//! What applying a command gives.
+//! The results and errors of commands.
 
 use serde::{Deserialize, Serialize};
 
 use crate::{Ack, Index, Iteration, SimId};
 
-/// What applying a command gave, or why it was refused.
+/// A command's result, or the reason why it was refused.
 pub type CommandResult = Result<Applied, Error>;
 
-/// What a command that was accepted gave.
+/// The result of an accepted command.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Applied {
-    /// It was done.
+    /// The command succeeded.
     Done,
     /// A simulation.
     Simulation(SimId),
@@ -23,13 +23,13 @@ pub enum Applied {
 /// Why a request failed. Each message says what was wrong and what to do.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Error {
-    /// The request makes no sense.
+    /// The request is malformed or invalid.
     #[error("{0}")]
     Invalid(String),
     /// There is no such simulation, commit or node.
     #[error("{0}")]
     NotFound(String),
-    /// It contradicts what was done before.
+    /// The request conflicts with an earlier change.
     #[error("{0}")]
     Conflict(String),
     /// The commit is past its retention.
@@ -44,7 +44,8 @@ pub enum Error {
     /// This node has too much to do. Nothing was done; try again.
     #[error("{0}")]
     Busy(String),
-    /// The cluster cannot do it now. It may yet take effect; try again, here or at another node.
+    /// The cluster cannot serve the request now, though it may still take effect. Try again, at any
+    /// node.
     #[error("{0}")]
     Unavailable(String),
     /// The ledger cannot tell whether the call is a duplicate, and has not executed this attempt.

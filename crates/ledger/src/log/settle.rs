@@ -1,6 +1,6 @@
 //! The consequences of an entry: first commits, finished replays, expiry, and unused checkpoints.
 //!
-//! They are drawn only for the simulations that the entry changed, and for the active ones.
+//! They are computed only for the simulations that the entry changed, and for the active ones.
 
 use std::collections::BTreeSet;
 
@@ -21,7 +21,7 @@ impl Ledger {
             self.simulations.mark_settled(id, self.index, is_active);
         }
         self.runs.mark_settled();
-        // This comes last: a new fork keeps a commit that its parent may have just let go.
+        // This comes last, because a new fork may keep a commit that its parent has just released.
         owners.into_iter().for_each(|id| self.drop_unused_checkpoints(id));
     }
 
@@ -30,7 +30,7 @@ impl Ledger {
         &self.simulations.unsettled() | self.runs.touched()
     }
 
-    /// Whether it has iterations to compute, or a later entry about copies could change it.
+    /// Whether a simulation has iterations to compute, or waits for copies to be made.
     fn has_work(&self, sim: &Simulation) -> bool {
         let is_due = |run: &Run| run.replay_to.is_some() || run.done < self.goal(run);
         let is_busy = |run: &Run| run.is_prefetching || !run.open.is_empty();
@@ -57,7 +57,8 @@ impl Ledger {
         self.fork_bases.remove(&(base, id)).then_some(base.sim)
     }
 
-    /// Has the checkpoint that a deleted fork started from dropped, unless another keeps it.
+    /// Releases a deleted fork's first checkpoint, which is then dropped unless something else
+    /// keeps it.
     pub(crate) fn release_fork_base(&mut self, deleted: &Simulation) {
         if self.fork_bases.remove(&(deleted.base, deleted.id)) {
             self.simulations.touch(deleted.base.sim);

@@ -26,7 +26,8 @@ impl Definition {
         Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
     }
 
-    /// The whole model, given what [`Definition::take_module`] gave; or `None` if given other bytes.
+    /// The whole model, given the bytes from [`Definition::take_module`]. `None` for any other
+    /// bytes.
     pub fn model_with(&self, file: &[u8]) -> Option<Model> {
         let (module, source): (Bytes, Source) = postcard::from_bytes(file).ok()?;
         let is_its = self.stored_module?.hash == XxHash3_128::oneshot(&module);

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Run, RunId, SimId};
 
-/// The runs, by id. Every loaded simulation has one, even while it is idle, so work that is done
-/// for each entry goes by [`Ledger::active_runs`](crate::Ledger::active_runs).
+/// The runs, by id. Every loaded simulation has a run, even while it is idle, so work that is done
+/// for each entry must use [`Ledger::active_runs`](crate::Ledger::active_runs).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Runs {
     by_id: BTreeMap<RunId, Run>,
@@ -48,7 +48,7 @@ impl Runs {
         }
     }
 
-    /// Removes those runs of a simulation that `is_over` holds of.
+    /// Removes the runs of a simulation for which `is_over` is true.
     pub(crate) fn remove_if(&mut self, sim: SimId, is_over: impl Fn(&Run) -> bool) {
         let over: Vec<_> = self.ids_of(sim).filter(|id| is_over(&self.by_id[id])).collect();
         over.iter().for_each(|id| drop(self.remove(id)));

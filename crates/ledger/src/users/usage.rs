@@ -9,12 +9,12 @@ use crate::{Resource, Simulation};
 /// An amount of a resource that is held by one or more simulations of one owner.
 pub(crate) struct Holding<'a> {
     pub owner: &'a str,
-    /// Whether their priority is above 0.
+    /// Whether the simulations' priority is above 0.
     pub has_priority: bool,
     pub amount: u64,
 }
 
-/// Totals by resource, owner and priority. None is zero.
+/// Totals by resource, owner and priority. Totals of zero are omitted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Accounts(BTreeMap<Resource, BTreeMap<(String, bool), u128>>);
 
@@ -23,7 +23,7 @@ impl Accounts {
         self.change(sim, |total, amount| total + amount);
     }
 
-    /// The simulation must not have changed since it was added.
+    /// Removes a simulation's usage. The simulation must not have changed since it was added.
     pub fn subtract(&mut self, sim: &Simulation) {
         self.change(sim, |total, amount| total - amount);
     }

@@ -183,7 +183,7 @@ fn definition(module_bytes: usize) -> Definition {
     definition
 }
 
-/// Numbers are encoded in as few bytes as they need, which allows for a few percent.
+/// Allows a few percent of growth, because larger numbers are encoded in more bytes.
 fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
     let mut forecast = Forecast::new(1);
     let (first, last) = (forecast.run_for(1, batches), forecast.run_for(29, batches));

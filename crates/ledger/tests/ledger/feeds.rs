@@ -10,7 +10,8 @@ use crate::cluster::Cluster;
 
 const NOW: Duration = Duration::ZERO;
 
-/// Its ledger is five answers long, and the log's tail does not reach back to its first entry.
+/// A cluster whose snapshot takes five responses, and whose log's tail no longer has the first
+/// entry.
 fn large_cluster() -> Cluster {
     let mut cluster = Cluster::default();
     for n in 0..50 {

@@ -1,4 +1,4 @@
-//! The ledger alone, driven by entries that no leader wrote.
+//! Tests of the ledger alone, with entries that the tests construct.
 
 #![allow(clippy::unwrap_used)]
 
