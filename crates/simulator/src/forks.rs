@@ -87,7 +87,8 @@ struct Race {
 /// replay for that read starts before the forked commit, and more forks start as it passes.
 pub(crate) fn race_with_replay(world: &mut World) {
     let simulations = &world.ledger().simulations;
-    let running = simulations.values().filter(|sim| sim.committed.is_some() && sim.halt.is_none());
+    let running =
+        simulations.values().filter(|sim| sim.committed.is_some() && sim.failure.is_none());
     let newest_anchor = |sim: &Simulation| Some((sim.id, *sim.anchors.last()?));
     let candidates = Vec::from_iter(running.filter_map(newest_anchor));
     let has_room = simulations.len() <= MAX_SIMULATIONS;

@@ -133,7 +133,7 @@ impl World {
             return load;
         }
         let (newest, iteration) = (sim.committed.unwrap_or(0), self.random_iteration(&sim));
-        let is_spent = sim.halt.is_some() || newest >= MAX_ITERATIONS;
+        let is_spent = sim.failure.is_some() || newest >= MAX_ITERATIONS;
         match self.rng.u32(..100) {
             0..20 if self.oracle.batches(id).len() < MAX_BATCHES => self.new_batch(&sim, 40),
             20..24 => self.repeated_batch(&sim),

@@ -207,7 +207,7 @@ impl World {
             let (id, committed, until) = (sim.id, sim.committed, sim.until);
             format!(
                 "simulation {id}: {committed:?} of {until}, anchors {:?}, {:?}",
-                sim.anchors, sim.halt
+                sim.anchors, sim.failure
             )
         });
         let runs = ledger.runs.iter().map(|(id, run)| {

@@ -111,7 +111,9 @@ impl World {
     /// Does what an operator does once the faulty machine is repaired: `stratus clear-failure`.
     pub(crate) fn clear_hardware_failures(&mut self) {
         let is_stopped = |sim: &&Simulation| {
-            sim.halt.as_ref().is_some_and(|it| self.oracle.wrong_bits.explains(sim.id, &it.message))
+            sim.failure
+                .as_ref()
+                .is_some_and(|it| self.oracle.wrong_bits.explains(sim.id, &it.message))
         };
         let stopped = self.ledger().simulations.values().filter(is_stopped);
         for sim in Vec::from_iter(stopped.map(|sim| sim.id)) {

@@ -40,10 +40,10 @@ impl World {
             self.check_commits(sim, &seen, &batches, owed);
             ledger.runs_of(sim.id).for_each(|(_, run)| self.check_opened(sim, run));
             let (committed, started) = (sim.committed, sim.started);
-            let (halted, next_sequence) = (sim.halt.is_some(), sim.next_sequence);
+            let (has_failed, next_sequence) = (sim.failure.is_some(), sim.next_sequence);
             self.oracle.simulations.insert(
                 sim.id,
-                Seen { committed, started, halted, batches, next_sequence, ..seen },
+                Seen { committed, started, has_failed, batches, next_sequence, ..seen },
             );
         }
         let is_gone = |id: &SimId, _: &mut _| !ledger.simulations.contains_key(id);
@@ -136,15 +136,15 @@ impl World {
                 format_args!("{iteration} of {name} committed with a block on {machines} machines");
             Promise::Durable.require(machines >= if iteration == 0 { owed } else { 2 }, how);
         }
-        if let Some(halt) = sim.halt.as_ref().filter(|_| !seen.halted) {
+        if let Some(failure) = sim.failure.as_ref().filter(|_| !seen.has_failed) {
             self.marks.insert("a model failed");
             let crashes = self.oracle.crashes.get(&sim.id).map_or(&[][..], Vec::as_slice);
             let keeps_crashing = crashes.len() >= 3 && crashes.iter().any(|it| *it != crashes[0]);
-            let is_right = keeps_crashing && halt.iteration <= newest + 1
-                || self.oracle.wrong_bits.explains(sim.id, &halt.message)
-                || halt.iteration == newest + 1
+            let is_right = keeps_crashing && failure.iteration <= newest + 1
+                || self.oracle.wrong_bits.explains(sim.id, &failure.message)
+                || failure.iteration == newest + 1
                     && self.reference(sim, batches, newest + 1).is_none();
-            Promise::Progress.require(is_right, format_args!("{name} halted wrongly: {halt:?}"));
+            Promise::Progress.require(is_right, format_args!("{name} failed wrongly: {failure:?}"));
         }
     }
 

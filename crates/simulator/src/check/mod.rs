@@ -90,7 +90,7 @@ pub(crate) struct Oracle {
 struct Seen {
     committed: Option<Iteration>,
     started: Iteration,
-    halted: bool,
+    has_failed: bool,
     /// Each commit before this has been past the retention at some time.
     retained_from: Iteration,
     batches: Batches,

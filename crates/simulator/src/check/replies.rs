@@ -173,7 +173,7 @@ impl World {
             Error::Invalid(_) | Error::Conflict(_) | Error::StaleCall(_) => false,
             Error::Failed(why) if self.oracle.wrong_bits.explains(sim.id, why) => true,
             Error::Failed(_) => {
-                sim.halt.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)
+                sim.failure.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)
             }
             Error::NotFound(_) => then.committed.is_none() || iteration > then.committed,
             Error::Expired(_) => iteration.is_some_and(|k| {

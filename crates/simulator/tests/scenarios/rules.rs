@@ -139,7 +139,7 @@ fn a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_batch() {
         let bad = with_last_value(scene.rows(5), [POISON, ENDLESS][seed as usize % 2]);
         scene.world.observe(scene.sim, "bad", bad).unwrap();
         assert!(matches!(scene.world.run(scene.sim, 10), Err(Error::Failed(_))));
-        assert_eq!(scene.simulation().halt.as_ref().unwrap().iteration, 4);
+        assert_eq!(scene.simulation().failure.as_ref().unwrap().iteration, 4);
         let rows = scene.rows(5);
         assert!(matches!(scene.world.observe(scene.sim, "more", rows), Err(Error::Failed(_))));
         let fork = Fork { without: vec!["bad".into()], ..scene.fork(3) };

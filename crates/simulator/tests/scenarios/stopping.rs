@@ -95,7 +95,7 @@ fn a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared() {
         hosts.iter().for_each(|&host| scene.world.start(host));
         scene.world.until("all are back", |world| hosts.iter().all(|&it| world.is_ready(it)));
         scene.world.pass(SECOND);
-        assert!(scene.simulation().halt.as_ref().unwrap().message.contains("crashed nodes"));
+        assert!(scene.simulation().failure.as_ref().unwrap().message.contains("crashed nodes"));
         assert_eq!(scene.world.steps(), 0);
 
         scene.world.set_times(FLUSH, QUICK_CELL);
@@ -108,7 +108,7 @@ fn a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared() {
 fn one_faulty_machine_or_a_crash_that_is_reported_again_fails_nothing() {
     let mut scene = Scene::new(0, 4, |_| {});
     (0..4).for_each(|_| crash(&mut scene, 0));
-    assert!(scene.simulation().halt.is_none());
+    assert!(scene.simulation().failure.is_none());
 
     let mut scene = Scene::new(0, 4, |_| {});
     (0..2).for_each(|host| crash(&mut scene, host));
@@ -116,7 +116,7 @@ fn one_faulty_machine_or_a_crash_that_is_reported_again_fails_nothing() {
         scene.world.kill(host);
         restart(&mut scene.world, host);
     }
-    assert!(scene.simulation().halt.is_none());
+    assert!(scene.simulation().failure.is_none());
 }
 
 #[test]
