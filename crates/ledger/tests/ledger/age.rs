@@ -54,12 +54,12 @@ impl Forecast {
     }
 
     pub fn acked_by(&self) -> Vec<NodeIncarnation> {
-        self.cluster.ledger().members.iter().map(|it| (it.id, it.incarnation)).collect()
+        self.cluster.ledger().members.iter().map(|it| it.node_incarnation()).collect()
     }
 
     fn upload_id(&mut self) -> ParcelId {
         self.uploads += 1;
-        ParcelId { origin: self.acked_by()[0].1, serial: self.uploads }
+        ParcelId { origin: self.acked_by()[0].incarnation, serial: self.uploads }
     }
 
     pub fn file(&mut self) -> NewFile {
@@ -86,7 +86,7 @@ impl Forecast {
         assert!(outcomes.iter().all(Result::is_ok));
 
         let (run, head) = self.cluster.ledger().head(sim).unwrap();
-        let everywhere = || self.acked_by().iter().map(|it| it.0).collect();
+        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
         let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
         let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
         let commit = Commit {

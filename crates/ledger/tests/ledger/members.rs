@@ -27,8 +27,8 @@ fn members_that_are_replaced_drained_or_removed_do_not_accumulate() {
             let removed = cluster.join(disk + 2, 102, n);
             remove(&mut cluster, removed);
             let drained = cluster.join(disk + 3, 103, n);
-            let incarnation = cluster.ledger().member(drained).incarnation;
-            cluster.command(Command::Leave((drained, incarnation))).unwrap();
+            let leaving = cluster.ledger().member(drained).node_incarnation();
+            cluster.command(Command::Leave(leaving)).unwrap();
         }
         assert_eq!((cluster.ledger().members.len(), cluster.ledger().members.alive()), (7, 6));
         cluster.encoded_bytes()
