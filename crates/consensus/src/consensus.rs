@@ -17,12 +17,12 @@ use crate::state_machine::StateMachine;
 use crate::status::Status;
 use crate::types::lock;
 
-/// A node's part in consensus. Until it is recruited it has no file, task or timer.
+/// A node's handle on consensus. It has no file, task or timer until a leader adds the node.
 #[derive(Clone)]
 pub struct Consensus(Arc<Host>);
 
 impl Consensus {
-    /// Opens the disk. The events must be read all the time, or the voter stalls.
+    /// Opens the disk. The caller must keep reading the events, or the voter stalls.
     pub async fn start<M: StateMachine>(
         config: Config,
         disk: impl Disk,
@@ -42,7 +42,7 @@ impl Consensus {
         Ok((Self(host), events))
     }
 
-    /// Answers another node's [`Transport::call`]. Calls must be handled concurrently.
+    /// Responds to another node's [`Transport::call`]. Calls must be handled concurrently.
     pub async fn handle(&self, request: Bytes) -> Bytes {
         let reply = match postcard::from_bytes(&request) {
             Ok(envelope) => self.0.handle(envelope).await,
@@ -58,9 +58,11 @@ impl Consensus {
         self.ask(Some(term), |proposals| proposals.push(command));
     }
 
-    /// Makes the leader work towards these voters for the rest of `term`, replacing any whose
-    /// disk is lost. If it is not among them it hands over, and its successor must be told again.
-    /// An address that is listed twice keeps a seat for a voter whose address another has taken.
+    /// Sets the voters that the leader works towards for the rest of `term`. The leader replaces
+    /// any voter whose disk is lost.
+    ///
+    /// A leader that is not in `wanted` transfers leadership, and this must then be called on the
+    /// new leader. Listing an address twice keeps a voter whose address another voter has taken.
     pub fn set_voters(&self, term: u64, wanted: Vec<SocketAddr>) {
         if !wanted.is_empty() {
             self.ask(Some(term), |proposals| proposals.wanted = Some(wanted));
@@ -82,8 +84,8 @@ impl Consensus {
         }
     }
 
-    /// Starts an election early if the leader was at `address`. A wrong hint deposes nobody,
-    /// unless a majority gets it at once.
+    /// Starts an election early if the leader was at `address`. A wrong hint removes the leader
+    /// only if a majority of voters get the hint at the same time.
     pub fn leader_is_gone(&self, address: SocketAddr) {
         if let Role::Voting(voter) = self.0.role()
             && voter.leader() == Some(address)
@@ -93,7 +95,7 @@ impl Consensus {
         }
     }
 
-    /// This node's part, and what stands in its way.
+    /// This node's role in consensus, and anything that prevents it from voting.
     pub fn status(&self) -> Status {
         match self.0.role() {
             Role::Idle { damage, .. } => damage.map_or(Status::Idle, Status::Damaged),
@@ -102,7 +104,7 @@ impl Consensus {
         }
     }
 
-    /// Names the founding that this node's log descends from, if the node votes or once did.
+    /// The id of the cluster that this node's log belongs to, if the node is or was a voter.
     pub fn cluster_id(&self) -> Option<u64> {
         let identity = match self.0.role() {
             Role::Idle { retired, .. } => retired?,

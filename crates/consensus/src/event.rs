@@ -1,19 +1,20 @@
-//! The one ordered stream by which a node hears from consensus.
+//! The ordered stream of events from consensus to the node.
 
 use std::net::SocketAddr;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, mpsc};
 
-/// Applying waits for a node that falls this far behind.
+/// The capacity of the event channel. When it is full, applying entries waits.
 const QUEUED_EVENTS: usize = 64;
 
-/// News from consensus. `Applied`, `Voters` and `Seats` come only while it is `Leading`.
+/// An event from consensus. `Applied`, `ReadyVoters` and `ConfiguredVoters` are sent only between
+/// `Leading` and `LostLeadership`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// This node leads, and has applied everything from earlier terms.
     Leading {
-        /// Greater than that of any earlier leader.
+        /// The term, which is greater than that of any earlier leader.
         term: u64,
         /// The last index that `snapshot` covers.
         index: u64,
@@ -22,25 +23,25 @@ pub enum Event {
     },
     /// The next command is committed.
     Applied {
-        /// Rises, with gaps.
+        /// The command's log index. Indexes increase, but are not consecutive.
         index: u64,
-        /// As it was proposed.
+        /// The command, exactly as it was proposed.
         command: Bytes,
     },
     /// This node no longer leads. Of its proposals not yet applied, a prefix may still commit.
     LostLeadership,
-    /// A hint, on any voter, of who leads.
+    /// The probable leader. Every voter gets this event, and it is only a hint.
     LeaderIs(Option<SocketAddr>),
-    /// The voters in force that answer and have caught up, in order, the leader among them.
-    /// Others may be in force too, so this does not show whose vote can be done without.
+    /// The sorted addresses of the voters that respond and have caught up, including the leader.
+    /// There may be other voters, so this does not show which voter can safely be stopped.
     ReadyVoters(Vec<SocketAddr>),
-    /// The address of every seat in the committed membership, in order, whether or not it answers:
-    /// the voters, of both halves during a change, and the recruits who may become voters. An
-    /// address comes twice while a lost disk and its successor both have a seat.
+    /// The sorted addresses of all members of the committed membership, responding or not: the
+    /// voters (old and new, during a change) and the learners. An address appears twice while a
+    /// lost disk and its replacement are both members.
     ConfiguredVoters(Vec<SocketAddr>),
 }
 
-/// Keeps the stream well formed, though several tasks write to it.
+/// Sends events in a valid order, although several tasks produce them.
 pub(crate) struct EventSender {
     events: mpsc::Sender<Event>,
     told: Mutex<Told>,
@@ -93,7 +94,8 @@ impl EventSender {
         }
     }
 
-    /// Ends an incarnation. The next may belong to another cluster, whose terms start afresh.
+    /// Resets the state when an incarnation ends. The next incarnation may belong to another
+    /// cluster, whose terms start again from zero.
     pub async fn reset(&self) {
         self.end(u64::MAX).await;
         self.leader_is(None).await;

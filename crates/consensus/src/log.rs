@@ -34,11 +34,11 @@ struct Memory {
     /// The flush of this voter's latest vote for itself, if it was not waited for.
     candidacy: Option<(Vote, BoxFuture<'static, io::Result<()>>)>,
     entries: BTreeMap<u64, Entry>,
-    /// Those among `entries`.
+    /// The membership entries among `entries`, by index.
     memberships: BTreeMap<u64, StoredMembership>,
-    /// Where `entries` was cut and the file not yet. Before it installs a snapshot, openraft cuts
-    /// back to the commit that it knows of, which can drop entries that this voter helped to
-    /// commit. So a cut reaches the disk only in one flush with what replaces it.
+    /// A truncation of `entries` that is not yet in the file. Before it installs a snapshot,
+    /// openraft truncates to the last commit that it knows, which can drop entries that this voter
+    /// helped to commit. So a truncation is flushed only together with the data that replaces it.
     cut: Option<u64>,
     purged: Option<LogId>,
     snapshot: Option<Snapshot>,
@@ -85,12 +85,12 @@ impl Log {
         Self { id: identity.voter, memory: Arc::new(Mutex::new(memory)), writer: Arc::default() }
     }
 
-    /// At least as high as any that this incarnation has granted.
+    /// The latest vote. It is at least as high as any vote that this incarnation has granted.
     pub fn vote(&self) -> Vote {
         lock(&self.memory).vote.unwrap_or(Vote::new(0, VoterId::NOBODY))
     }
 
-    /// At least as late as any that this incarnation has sent or acknowledged.
+    /// The last log id. No entry that this incarnation has sent or acknowledged is later.
     pub fn last(&self) -> Option<LogId> {
         let memory = lock(&self.memory);
         memory.last().max(memory.covered())
@@ -101,7 +101,8 @@ impl Log {
         lock(&self.memory).membership().cloned().unwrap_or_default()
     }
 
-    /// Waits for this vote for itself to reach the disk. Returns whether it did.
+    /// Waits until `vote`, this voter's vote for itself, is flushed. Returns whether that
+    /// succeeded.
     pub async fn flush_candidacy(&self, vote: Vote) -> bool {
         let candidacy = lock(&self.memory).candidacy.take_if(|(latest, _)| *latest == vote);
         let Some((_, flushed)) = candidacy else { return false };
@@ -115,12 +116,13 @@ impl Log {
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         let flushed = {
             let mut memory = lock(&self.memory);
-            // One that was built here can be overtaken by one from the leader.
+            // A snapshot from the leader may have superseded one that this voter was building.
             if snapshot.meta.last_log_id < memory.covered() {
                 return Ok(());
             }
             memory.snapshot = Some(snapshot.clone());
-            // One built here ends before any cut, and replaces nothing.
+            // A snapshot that this voter built ends before any pending truncation, so it does not
+            // apply that truncation.
             let last = snapshot.meta.last_log_id.map(|last| last.index);
             let cut = memory.cut.take_if(|cut| Some(*cut) <= last);
             self.writer.flush(Change::Snapshot { cut, snapshot })
@@ -168,14 +170,14 @@ impl RaftLogStorage<Types> for Log {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let before = lock(&self.memory).vote.replace(*vote);
         let flushed = self.writer.flush(Change::Vote(*vote));
-        // Neither a vote for nobody nor the news that its candidate won promises anything new.
-        // Not waiting for them takes two flushes out of an election; later changes queue behind.
+        // A vote for nobody promises nothing new, nor does marking a vote as won. Not waiting for
+        // these saves two flushes in each election. Later changes are still flushed in order.
         let won = before.is_some_and(|before| before.leader_id == vote.leader_id);
         if won || vote.leader_id.voted_for == VoterId::NOBODY {
             return Ok(());
         }
-        // A ballot counts nothing until the candidate's own vote is flushed, so the others can
-        // flush theirs meanwhile. A sole voter holds no ballot.
+        // A ballot waits for the candidate's own vote to be flushed, so that flush can overlap
+        // those of the other voters. A sole voter has no ballot, and must wait here.
         let stands = Some(vote.leader_id.voted_for) == self.id;
         if stands && self.membership().voter_ids().any(|voter| Some(voter) != self.id) {
             lock(&self.memory).candidacy = Some((*vote, Box::pin(flushed)));
@@ -204,7 +206,7 @@ impl RaftLogStorage<Types> for Log {
         Ok(())
     }
 
-    /// The file lost these entries when it gained the snapshot that covers them.
+    /// Drops entries from memory. The file dropped them when their snapshot was written.
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
         let mut memory = lock(&self.memory);
         assert!(Some(last) <= memory.covered(), "only what a snapshot covers is purged");

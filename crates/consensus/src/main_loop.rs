@@ -1,4 +1,4 @@
-//! What a voter does unasked: it leads, stands for election, or waits for a reason to.
+//! A voter's main loop: it leads, starts elections, or waits for the election timeout.
 
 use std::io;
 use std::sync::atomic::Ordering;

@@ -14,7 +14,8 @@ use crate::peers::FLUSH_DEADLINE;
 use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
 use crate::voter::Voter;
 
-/// Ends when it has committed or failed. One that fails is decided afresh.
+/// A membership change, which resolves when it commits or fails. After a failure, the leader plans
+/// the next step again.
 pub(crate) type Change<'a> = BoxFuture<'a, ()>;
 
 /// Makes one change to a committed membership, which must still be the latest.
@@ -33,15 +34,15 @@ impl<'a> MembershipChange<'a> {
         self.from.membership().nodes().map(|(&id, &address)| (id, address)).collect()
     }
 
-    /// Always through a joint membership. openraft would skip it whenever old and new majorities
-    /// share a voter, but if that one's disk went back, the old voters could elect without news of
-    /// the change.
+    /// Starts a change to `goal`, always through a joint membership. openraft would skip that step
+    /// whenever old and new majorities share a voter. But if the shared voter's disk were rolled
+    /// back, the old voters could elect a leader without knowing of the change.
     pub fn start_change_to(self, goal: BTreeSet<VoterId>) -> Change<'a> {
         let (sets, nodes) = (vec![self.voters(), goal], self.nodes());
         self.append(sets, nodes).boxed()
     }
 
-    /// Those who leave become learners, and are dismissed as such.
+    /// Leaves the joint membership. Outgoing voters become learners, and are removed later.
     pub fn finish_change_to(self, goal: BTreeSet<VoterId>) -> Change<'a> {
         let nodes = self.nodes();
         self.append(vec![goal], nodes).boxed()
@@ -62,7 +63,7 @@ impl<'a> MembershipChange<'a> {
         change.boxed()
     }
 
-    /// Seats the vacant nodes that answer, each under a fresh id, and makes them learners.
+    /// Gives each responding node in `vacant` a new voter id, and adds it as a learner.
     pub fn add_learner(
         self,
         vacant: BTreeSet<SocketAddr>,

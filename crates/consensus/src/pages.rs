@@ -13,11 +13,11 @@ use crate::types::lock;
 
 const PAGE_BYTES: usize = 4096;
 
-/// A file that this process created, and so has seen every write to.
+/// A file with a checksum for each page. This process created it, and so has seen every write.
 #[derive(Debug)]
 pub(crate) struct Pages {
     file: Box<dyn StorageBackend>,
-    /// By offset. Only the header is read or written in less than whole pages.
+    /// Checksums by offset. Only the header is read or written in less than whole pages.
     sums: Mutex<HashMap<u64, u32>>,
 }
 

@@ -38,11 +38,11 @@ pub(crate) fn dial(transport: impl Transport) -> Dial {
     })
 }
 
-/// For a question that is answered from memory.
+/// The timeout of a request that is served from memory.
 pub(crate) const ASK_DEADLINE: Duration = Duration::from_millis(1500);
-/// For one that waits for a flush.
+/// The timeout of a request that waits for a flush.
 pub(crate) const FLUSH_DEADLINE: Duration = Duration::from_secs(4);
-/// Many times more voters than are ever alive at once.
+/// The most voter addresses that are remembered: far more than there are live voters.
 const SIGHTINGS: usize = 32;
 
 /// Replies by the address that gave them.
@@ -53,7 +53,8 @@ pub(crate) struct Peers {
     pub id: VoterId,
     pub address: SocketAddr,
     dial: Dial,
-    /// Newer than the membership's addresses, which change only once there is a leader.
+    /// Where each voter was last seen. The membership's addresses can be older, because only a
+    /// leader updates them.
     sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
 }
 
@@ -85,12 +86,12 @@ impl Peers {
         lock(&self.sightings).get(&id).copied().unwrap_or(recorded)
     }
 
-    /// Where each voter and learner is thought to be.
+    /// The best known address of each voter and learner.
     pub fn locate_all(&self, membership: &Membership) -> BTreeMap<VoterId, SocketAddr> {
         membership.nodes().map(|(&id, &recorded)| (id, self.locate(id, recorded))).collect()
     }
 
-    /// A refusal is an error.
+    /// Calls one node. A refusal is returned as an error.
     pub async fn call(
         &self,
         to: SocketAddr,
@@ -116,7 +117,7 @@ impl Peers {
         }
     }
 
-    /// Calls many at once. After each reply, `timeout` may limit the wait for the rest.
+    /// Calls many nodes at once. After each reply, `timeout` may shorten the wait for the rest.
     pub async fn gather(
         &self,
         calls: BTreeMap<SocketAddr, Request>,

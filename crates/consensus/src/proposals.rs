@@ -1,4 +1,4 @@
-//! What the node has asked of its leader, and the leader has not yet taken up.
+//! The node's requests to the leader's task that are still queued.
 
 use std::net::SocketAddr;
 
@@ -6,13 +6,14 @@ use bytes::Bytes;
 
 use crate::types::Command;
 
-/// A leader this far behind its proposals steps down, since dropping one would leave a gap.
+/// The most queued proposals. Beyond this the leader steps down, because dropping a proposal would
+/// leave a gap.
 const QUEUED_BYTES: usize = 256 << 20;
 const QUEUED_COMMANDS: usize = 1 << 16;
 /// One batch is in flight at a time, so this bounds the uncommitted part of the log.
 const BATCH_BYTES: usize = 16 << 20;
 
-/// Lasts for one term.
+/// The queued requests of one term.
 #[derive(Default)]
 pub(crate) struct Proposals {
     pub term: u64,
@@ -24,7 +25,7 @@ pub(crate) struct Proposals {
 }
 
 impl Proposals {
-    /// `None` for a term that is past.
+    /// The queue for `term`, or `None` if that term has ended.
     pub fn of(&mut self, term: u64) -> Option<&mut Self> {
         if term > self.term {
             *self = Self { term, ..Self::default() };

@@ -1,4 +1,4 @@
-//! Applies committed commands to the caller's state machine, and tells a leading node of them.
+//! Applies committed commands to the caller's state machine, and reports them on the leader.
 
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,20 +14,20 @@ use crate::log::{Log, weigh};
 use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, StoredMembership, Types};
 use crate::types::{Vote, VoterId, lock};
 
-/// What the commands are applied to. It lives in memory, and must be deterministic.
+/// The replicated state machine. It is held in memory, and must be deterministic.
 pub trait StateMachine: Default + Send + 'static {
-    /// The log is compacted once it outweighs both this and the last snapshot.
+    /// The log is compacted when it is larger than both this size and the last snapshot.
     const LOG_BYTES: usize = 8 << 20;
 
-    /// Indexes rise, with gaps.
+    /// Applies one committed command. Indexes increase, but are not consecutive.
     fn apply(&mut self, index: u64, command: &[u8]);
-    /// The whole state.
+    /// Serializes the whole state.
     fn snapshot(&self) -> Bytes;
     /// The inverse of [`snapshot`](Self::snapshot).
     fn restore(snapshot: &[u8]) -> io::Result<Self>;
 }
 
-/// A [`StateMachine`] without its type, which would otherwise spread to the whole crate.
+/// A type-erased [`StateMachine`], so that the rest of the crate needs no type parameter.
 pub(crate) trait State: Send {
     fn apply(&mut self, index: u64, command: &[u8]);
     fn snapshot(&self) -> Bytes;
@@ -57,7 +57,7 @@ pub(crate) struct StateMachineAdapter {
     id: VoterId,
     /// The term found on disk. Any leadership in it belonged to an earlier incarnation.
     opening_term: u64,
-    /// Never contended: the lock spares callers a `Sync` bound that openraft asks for.
+    /// The caller's state. The lock is never contended; it only satisfies openraft's `Sync` bound.
     state: Mutex<Box<dyn State>>,
     applied: SnapshotMeta,
     log: Log,
@@ -172,7 +172,7 @@ impl RaftStateMachine<Types> for StateMachineAdapter {
     }
 }
 
-/// A snapshot on its way to the disk, while applying goes on.
+/// A snapshot that is being written to disk while entries continue to be applied.
 pub(crate) struct Compaction {
     log: Log,
     snapshot: Snapshot,

@@ -1,4 +1,4 @@
-//! What a node's part in consensus is, for people.
+//! A node's consensus status, as shown to operators.
 
 use std::fmt;
 
@@ -7,17 +7,17 @@ use std::fmt;
 pub enum Status {
     /// Not a voter.
     Idle,
-    /// Not a voter, because its file failed a checksum. A leader may recruit it afresh.
+    /// Not a voter, because its file failed a checksum. A leader may add the node under a new id.
     Damaged(String),
-    /// Its disk is failing. It tries again by itself.
+    /// The disk is failing. The node retries automatically.
     Failing(String),
-    /// Restarted or newly recruited, and not yet caught up by a leader.
+    /// A restarted or new voter that has not yet caught up with a leader.
     Abstaining,
-    /// It knows no leader, and too few voters answer to elect one safely.
+    /// There is no known leader, and too few voters respond to elect one safely.
     Waiting(String),
     /// More disks are lost or old than the cluster survives.
     Refusing(String),
-    /// A voter in good standing.
+    /// A proven voter that follows a leader.
     Following,
     /// The leader.
     Leading,

@@ -27,7 +27,8 @@ pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
-/// A voter's id, such as `3.1`. It is unique because a term has one leader, which numbers its recruits.
+/// A voter's id, such as `3.1`: the term of the leader that added it, and a serial number. A term
+/// has one leader, so ids are unique.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VoterId {
     pub(crate) term: u64,
@@ -57,21 +58,23 @@ impl FromStr for VoterId {
     }
 }
 
-/// Drawn at random when a cluster is founded.
+/// A cluster's id, drawn at random when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterId(pub [u8; 16]);
 
-/// Drawn at random each time a disk is opened: a counter would go back with an old disk.
+/// An incarnation's id, drawn at random when a disk is opened. A counter would repeat after the
+/// disk was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BootId(pub [u8; 16]);
 
-/// Whose disk this is.
+/// The cluster and the voter that a disk belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct VoterIdentity {
     pub cluster: ClusterId,
-    /// `None` once retired. The seat stays, to tell an old disk that the cluster has moved on.
+    /// The voter id, or `None` after retirement. The identity is kept, so that a node with an old
+    /// disk can learn from it that the membership has changed.
     pub voter: Option<VoterId>,
-    /// How far the cluster's log had got when the seat was given or taken away.
+    /// The cluster's last log id when the voter id was assigned or retired.
     pub since: Option<LogId>,
 }
 

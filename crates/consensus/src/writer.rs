@@ -1,4 +1,4 @@
-//! Changes reach the disk in the order they were made, all that are waiting in one flush.
+//! Group commit: queued changes are written in order, with one flush for all of them.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -12,7 +12,7 @@ use crate::disk::{Disk, on_disk};
 use crate::file::{self, Change};
 use crate::types::{Types, lock};
 
-/// A disk that falls this far behind has failed.
+/// The most bytes that may be queued. Beyond this, the disk is treated as failed.
 const QUEUED_BYTES: usize = 256 << 20;
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl Writer {
         }
     }
 
-    /// Fails whatever is still queued.
+    /// Closes the writer, and fails every queued change.
     pub fn close(&self) {
         let queue = Queue { closed: true, ..Queue::default() };
         let dropped = std::mem::replace(&mut *lock(&self.queue), queue);

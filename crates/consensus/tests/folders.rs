@@ -12,7 +12,7 @@ use stratus_consensus::{Config, Consensus, Event, Folder, StateMachine, Status, 
 use tokio::sync::mpsc;
 use tracing_subscriber::EnvFilter;
 
-/// Keeps the last 12 MB that it was given, so its snapshot takes several messages.
+/// A state machine that keeps its last 12 MB of commands, so a snapshot takes several messages.
 #[derive(Default)]
 struct Tail(Vec<u8>);
 

@@ -32,7 +32,7 @@ export function showBlocks(sim, blocks, { level, culprit, part, onPick }) {
     .map((block) => block.density)
     .filter(Boolean)
     .sort((a, b) => a - b);
-  // Costs within a factor of four are mostly noise, and should not look like a storm.
+  // The scale spans at least a factor of four, so that noise does not look like imbalance.
   const [least, most] = [densities[0], Math.max(densities.at(-1), 4 * densities[0])];
   for (const block of shown) {
     const share = Math.log(block.density / least) / Math.log(most / least);

@@ -6,7 +6,7 @@ import { html } from "./page.js";
 const REST_OF_PAGE_PX = 790;
 const MIN_HEIGHT_PX = 60;
 
-// Each grows steadily lighter away from its least interesting value, so it reads without colour.
+// Colour ramps. Lightness rises steadily from the neutral value, so they also work in grey.
 export const RAMPS = {
   amount: ["#0d1420", "#3b1c64", "#8c2981", "#de4968", "#fe9f6d", "#fcfdbf"],
   signed: ["#c9ecff", "#4aa8f0", "#1f4a7a", "#10161f", "#7a3524", "#f0784a", "#ffe2c4"],

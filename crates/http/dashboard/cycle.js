@@ -3,7 +3,7 @@
 import { $, count, duration, html, median, percent, svg } from "./page.js";
 
 const RECENT_ITERATIONS = 10;
-// An iteration is held up once it has taken this many times the usual, and at least this long.
+// An iteration is slow if it exceeds both this multiple of the usual time and SLOW_S seconds.
 const SLOW_FACTOR = 3;
 const SLOW_S = 1;
 const TALLEST_FACTOR = 8;
@@ -20,7 +20,7 @@ export function cycleOf(sim, deadlineS) {
   const timed = seconds(sim.iterations.filter((each) => each.iteration > from));
   const holdup = sim.status === "running" ? sim.waiting_for[0] : undefined;
   const waitedS = holdup?.waited_s ?? 0;
-  // A new leader has no times for what came before it.
+  // A new leader has no durations for earlier iterations, so estimate them.
   const untimedS = Math.max(committed - from - timed.length, 0) * (paceS ?? 0);
   const elapsedS = timed.reduce((a, b) => a + b, untimedS + waitedS);
   const expectedS = paceS && elapsedS + (to - committed) * paceS - Math.min(waitedS, paceS);
@@ -111,7 +111,7 @@ function showTimes(sim, { from, to, committed, slowS, waitedS }) {
   const bars = sim.iterations.filter(({ iteration }) => first <= iteration && iteration <= last);
   if (waitedS) bars.push({ iteration: committed + 1, duration_s: waitedS, open: true });
   if (bars.length === 0) return $("times").replaceChildren();
-  // One long stall must not flatten the rest, so a bar can run off the top.
+  // Clip very long bars, so that one stall does not make the others unreadable.
   const times = bars.map((bar) => bar.duration_s);
   const longestS = Math.min(Math.max(...times), TALLEST_FACTOR * median(times)) || 1;
   const step = Math.min((width - left) / (last - first + 1), 24);

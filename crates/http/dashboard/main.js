@@ -49,7 +49,7 @@ function complain(error) {
 }
 
 function show() {
-  // By default the one that matters most: the highest priority, and then the oldest that runs.
+  // By default, show the simulation with the highest priority, and then the oldest running one.
   const rank = (sim) => 2 * sim.priority + (sim.status === "running");
   const listed = latest.simulations.toSorted((a, b) => b.priority - a.priority || a.id - b.id);
   const sim =

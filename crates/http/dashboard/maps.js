@@ -1,4 +1,4 @@
-// Keeps the slice and the map of blocks up to date for one simulation, without burdening it.
+// Refreshes one simulation's slice and block map, rarely enough not to slow the simulation.
 
 import { measure, showBlocks } from "./blocks.js";
 import { fit, onThreeAxes } from "./canvas.js";

@@ -1,4 +1,4 @@
-// Every node as a tile, and beside them the few that most deserve a look.
+// Shows every node as a tile, and a table of the nodes that most need attention.
 
 import { $, bytes, count, duration, html } from "./page.js";
 

@@ -11,11 +11,11 @@ use tokio::time::timeout;
 use crate::caller::Caller;
 use crate::error::{Error, Kind, Result};
 
-/// Long enough for an election. After it, the client does better to try another node.
+/// The timeout for ledger requests. It allows for an election; after that, try another node.
 const LEDGER_TIMEOUT: Duration = Duration::from_secs(15);
-/// Just under the five minutes after which common clients give up without a reason.
+/// The timeout for data requests: just under the five minutes at which common clients time out.
 const DATA_TIMEOUT: Duration = Duration::from_secs(280);
-/// While a forecast runs, other users' compilations get only a small share of a core.
+/// The timeout for compiling. It is long, since a forecast leaves little CPU to other users.
 const COMPILE_TIMEOUT: Duration = Duration::from_secs(280);
 
 pub(crate) struct Cluster {
@@ -30,12 +30,12 @@ impl Cluster {
         Cluster { node, fresh_at: Default::default(), syncing: Mutex::new(()) }
     }
 
-    /// A node that came back with an old or empty disk must not answer before it has caught up.
+    /// Fails until the node has caught up, since it may have restarted with an old or empty disk.
     pub fn check_ready(&self) -> Result<()> {
         if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
     }
 
-    /// A rolling restart stops the next node on this word, so this one's vote must count by then.
+    /// Also fails until this node's vote counts, since a rolling restart then stops the next node.
     pub fn check_health(&self) -> Result<()> {
         if self.node.abstains() { Err(self.not_caught_up()) } else { self.check_ready() }
     }
@@ -66,7 +66,8 @@ impl Cluster {
         Ok(timeout(time_limit, self.node.call(call, request)).await.map_err(|_| no_answer())??)
     }
 
-    /// Looks at this node's ledger, which can be behind. The node waits, so `look` must be brief.
+    /// Runs `look` on this node's ledger, which may be stale. `look` blocks the node: keep it
+    /// brief.
     pub async fn look<T: Send + 'static>(
         &self,
         look: impl FnOnce(&Ledger) -> Result<T> + Send + 'static,
@@ -74,7 +75,7 @@ impl Cluster {
         self.node.inspect(|view| look(view.ledger)).await?
     }
 
-    /// Like `look`, but believes that something is missing only of a ledger fresh at `moment`.
+    /// Like `look`, but before it reports something as missing, syncs the ledger up to `moment`.
     pub async fn find<T: Send + 'static>(
         &self,
         moment: Instant,

@@ -1,4 +1,4 @@
-//! How a request fails.
+//! The errors that requests return.
 
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
@@ -9,7 +9,7 @@ use stratus_protocol::{Error as ProtocolError, Index};
 
 use crate::batch::{BadRows, Refusal};
 
-/// Each kind's value is its status code.
+/// The kind of an error. Each variant's value is its HTTP status code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Kind {
@@ -97,7 +97,7 @@ impl IntoResponse for Error {
 }
 
 impl Error {
-    /// The same error, as a `to` if it was a `from`.
+    /// Changes the error's kind to `to`, if it is `from`.
     pub fn recast(self, from: Kind, to: Kind) -> Error {
         Error { kind: if self.kind == from { to } else { self.kind }, ..self }
     }

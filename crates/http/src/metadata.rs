@@ -25,7 +25,7 @@ enum Plain {
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(crate) struct Metadata {
-    /// One for each dimension, once it has been through [`Metadata::complete`].
+    /// The name of each dimension. [`Metadata::complete`] fills in the defaults.
     pub dimensions: Vec<String>,
     #[serde(deserialize_with = "attributes")]
     pub attributes: Attributes,
@@ -39,7 +39,7 @@ pub(crate) struct Metadata {
 #[serde(deny_unknown_fields)]
 pub(crate) struct Coordinate {
     pub dimensions: Vec<String>,
-    /// In C order.
+    /// The values, in C order.
     pub values: Vec<Number>,
     #[serde(default = "float64")]
     pub dtype: Dtype,
@@ -80,7 +80,8 @@ impl From<Plain> for Value {
 }
 
 impl Metadata {
-    /// The form that the ledger keeps. It is read back first, since every node will have to.
+    /// Encodes the metadata for the ledger, and checks that it decodes, since every node must do
+    /// so.
     pub fn encode(&self) -> Result<String, serde_json::Error> {
         let text = serde_json::to_string(self)?;
         serde_json::from_str::<Metadata>(&text).map(|_| text)

@@ -1,5 +1,5 @@
-//! Work that grows with a request or with the cluster. On a small node the protocol shares the
-//! thread that serves clients, and must not wait for it.
+//! Runs work that grows with a request or with the cluster on another thread. On a small node the
+//! protocol shares the HTTP thread, and must not wait for such work.
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
@@ -10,7 +10,7 @@ use crate::Server;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
 
-/// The limit on connections bounds the memory of answers that are smaller than this.
+/// Smaller responses need no permit, because the connection limit already bounds their memory.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 
 pub(crate) async fn offload<T: Send + 'static>(
@@ -20,8 +20,8 @@ pub(crate) async fn offload<T: Send + 'static>(
     tokio::task::spawn_blocking(work).await.map_err(stopping)?
 }
 
-/// Does work on JSON aside, a few at a time for each user: a tree of values takes many times the
-/// memory of its text.
+/// Runs JSON processing on another thread, a few tasks at a time for each user, because a parsed
+/// value takes many times the memory of its text.
 pub(crate) async fn json_task<T: Send + 'static>(
     server: &Server,
     caller: &Caller,
@@ -31,7 +31,7 @@ pub(crate) async fn json_task<T: Send + 'static>(
     offload(move || work().inspect(|_| drop(turn))).await
 }
 
-/// Builds an answer and writes it out as JSON, aside.
+/// Builds a response and serializes it as JSON, on another thread.
 pub(crate) async fn render(
     server: &Server,
     caller: &Caller,
@@ -40,7 +40,7 @@ pub(crate) async fn render(
     try_render(server, caller, || Ok(build())).await
 }
 
-/// Like [`render`], for an answer that may not exist.
+/// Like [`render`], but `build` can fail.
 pub(crate) async fn try_render(
     server: &Server,
     caller: &Caller,
@@ -50,13 +50,13 @@ pub(crate) async fn try_render(
     Ok(([(CONTENT_TYPE, "application/json")], counted(server, caller, text).await?).into_response())
 }
 
-/// Counts an answer against its user's limit until it has left. An administrator's `status` must
-/// not wait for readers of cells, so those who are exempt skip this.
+/// Counts a response against its user's limit until it is sent. Exempt callers are not counted, so
+/// that an administrator's `status` never waits for readers of cells.
 pub(crate) async fn counted(server: &Server, caller: &Caller, answer: Bytes) -> Result<Bytes> {
     if answer.len() < MIN_COUNTED_BYTES || caller.limits.is_none() {
         return Ok(answer);
     }
-    // It exists already, so waiting for room would not save its memory.
+    // The response is already in memory, so waiting for a permit would save nothing.
     let mut share = server.answers.reserve(caller, 0).await?;
     server.answers.grow(&mut share, answer.len())?;
     Ok(share.attach(answer))

@@ -14,7 +14,7 @@ use crate::extract::Path;
 use crate::metadata::Metadata;
 use crate::{Server, Shared};
 
-/// What never changes about a simulation.
+/// The immutable properties of a simulation.
 #[derive(Clone, Debug)]
 pub(crate) struct PathSimulation {
     pub id: SimId,
@@ -40,7 +40,7 @@ impl PathSimulation {
         serde_json::from_str(&self.definition.attributes).expect("it was read before it was logged")
     }
 
-    /// The entries of `all` for the axes that the owner sees.
+    /// The entries of `all` for the axes that the user declared.
     pub fn seen<T: Clone>(&self, all: [T; 3]) -> Vec<T> {
         all[3 - self.definition.dimensions..].to_vec()
     }
@@ -59,7 +59,7 @@ impl PathSimulation {
                 .find(caller.arrived, move |ledger| Ok(PathSimulation::of(ledger.simulation(id)?)));
             return found.await.map_err(|error| error.recast(Kind::NotFound, Kind::Expired));
         }
-        // In a ledger that is behind, the name may still belong to one that was deleted.
+        // Sync first: in a stale ledger, the name may still belong to a deleted simulation.
         cluster.sync(caller.arrived).await?;
         let missing =
             Kind::NotFound.with_message(format!("there is no simulation named '{name:.200}'"));
@@ -67,7 +67,7 @@ impl PathSimulation {
     }
 }
 
-/// Puts `value` on the axes that the owner of a grid does not see.
+/// Extends `seen` to three axes, with `value` on the leading axes that the user did not declare.
 pub(crate) fn on_three_axes<T: Copy>(seen: &[T], value: T) -> Option<[T; 3]> {
     [[value; 3].get(seen.len()..)?, seen].concat().try_into().ok()
 }

@@ -1,4 +1,4 @@
-//! Counts and times what clients ask.
+//! Counts and times HTTP requests.
 
 use std::time::Instant;
 
@@ -13,7 +13,7 @@ use crate::Shared;
 
 pub(crate) type Labels<const N: usize> = [(&'static str, String); N];
 
-/// Labels name routes and not paths, so a client cannot add series.
+/// Request metrics. The labels are routes and not paths, so a client cannot create new series.
 pub(crate) struct Traffic {
     pub requests: Family<Labels<2>, Counter>,
     pub durations_s: Family<Labels<1>, Histogram>,

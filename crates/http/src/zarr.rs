@@ -10,12 +10,13 @@ use stratus_protocol::ledger::Definition;
 use crate::metadata::{Attributes, Metadata};
 use crate::path_simulation::on_three_axes;
 
-/// A smaller chunk wastes less round a window's edges; a larger one needs fewer requests.
+/// The most cells in a chunk. Smaller chunks waste less at a read window's edges, but need more
+/// requests.
 const MAX_CHUNK_CELLS: u64 = 1 << 17;
-/// People read columns, so a grid of up to this many levels has them all in each chunk.
+/// A chunk spans all levels if there are at most this many, because users often read whole columns.
 const MAX_CHUNK_LEVELS: u32 = 128;
 
-/// The arrays of one simulation. They follow from its definition, never from its blocks.
+/// The Zarr arrays of one simulation. They depend only on its definition, not on its blocks.
 pub(crate) struct Store<'a> {
     pub grid: &'a Grid,
     pub dimensions: usize,
@@ -27,7 +28,7 @@ pub(crate) struct Store<'a> {
 pub(crate) struct Chunk {
     /// The field's place in the state.
     pub field: usize,
-    /// The cells that exist: at the grid's edge, fewer than the chunk has room for.
+    /// The chunk's cells. At the grid's edge, the region is smaller than the chunk shape.
     pub region: Region,
 }
 
@@ -104,8 +105,8 @@ impl Store<'_> {
         clipped(size)
     }
 
-    /// A server over HTTP cannot be listed, so without the consolidated copy of the arrays'
-    /// documents, xarray would find an empty dataset.
+    /// The group's document, with consolidated metadata for all arrays. An HTTP store cannot be
+    /// listed, so without that xarray would find an empty dataset.
     fn group(&self, metadata: &Metadata, provenance: Attributes) -> Value {
         let mut attributes = metadata.attributes.clone();
         let mut others: Vec<&str> = metadata.coordinates.keys().map(String::as_str).collect();

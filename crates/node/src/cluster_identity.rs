@@ -1,16 +1,16 @@
-//! Binds a node's folder to one founding of a cluster, and keeps other foundings away from it.
+//! Binds a node's folder to one cluster, and rejects messages from any other cluster.
 //!
-//! Certificates do not tell two foundings apart: a second `--found` with the same cluster folder
-//! makes an empty ledger, and a node that followed it would release all its records. So every
-//! message between nodes begins with its sender's cluster id, and one with another id is dropped.
+//! Certificates are not enough: a second `--found` with the same cluster folder makes an empty
+//! ledger, and a node that followed it would release all its records. So every message between
+//! nodes begins with its sender's cluster id, and a message with another id is dropped.
 //!
-//! An empty folder takes the first id that it hears, and flushes it before it acts on the message.
-//! The id is the name of an empty file, so it has no contents that could be torn or damaged.
+//! An empty folder adopts the first id that it receives, and flushes the id before it acts on the
+//! message. The id is the name of an empty file, so there are no contents to tear or damage.
 //!
-//! A restore from a backup also makes two histories, under one cluster id. So the header has the
-//! sender's latest epoch too, and two nodes talk only if the epochs of one include the latest of
-//! the other. Only the node that is further on can check that. If that is the caller, its first
-//! request is refused, and it sends the request again with the epoch that it has checked.
+//! A restore from a backup makes two histories under one cluster id. So the header also has the
+//! sender's latest epoch, and two nodes communicate only if the epochs of one include the latest
+//! epoch of the other. Only the node with the later epoch can check that. If that node is the
+//! caller, its first request is refused, and it resends the request with the epoch that it checked.
 
 use std::fs::{self, File};
 use std::io;
@@ -35,7 +35,7 @@ const FILE_PREFIX: &str = "cluster-";
 /// How often a conflict is logged while it lasts, and for how long it is reported after it ends.
 const CONFLICT_PERIOD: Duration = Duration::from_secs(30);
 
-/// Precedes every message.
+/// The header of every message between nodes.
 #[derive(Serialize, Deserialize)]
 struct Header {
     cluster: Option<NonZeroU64>,
@@ -57,7 +57,7 @@ struct Shared {
     epochs: Arc<EpochFile>,
     /// Held while the id is being saved.
     saving: Mutex<()>,
-    /// The last node that answered for another cluster, and when that was logged.
+    /// The last node that responded with another cluster's id, and when that was logged.
     conflict: Mutex<Option<(SocketAddr, Instant)>>,
 }
 
@@ -76,14 +76,14 @@ impl ClusterIdentity {
         self.0.id.get().is_some()
     }
 
-    /// Does nothing if the folder is bound already. It blocks for a flush, once in a folder's life.
+    /// Saves `id` as the folder's cluster id, unless it has one. The first call blocks for a flush.
     pub fn bind(&self, id: NonZeroU64) -> io::Result<()> {
         let _saving = self.0.saving.lock();
         if !self.is_bound() {
             let path = id_file(&self.0.dir, id);
             let saved = File::create(&path).and_then(|file| file.sync_all());
             let saved = saved.and_then(|()| File::open(&self.0.dir)?.sync_all());
-            // A later attempt may be for another id.
+            // On failure remove the file, because a later attempt may be for another id.
             saved.inspect_err(|_| drop(fs::remove_file(&path)))?;
             self.0.id.get_or_init(|| id);
         }
@@ -122,7 +122,7 @@ impl ClusterIdentity {
         self.0.epochs.includes(sender.epoch) || sender.ancestor == self.0.epochs.latest()
     }
 
-    /// Passes on a request from this cluster and history. Any other gets only this node's header.
+    /// Returns the request if it is from this cluster and history. Otherwise sends a refusal.
     pub fn accept(&self, request: Bytes, responder: Responder) -> Option<(Bytes, Responder)> {
         match self.unwrap(&request) {
             Ok((header, rest)) if self.shares_history(&header) => return Some((rest, responder)),
@@ -134,8 +134,7 @@ impl ClusterIdentity {
         None
     }
 
-    /// If a node of another cluster or history answers, the process that was meant is
-    /// [`LinkError::Gone`].
+    /// Calls another node. A response from another cluster or history becomes [`LinkError::Gone`].
     pub fn call<Parts: IntoIterator<Item = Bytes>>(
         &self,
         link: &Link,
@@ -175,7 +174,7 @@ impl ClusterIdentity {
         }
     }
 
-    /// What an operator should know, if another cluster's node has answered lately.
+    /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         let (with, at) = (*self.0.conflict.lock())?;
         (at.elapsed() < CONFLICT_PERIOD).then(|| describe_conflict(with))
@@ -207,7 +206,7 @@ pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
 
 fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
     let mut ids = Vec::new();
-    // A new folder does not exist yet, and the store reports any other trouble with it.
+    // Ignore errors: a new folder does not exist yet, and the store reports other problems.
     for entry in fs::read_dir(dir).into_iter().flatten() {
         let name = entry?.file_name();
         let digits = name.to_str().and_then(|name| name.strip_prefix(FILE_PREFIX));

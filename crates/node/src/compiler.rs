@@ -1,10 +1,10 @@
-//! Compiles models in child processes, and keeps the most recently used.
+//! Compiles models in child processes, and caches the most recently used.
 //!
-//! A valid module of a few kilobytes can cost the compiler minutes or gigabytes, and no limit on
-//! its size or shape has been found that bounds both. So the limits are put on the process.
+//! A valid module of a few kilobytes can cost the compiler minutes or gigabytes, and no known limit
+//! on a module's size or shape bounds both. So the limits apply to the process.
 //!
-//! The node writes a frame with the limits and a frame with the module. The child answers with
-//! one frame, which holds native code or a failure.
+//! The node writes a frame with the limits and a frame with the module. The child responds with one
+//! frame, which holds native code or a failure.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -24,14 +24,14 @@ use crate::scheduler;
 /// The hidden subcommand on which this program must call [`run_compiler`].
 pub const COMPILE_SUBCOMMAND: &str = "compile-model";
 
-/// A model that exceeds these is refused before it is logged.
+/// The limits for compiling a new model. A model that exceeds them is refused before it is logged.
 const ADMISSION_LIMITS: Limits = Limits { memory_bytes: 256 << 20, cpu_s: 8 };
-/// Wider, so that a model that one node admitted also compiles on a slower node.
+/// The limits for an admitted model. They are higher, so that it also compiles on a slower node.
 const LOAD_LIMITS: Limits = Limits { memory_bytes: 512 << 20, cpu_s: 60 };
-/// Native code, with the module's tables. Every node that runs the model holds it in memory.
+/// The most native code and tables for one model. Every node that runs it keeps them in memory.
 const MAX_NATIVE_BYTES: usize = 24 << 20;
 const MAX_CACHE_BYTES: usize = 8 << 20;
-/// How soon a child is paused or killed once its job is.
+/// How often the job is checked, so that the child is paused or killed along with it.
 const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// Recently compiled modules, the newest first. Forks and parameter sweeps share a module.
@@ -88,7 +88,7 @@ fn compile(
     over_limit: fn(String) -> Failure,
 ) -> Result<Cached, Failure> {
     let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
-    // A stopped member can bring SIGHUP on its whole process group, so the child has its own.
+    // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
     let mut compiler = Compiler(child.map_err(failed)?);
@@ -143,9 +143,9 @@ impl Drop for Compiler {
     }
 }
 
-/// The whole life of a compiling process: one module from standard input to standard output.
+/// The main function of a compiling process: reads one module on stdin, and writes code to stdout.
 pub fn run_compiler() -> io::Result<()> {
-    // A child that was stopped would otherwise outlive a node that is killed.
+    // Otherwise a paused child would outlive a node that is killed.
     #[cfg(target_os = "linux")]
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     let mut input = io::stdin().lock();

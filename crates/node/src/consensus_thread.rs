@@ -1,8 +1,8 @@
-//! Runs consensus on a thread of its own, fitted to the protocol's log and to the link.
+//! Runs consensus on its own thread, and adapts it to the protocol's log and to the RPC link.
 //!
-//! On a full machine the scheduler starves a thread that is always busy, as a leader's is, and
-//! favours one that seldom is. Heartbeats that queued behind a thousand reports would start an
-//! election, and each election brings the next leader a thousand handshakes.
+//! On an overloaded machine, the OS delays a thread that is always busy, such as a leader's driver,
+//! and favours a thread that is mostly idle. Heartbeats queued behind a thousand reports would
+//! cause an election, and each election costs the next leader a thousand handshakes.
 
 use std::io;
 use std::net::SocketAddr;
@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster_identity::ClusterIdentity;
 
-/// The thread, which ends when this is dropped. It sleeps unless the node is a voter.
+/// The consensus thread, which ends when this is dropped. It sleeps unless the node is a voter.
 pub(crate) struct ConsensusThread {
     runtime: Handle,
     _open: oneshot::Sender<()>,
@@ -38,7 +38,7 @@ impl ConsensusThread {
         Inbound::new(self.runtime.clone())
     }
 
-    /// Starts consensus, and has it answer what arrives at [`Self::inbound`].
+    /// Starts consensus, which serves the requests that arrive at [`Self::inbound`].
     pub async fn spawn(
         &self,
         config: Config,
@@ -76,7 +76,7 @@ async fn answer(
     }
 }
 
-/// What the voters replicate.
+/// The replicated state machine: the protocol's log.
 #[derive(Default)]
 struct Replica(Log);
 
@@ -100,7 +100,7 @@ impl StateMachine for Replica {
     }
 }
 
-/// How voters reach each other.
+/// The transport between voters.
 struct Voters(Link, ClusterIdentity);
 
 impl Transport for Voters {
@@ -110,7 +110,7 @@ impl Transport for Voters {
     }
 }
 
-/// News from consensus, as the protocol takes it.
+/// Converts a consensus event into a protocol event.
 pub(crate) fn event(news: News) -> Event {
     match news {
         News::Leading { term, snapshot, .. } => Event::Leading { term: Term(term), snapshot },

@@ -1,6 +1,6 @@
-//! Leaves a note of which simulation's work crashed this process, for the next one to report.
+//! Records which simulation's work crashed this process, so that the next process can report it.
 //!
-//! Only the crashing thread writes it, from the handler of an abort or a processor fault. A
+//! Only the crashing thread writes the record, in the handler of an abort or a processor fault. A
 //! `kill -9` or a power cut runs no handler, so neither is ever attributed to a simulation.
 
 use std::fs::{self, File};
@@ -13,12 +13,12 @@ use libc::{c_int, c_void, sigaction, siginfo_t};
 use stratus_protocol::ledger::Crash;
 use stratus_protocol::{SimId, working_for};
 
-/// A panic, a failed allocation and a stack overflow all end in the first.
+/// The signals that mean a crash. Panics, failed allocations and stack overflows raise `SIGABRT`.
 const SIGNALS: [c_int; 5] =
     [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
 /// The `si_code` of a signal from `kill`, which goes to whichever thread the system chooses.
 const SENT_TO_THE_PROCESS: c_int = if cfg!(target_os = "linux") { 0 } else { 0x10001 };
-/// The simulation and the process. No simulation has the id 0.
+/// An empty record. A record is a simulation id and a process id, and no simulation has the id 0.
 pub(crate) const BLANK: [u8; 16] = [0; 16];
 
 static RECORDER: OnceLock<Recorder> = OnceLock::new();
@@ -54,7 +54,7 @@ pub(crate) fn open(dir: &Path, process: u64, machine: &str) -> Option<Crash> {
     crash
 }
 
-/// Blanks the note, once it has been reported. This also takes the disk space for the next.
+/// Clears the record after it has been reported. This also allocates the next record's disk space.
 pub(crate) fn clear() {
     // A disk that hangs must not hold up the caller.
     let _ = std::thread::Builder::new().spawn(|| write(&BLANK));

@@ -16,7 +16,7 @@ const _: () = assert!(stratus_protocol::MAX_LABEL_BYTES <= stratus_store::MAX_LA
 
 const READERS_MAX: usize = 4;
 
-/// How often [`Disk::scrub`] should be called.
+/// The period at which [`Disk::scrub`] should be called.
 pub(crate) const SCRUB_EVERY: Duration = Duration::from_secs(10);
 
 /// How often a node that writes nothing checks that its file is still there.
@@ -31,7 +31,7 @@ enum Change {
     Release(Vec<u8>),
 }
 
-/// Reads go before scrubbing.
+/// A task for the reader threads, in order of priority.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Reading {
     Record(Op),
@@ -42,9 +42,10 @@ enum Reading {
 pub(crate) struct Disk {
     pub epochs: Arc<EpochFile>,
     store: Arc<Store>,
-    /// What the cluster may count on, if the file system has that much.
+    /// The disk capacity reported to the cluster, unless the file system has less space.
     budget_bytes: u64,
-    /// Bounded by the protocol, which counts every payload against its memory until it is flushed.
+    /// The writer's queue. The protocol bounds it, by counting each payload as memory until
+    /// flushed.
     writer: mpsc::Sender<(Vec<Change>, Duration)>,
     held: Vec<Change>,
     readers: Pool<Reading>,
@@ -77,7 +78,7 @@ impl Disk {
         self.held.push(Change::Release(name));
     }
 
-    /// Hands the writer all that is held, so that it shares one flush with whatever else comes
+    /// Sends all held changes to the writer. They share one flush with any changes that arrive
     /// within `linger`.
     pub fn dispatch(&mut self, linger: Duration) {
         if !self.held.is_empty() {
@@ -105,13 +106,13 @@ impl Disk {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         self.readers.run([task(Reading::Deferred, move || {
             let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
-            tracing::info!(records = records.len(), "verified the archives' pages");
+            tracing::info!(records = records.len(), "verified the pages of the batch and commit tables");
             inbox.report(Event::Verified(records));
         })]);
     }
 
-    /// Verifies the next few records, so that rot is found while other copies still exist. Also
-    /// measures the room on the file system, which others may be filling.
+    /// Verifies the next few records, to find corruption while other copies still exist. Also
+    /// measures the file system's free space, which other programs may be using.
     pub fn scrub(&self) {
         let (store, inbox, budget_bytes) =
             (self.store.clone(), self.inbox.clone(), self.budget_bytes);
@@ -120,7 +121,7 @@ impl Disk {
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
             let bytes = (used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
             for name in store.scrub(bytes).lost {
-                tracing::warn!("a record has rotted, and will be repaired from another copy");
+                tracing::warn!("a record failed its checksum, and will be repaired from another copy");
                 inbox.report(Event::Corrupted(name));
             }
         })]);
@@ -171,7 +172,7 @@ impl Writer {
 
     fn take(&mut self, change: Change) {
         let (Change::Write(_, Record { name, .. }) | Change::Release(name)) = &change;
-        // Changes to one name take effect in order. Other releases go first, and make room.
+        // Changes to one name must apply in order. Other releases are applied first, to free space.
         if self.names.contains(name) {
             self.flush();
         }
@@ -196,7 +197,7 @@ impl Writer {
     fn write(&mut self, ops: &[Op], records: &[Record]) {
         let result =
             self.epochs.flush().map_err(Error::from).and_then(|()| self.store.write(records));
-        // A part may still fit, and may be what lets the cluster free the rest.
+        // Retry in halves: a smaller write may fit, and may let the cluster free more space.
         if matches!(result, Err(Error::Full)) && ops.len() > 1 {
             let half = ops.len() / 2;
             self.write(&ops[..half], &records[..half]);

@@ -40,7 +40,7 @@ impl EpochFile {
         self.epochs.read().includes(epoch)
     }
 
-    /// Blocks for a flush. If the flush fails, [`Self::flush`] tries again.
+    /// Replaces the epochs, and blocks to flush them. If that fails, [`Self::flush`] tries again.
     pub fn replace(&self, epochs: Epochs) {
         *self.epochs.write() = epochs;
         if let Err(error) = self.flush() {
@@ -48,7 +48,7 @@ impl EpochFile {
         }
     }
 
-    /// Must succeed before a record is written. It does no I/O if the file is up to date.
+    /// Saves the epochs if the file is out of date. This must succeed before a record is written.
     pub fn flush(&self) -> io::Result<()> {
         let mut saved = self.saved.lock();
         if *saved == self.latest() {
@@ -68,7 +68,7 @@ impl EpochFile {
     }
 }
 
-/// `None` if the line is damaged.
+/// Parses one line of the file. Returns `None` if the line is damaged.
 pub(crate) fn parse_line(line: &[u8]) -> Option<EpochId> {
     let (id, complement) = str::from_utf8(line).ok()?.trim_end().split_once(' ')?;
     let [id, complement] = [id, complement].map(|digits| u64::from_str_radix(digits, 16).ok());

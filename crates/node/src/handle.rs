@@ -1,4 +1,4 @@
-//! What clients hold of a running node.
+//! The handle through which clients use a running node.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use crate::inbox::{Client, DriverMessage, Inbox, View};
 /// The most requests that may be open at once, those that wait for a commit included.
 const REQUESTS_MAX: usize = 16_384;
 
-/// Requests are numbered from here, and questions from other nodes from zero.
+/// The first ticket for client requests. Tickets for peer requests start from zero.
 const FIRST_TICKET: u64 = 1 << 63;
 
 /// A running node. Clones are cheap, and work from any thread.
@@ -32,7 +32,7 @@ struct Shared {
     ready: AtomicBool,
 }
 
-/// Abandons a request unless it is disarmed first.
+/// A guard that abandons a request when dropped, unless its ticket has been cleared.
 struct Waiting<'a>(&'a Inbox, Option<Ticket>);
 
 impl Drop for Waiting<'_> {
@@ -99,22 +99,22 @@ impl Handle {
         self.0.ready.store(true, Relaxed);
     }
 
-    /// What the node's links have carried.
+    /// The traffic counters of the node's links.
     pub fn traffic(&self) -> Traffic {
         self.0.link.traffic()
     }
 
-    /// The node's part in consensus. Its `Display` tells an operator what stands in the way.
+    /// The node's consensus status. Its `Display` tells an operator what is wrong, if anything.
     pub fn voting(&self) -> Status {
         self.0.consensus.status()
     }
 
-    /// What an operator should know, if a node of another cluster has answered this one lately.
+    /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.cluster_identity.conflict()
     }
 
-    /// Whether it holds a voter's seat that does not count yet, as for a moment after a restart.
+    /// Whether the node is a voter whose vote does not count yet, as just after a restart.
     pub fn abstains(&self) -> bool {
         matches!(self.voting(), Status::Abstaining | Status::Waiting(_) | Status::Refusing(_))
     }

@@ -6,11 +6,11 @@ use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 /// A node's state at one instant.
 pub struct View<'a> {
-    /// Its replica of the ledger, which may lag: [`Request::Sync`] brings it up to date.
+    /// The node's ledger, which may be stale. [`Request::Sync`] brings it up to date.
     pub ledger: &'a Ledger,
-    /// Its id, once it has joined.
+    /// The node's id, once it has joined.
     pub id: Option<NodeId>,
-    /// What it has done since it started.
+    /// The node's counters since it started.
     pub counters: Counters,
 }
 
@@ -28,8 +28,9 @@ pub(crate) enum DriverMessage {
     FolderLost,
 }
 
-/// The channel has no bound of its own, so that a worker never blocks on it. It holds only the
-/// results of what the protocol asked for, which it limits, and requests that a handle admitted.
+/// The sender for messages to the driver. The channel is unbounded, so that workers never block.
+/// Its length is still limited, because the protocol limits its effects and the handle limits
+/// requests.
 #[derive(Clone)]
 pub(crate) struct Inbox(mpsc::UnboundedSender<DriverMessage>);
 
@@ -39,7 +40,7 @@ impl Inbox {
         (Self(sender), receiver)
     }
 
-    /// Once the driver has stopped, mail is dropped.
+    /// Sends a message, or drops it if the driver has stopped.
     pub fn send(&self, mail: DriverMessage) {
         drop(self.0.send(mail));
     }

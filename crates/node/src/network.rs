@@ -1,4 +1,4 @@
-//! The protocol's questions to and from other nodes.
+//! The protocol's requests to and from other nodes.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -18,7 +18,7 @@ pub(crate) struct Network {
     cluster_identity: ClusterIdentity,
     arrivals: mpsc::Receiver<Arrival>,
     asked: HashMap<Ticket, Responder>,
-    /// Each gives nothing if it was cancelled.
+    /// The calls in flight. A cancelled call yields `None`.
     calls: FuturesUnordered<BoxFuture<'static, Option<Event>>>,
     cancels: HashMap<Op, AbortHandle>,
 }
@@ -46,13 +46,13 @@ impl Network {
         }));
     }
 
-    /// All that the links have sent and received.
+    /// The total bytes that the links have sent and received.
     pub fn traffic_bytes(&self) -> u64 {
         let traffic = self.link.traffic();
         traffic.sent_bytes + traffic.received_bytes
     }
 
-    /// Cancels the question, if this is one.
+    /// Cancels `op`, if it is a call to another node.
     pub fn cancel(&mut self, op: Op) {
         if let Some(call) = self.cancels.remove(&op) {
             call.abort();
@@ -100,7 +100,8 @@ impl Network {
     }
 }
 
-/// The protocol takes `Closed` as proof that a process has ended, so any doubt counts as silence.
+/// Converts a link error. The protocol takes `Closed` as proof that a process has ended, so every
+/// uncertain error becomes `Silent`.
 fn verdict(error: &stratus_rpc::LinkError) -> LinkError {
     match error {
         stratus_rpc::LinkError::Gone => LinkError::Closed,

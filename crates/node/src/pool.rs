@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::process::{getpriority_process, setpriority_process};
 
-/// A thread that ends gives back its stack, its kernels' memory and its allocator's cache.
+/// How long an idle thread lives. Ending it frees its stack, kernel memory and allocator cache.
 const IDLE: Duration = Duration::from_secs(20);
 
 /// Compiled models run on this stack too. Only the part that is used takes memory.
@@ -19,7 +19,8 @@ pub(crate) struct Pool<K>(Arc<Shared<K>>);
 
 struct Shared<K> {
     name: &'static str,
-    /// Absolute, since a pool's thread may start another, which inherits its niceness.
+    /// The threads' niceness. It is absolute, since a thread inherits from the thread that starts
+    /// it.
     niceness: Option<i32>,
     queue: Mutex<Queue<K>>,
     wake: Condvar,
@@ -65,7 +66,7 @@ impl<K: Ord + Send + 'static> Pool<K> {
         let _task = self.0.queue.lock().tasks.remove(key);
     }
 
-    /// Sets how many threads later tasks may bring the pool to.
+    /// Sets the most threads that the pool may start from now on.
     pub fn set_max_threads(&self, threads: usize) {
         self.0.queue.lock().threads_max = threads;
     }

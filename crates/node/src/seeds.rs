@@ -14,9 +14,9 @@ const SEEDS_MAX: usize = 32;
 
 pub(crate) struct Seeds {
     path: PathBuf,
-    /// The most recently named first.
+    /// The known addresses, most recently reported first.
     known: Vec<SocketAddr>,
-    /// With one key and one thread, the newest list is the last to be saved.
+    /// Saves the file. It has one thread and one key, so the newest list is always saved last.
     saver: Pool<()>,
 }
 

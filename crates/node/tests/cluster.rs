@@ -71,7 +71,7 @@ impl Node {
         self.until(|view| Some(view.ledger.member(view.id?).address)).await
     }
 
-    /// Stops it with no warning, and returns how to start it again with no word of the others.
+    /// Stops the node abruptly. Returns a configuration that restarts it without `join` addresses.
     async fn crash(self) -> Config {
         let listen = self.address().await;
         drop((self.crash, self.handle));
@@ -79,7 +79,7 @@ impl Node {
         Config { listen, join: Vec::new(), found: false, ..self.config }
     }
 
-    /// Starts it again, once the threads that it left behind have let go of its folder and port.
+    /// Restarts a node, as soon as its old threads have released its folder and port.
     async fn restart(config: Config) -> Node {
         loop {
             match Node::start(config.clone()).await {
@@ -283,7 +283,7 @@ async fn voters_added_after_a_backup_get_no_vote_from_the_restored_cluster() {
     let dir = tempfile::tempdir().unwrap();
     let (restored, newer) = restored_and_newer_folders(dir.path()).await;
     crash_all(restart_all(&restored).await).await;
-    // No leader is in office when the newer voters call.
+    // Start the newer voters first, so that they call while the restored cluster has no leader.
     let newer = restart_all(&newer).await;
     let restored = restart_all(&restored).await;
     assert_ignored(&newer).await;

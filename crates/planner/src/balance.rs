@@ -1,20 +1,20 @@
-//! The last touch to a seating, which looks at both layers together.
+//! The final greedy refinement of runner assignments, over both layers together.
 
 use crate::layer::MIN_LEVEL;
 use crate::tiling::{Tiler, WorkUnit};
 
-/// How many of the fullest nodes a hungry one asks for a piece that is small enough.
+/// How many of the most loaded nodes are searched for a unit that an underloaded node can take.
 const MAX_REFUSALS: usize = 16;
 
-/// Hands single pieces from the fullest node to the emptiest. This feeds a node that has just
-/// joined or recovered, and evens out pieces that could not be split.
+/// Moves single units from the most loaded node to the least loaded. This gives work to a node that
+/// has just joined or recovered, and evens out units that could not be split.
 pub fn balance_greedily(tiler: &Tiler<'_>, units: &mut [WorkUnit]) {
     let workers = tiler.workers;
     let (mut own, mut loads) = (vec![Vec::new(); workers.len()], vec![[0.0; 2]; workers.len()]);
     let size = |unit: &WorkUnit| [tiler.work(unit), tiler.state(unit)];
     let add = |load: [f64; 2], by: [f64; 2], sign: f64| [0, 1].map(|i| load[i] + sign * by[i]);
     for (index, unit) in units.iter().enumerate() {
-        let worker_index = unit.worker_index.expect("both layers are seated");
+        let worker_index = unit.worker_index.expect("both layers have workers");
         own[worker_index].push(index);
         loads[worker_index] = add(loads[worker_index], size(unit), 1.0);
     }
@@ -36,7 +36,7 @@ pub fn balance_greedily(tiler: &Tiler<'_>, units: &mut [WorkUnit]) {
             work / even < level(giver) - 0.01
                 && (state <= 1.1 * tiler.granularity.most_state || size(&units[index])[1] < 0.02)
         };
-        // The best piece leaves the pair nearest to their shares of both arithmetic and bytes.
+        // Choose the unit that leaves both nodes closest to their shares of work and state.
         let strain = |index: usize| {
             let left = add(loads[giver], size(&units[index]), -1.0);
             let squares = |load: [f64; 2], worker_index| {

@@ -1,20 +1,20 @@
-//! Shares a run of pieces among nodes, so that each gets one stretch of it.
+//! Weighted recursive bisection: gives each node one contiguous range of work units.
 //!
-//! The pieces and the nodes are halved together, again and again. Within the tolerance each cut
-//! goes to the shallowest fork of the tree, so that a stretch is as nearly one box as it can be.
+//! The units and the nodes are halved together, recursively. Within the tolerance, each cut is at
+//! the shallowest branch of the block tree, so that a range is as close to one box as possible.
 
 use crate::tiling::{Tiler, WorkUnit};
 
-/// A node with room.
+/// A node that can take more work.
 #[derive(Clone, Copy)]
 pub struct Recipient {
     pub worker_index: usize,
     pub speed: f64,
-    /// The weight that it already has.
+    /// The weight that the node already has.
     pub load: f64,
 }
 
-/// One pouring. A node's level is its weight over its speed.
+/// The parameters of one bisection. A node's level is its weight divided by its speed.
 pub struct Bisection<'a, W> {
     pub tiler: &'a Tiler<'a>,
     pub weight: W,
@@ -23,7 +23,7 @@ pub struct Bisection<'a, W> {
 }
 
 impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
-    /// Seats `pool`, which is in key order, and appends it to `seated`.
+    /// Assigns the units of `pool`, which is in key order, to `recipients`, and outputs them.
     pub fn run(
         &self,
         mut pool: Vec<WorkUnit>,
@@ -41,7 +41,7 @@ impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
         self.run(rest, second, seated);
     }
 
-    /// The weight before each piece, and after the last.
+    /// The prefix sums of the units' weights, from zero to the total.
     fn running_weights(&self, pool: &[WorkUnit]) -> Vec<f64> {
         let sums = pool.iter().scan(0.0, |sum, unit| {
             *sum += (self.weight)(unit);
@@ -50,7 +50,7 @@ impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
         std::iter::once(0.0).chain(sums).collect()
     }
 
-    /// How many takers the pieces before the pool's main fork would fill.
+    /// How many recipients to assign to the units before the pool's shallowest central cut.
     fn divide_takers(&self, pool: &[WorkUnit], recipients: &[Recipient]) -> usize {
         let before = self.running_weights(pool);
         let total = before[pool.len()];
@@ -65,7 +65,7 @@ impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
         filled.count().clamp(1, recipients.len() - 1)
     }
 
-    /// Where to cut the pool between two groups of takers. Splits pieces if no cut is fair.
+    /// Where to cut the pool between two groups of recipients. Splits units if no cut is balanced.
     fn cut(&self, pool: &mut Vec<WorkUnit>, first: &[Recipient], second: &[Recipient]) -> usize {
         loop {
             let before = self.running_weights(pool);
@@ -104,7 +104,7 @@ fn shallowest(pool: &[WorkUnit], before: &[f64], least: f64, most: f64) -> Optio
     })
 }
 
-/// The level of a group that shared `added` more weight evenly.
+/// The level that `group` would reach if it shared `added` more weight evenly.
 fn level<'a>(group: impl IntoIterator<Item = &'a Recipient>, added: f64) -> f64 {
     let sum =
         |(load, speed), recipient: &Recipient| (load + recipient.load, speed + recipient.speed);

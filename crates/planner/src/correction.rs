@@ -1,9 +1,9 @@
-//! Tells the places where a model really costs more or less than predicted from noise.
+//! Corrects predicted costs where measurements differ from them by more than noise.
 //!
 //! Following each measurement would move blocks after every report. So, from the root of the tree
-//! down, a block takes a factor of its own only if the measurements within it differ from the
-//! factor that it would inherit by more than their scatter can explain. Most of the scatter is
-//! between nodes, not blocks, so all that one node measured counts as one witness.
+//! down, a block gets its own factor only if its measurements differ significantly from the factor
+//! that it would inherit. Most of the variance is between nodes, not blocks, so all of one node's
+//! measurements count as one sample.
 
 use std::collections::BTreeSet;
 
@@ -11,9 +11,9 @@ use stratus_grid::Block;
 
 use crate::{NodeId, Plan};
 
-/// In standard errors. Among ten thousand blocks, noise alone seldom reaches it.
+/// The significance threshold, in standard errors. Noise seldom reaches it in ten thousand blocks.
 const SIGNIFICANT: f64 = 4.5;
-/// A smaller difference, as a logarithm, is not worth acting on however certain it is.
+/// The smallest difference, as a logarithm, that is worth correcting.
 const NEGLIGIBLE: f64 = 0.05;
 /// The median distance between two draws from a normal distribution, in standard deviations.
 const MEDIAN_DISTANCE: f64 = 0.954;
@@ -21,7 +21,7 @@ const MEDIAN_DISTANCE: f64 = 0.954;
 /// A factor on the predicted cost of each measured block.
 #[derive(Default)]
 pub struct Correction {
-    /// In key order.
+    /// The measured blocks, in key order.
     entries: Vec<Entry>,
 }
 
@@ -66,7 +66,7 @@ impl Correction {
     }
 }
 
-/// Neighbours in key order whose measurements owe nothing to each other.
+/// Adjacent pairs of entries that are independent, because they do not share a known runner.
 fn changes(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
     entries.windows(2).filter(|pair| pair[0].runner.is_none() || pair[0].runner != pair[1].runner)
 }

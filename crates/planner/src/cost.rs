@@ -9,30 +9,31 @@ use crate::correction::Correction;
 use crate::density::Density;
 use crate::{Measurement, Plan, Problem};
 
-// Fitted to the storm model's blocks on a running cluster. Only the ratios matter.
+// The cost of one observation, fitted to the storm model. Only the ratios of the costs matter.
 const OBSERVATION_NS: f64 = 50.0;
 const TRANSITION_NS: f64 = 1.6;
-/// An observation that lies outside a block is read, but emits to few of the block's cells.
+/// The relative cost of an observation just outside a block, which emits to few of its cells.
 const BORDER_SHARE: f64 = 0.6;
-/// Aggregating it, and then its part of the digest and the coding.
+/// The cost of one cell: aggregating, hashing and encoding it.
 const CELL_NS: f64 = 32.0;
 const HALO_CELL_NS: f64 = 3.0;
 const BLOCK_NS: f64 = 60_000.0;
 
-/// Enough to place a cut within a few percent of a node's work.
+/// The density tree's resolution: enough to place a cut within a few percent of a node's work.
 const DENSITY_LEAVES_PER_NODE: usize = 128;
-/// Round a block, a branch with this part of its observations is not looked into.
+/// When counting around a block, a subtree with less than this fraction of the block's observations
+/// is not descended into.
 const NEGLIGIBLE_PART: f64 = 1.0 / 64.0;
 const FITTING_ROUNDS: usize = 12;
 
 /// The processor time of one block's step.
 #[derive(Clone, Copy, Debug)]
 pub struct Cost {
-    /// For the observations that it sees. Shards divide this.
+    /// The time for the observations that reach the block. Shards divide this time.
     pub observations_ns: f64,
-    /// For its own cells.
+    /// The time for the block's own cells.
     pub cells_ns: f64,
-    /// For its halo, and for being a block at all.
+    /// The time for the block's halo, plus a fixed cost for each block.
     pub overhead_ns: f64,
 }
 
@@ -71,9 +72,9 @@ pub struct Costs {
     reach: Margin,
     halo: Margin,
     density: Density,
-    /// Blocks are split and merged again and again.
+    /// A cache of modelled costs, since the same blocks are split and merged repeatedly.
     modelled: RefCell<HashMap<Block, Cost>>,
-    /// What the measurements say that the model's observation and cell terms are out by.
+    /// The measured scale factors of the model's observation term and cell term.
     scales: [f64; 2],
     correction: Correction,
 }
@@ -128,7 +129,7 @@ impl Costs {
         if self.grid.periodic().contains(&true) {
             return self.grid.surroundings(region, margin).iter().map(of).sum();
         }
-        // `surroundings` allocates, and this is the planner's inner loop.
+        // Avoid `surroundings`, which allocates: this is the planner's inner loop.
         let shape = self.grid.shape();
         of(&Region {
             low: std::array::from_fn(|a| region.low[a].saturating_sub(margin[a])),
@@ -136,8 +137,8 @@ impl Costs {
         })
     }
 
-    /// Fits two numbers to all the measurements, which averages their noise away, and leaves to
-    /// the [`Correction`] only what those two cannot explain.
+    /// Fits the two scale factors to all the measurements, which averages out noise. The
+    /// [`Correction`] handles only what those factors cannot explain.
     fn learn(&mut self, measurements: &[Measurement], plan: Option<&Plan>) {
         let mut blocks: Vec<(Block, [f64; 2], f64)> = measurements
             .iter()
@@ -150,7 +151,7 @@ impl Costs {
         blocks.sort_by_key(|&(block, ..)| block);
         let predict =
             |scales: [f64; 2], terms: [f64; 2]| scales[0] * terms[0] + scales[1] * terms[1];
-        // Each round shares every measurement between the terms as the last round would have.
+        // Each round divides every measurement between the two terms by the previous round's fit.
         for _ in 0..FITTING_ROUNDS {
             let [observations, cells] = [0, 1].map(|term| {
                 let (mut found, mut expected) = (0.0, 0.0);

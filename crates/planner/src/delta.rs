@@ -12,7 +12,7 @@ use crate::{Assignment, Plan};
 pub struct PlanDelta(Plan);
 
 impl PlanDelta {
-    /// What makes `new` of `old`. Both cover the same grid.
+    /// The difference from `old` to `new`. Both plans cover the same grid.
     pub fn between(old: Option<&Plan>, new: &Plan) -> PlanDelta {
         let is_new = |it: &&Assignment| old.and_then(|old| old.at(it.block)) != Some(it);
         let assignments = new.assignments.iter().filter(is_new).cloned().collect();
@@ -28,7 +28,7 @@ impl PlanDelta {
         let old = old.into_iter().flat_map(|old| &old.assignments);
         let kept = Vec::from_iter(old.filter(is_kept).cloned());
         plan.assignments.extend(kept);
-        // This sort merges the two runs.
+        // The list is two sorted sequences, which this sort merges.
         plan.assignments.sort_by_key(|assignment| assignment.block);
         plan.assignments.shrink_to_fit();
         plan

@@ -4,12 +4,12 @@ use stratus_grid::{Block, Grid, Region};
 
 use crate::Sample;
 
-/// So few samples say more about chance than about where in a block the observations are.
+/// A block with fewer samples is not divided, because their positions would be mostly noise.
 const MIN_SAMPLES_TO_DIVIDE: usize = 8;
 
-/// The grid's tree, cut off where a block has little in it. Within a leaf the density is even.
+/// The grid's block tree, pruned where there are few observations. A leaf has uniform density.
 pub struct Density {
-    /// Depth first: a branch is followed by its two halves.
+    /// The branches in depth-first order: each is followed by its two halves.
     branches: Vec<Branch>,
 }
 
@@ -31,7 +31,7 @@ impl Density {
         density
     }
 
-    /// `before` holds the total weight before each of `samples`, and after the last.
+    /// Builds the subtree of `block`. `before` holds the prefix sums of the weights of `samples`.
     fn grow(&mut self, grid: &Grid, block: Block, samples: &[Sample], before: &[f64], leaf: f64) {
         let (index, region) = (self.branches.len(), grid.region(block));
         let observations = before[samples.len()] - before[0];
@@ -45,8 +45,8 @@ impl Density {
         self.branches[index].end = self.branches.len() as u32;
     }
 
-    /// The number of observations whose nearest cell is in `region`. A branch with no more than
-    /// `negligible` of them is taken to be even, which spares the walk along a large face.
+    /// The number of observations whose nearest cell is in `region`. A branch with at most
+    /// `negligible` observations is treated as uniform, which avoids descending along a large face.
     pub fn within(&self, region: &Region, negligible: f64) -> f64 {
         let (mut index, mut found) = (0, 0.0);
         while let Some(branch) = self.branches.get(index) {

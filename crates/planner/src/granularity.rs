@@ -1,25 +1,27 @@
-//! How finely a plan divides things, which depends on how large a node's share is.
+//! How finely a plan divides the grid, which depends on the size of each node's share.
 //!
-//! A large share costs by the byte, so every node should run a slice of the calm and a slice of
-//! the storm: then no link carries more than its part. A small share costs by the message, and two
-//! distant slices have twice the neighbours of one. So there, some nodes run only the calm, up to
-//! two shares of it, and the others run only the storm and hold the calm's copies.
+//! With large shares, bytes dominate the cost. Every node then runs some cold blocks and some hot
+//! blocks, which balances the traffic. With small shares, messages dominate, and two distant
+//! regions have twice the neighbours of one. Some nodes then run only cold blocks, up to two shares
+//! of state, and the others run only hot blocks and hold the replicas of the cold ones.
 
 use crate::Problem;
 
-/// A share is small once its halo is this part of it, and so outweighs its coded copy.
+/// The halo-to-share ratios between which a share goes from large to small. Above them, a share's
+/// halo is larger than its compressed replica.
 const SMALL_HALO: [f64; 2] = [0.2, 0.27];
-/// Among fewer nodes, each is a neighbour of most of the others under any plan.
+/// The node counts between which small-share plans are phased in. With fewer nodes, each node is a
+/// neighbour of most others under any plan.
 const MANY_NODES: [f64; 2] = [16.0, 32.0];
 
-/// Amounts are parts of a node's share.
+/// The limits on a plan's blocks and balance, as fractions of a node's share.
 #[derive(Clone, Copy, Debug)]
 pub struct Granularity {
-    /// From 0 for large shares to 1 for small ones, with no step for one more node to cross.
+    /// From 0 for large shares to 1 for small ones. It is continuous, so one node changes little.
     pub smallness: f64,
-    /// The most state that a node runs. What it lacks of two shares, it holds as copies.
+    /// The most state that a node runs. The node holds replicas to make up two shares.
     pub most_state: f64,
-    /// The largest block. A late node's work divides among its partners by blocks.
+    /// The largest block. A degraded node's work is divided among its partners in whole blocks.
     pub most_block: f64,
     /// How far above its share a node may be filled. Finer cuts take more blocks, and the more
     /// nodes there are, the more each block costs: every node is sent the whole plan.
@@ -44,13 +46,13 @@ impl Granularity {
         }
     }
 
-    /// The first figure for large shares, and the second for small ones.
+    /// Interpolates by `smallness` between a value for large shares and a value for small ones.
     pub fn between(&self, [large, small]: [f64; 2]) -> f64 {
         large + self.smallness * (small - large)
     }
 }
 
-/// The halo of a share that is as nearly a cube as the grid allows, over its cells.
+/// The ratio of halo cells to own cells, for a share that is as near a cube as the grid allows.
 fn halo_share(problem: &Problem<'_>, nodes: f64) -> f64 {
     let mut axes = [0, 1, 2].map(|axis| (problem.grid.shape()[axis], problem.halo[axis]));
     axes.sort_unstable();

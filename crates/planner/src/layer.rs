@@ -1,19 +1,19 @@
-//! Shares out the calm pieces, or the hot ones. A node keeps what it has unless that is too much.
+//! Assigns one layer, the cold units or the hot units. A node keeps its units unless overloaded.
 
 use crate::bisection::{Bisection, Recipient, room};
 use crate::remap::remap_to_minimize_migration;
 use crate::tiling::{Tiler, WorkUnit};
 
-/// A node with less of its share than this is given pieces even if no other node has too many.
+/// A node below this fraction of its share gets more units, even if no other node is overloaded.
 pub const MIN_LEVEL: f64 = 0.75;
-/// Less than this is not worth a second territory and its neighbours.
+/// The smallest part of a layer that is worth the extra neighbours that it brings a node.
 const SCRAP_LEVEL: f64 = 0.3;
-/// The most state, as a part of all, that one plan moves only to keep neighbours together.
+/// The largest fraction of the state that one plan moves only to defragment.
 const MAX_TIDYING: f64 = 0.015;
-/// If more of a layer than this must move, small shares are cut afresh.
+/// If more than this fraction of a layer must move, small shares are repartitioned from scratch.
 const MAX_MENDED: f64 = 0.2;
 
-/// `base`, and the weight of each seat's pieces.
+/// Each worker's load: its `base` plus the weight of its units.
 pub fn loads(units: &[WorkUnit], weight: impl Fn(&WorkUnit) -> f64, base: &[f64]) -> Vec<f64> {
     let mut loads = base.to_vec();
     for unit in units {
@@ -22,15 +22,15 @@ pub fn loads(units: &[WorkUnit], weight: impl Fn(&WorkUnit) -> f64, base: &[f64]
     loads
 }
 
-/// What is to be balanced, and among whom. A node's level is its weight over its speed.
+/// One layer's weights and workers. A node's level is its weight divided by its speed.
 pub struct Layer<'a, W> {
     tiler: &'a Tiler<'a>,
     weight: W,
-    /// What each seat carries already.
+    /// The load that each worker already has.
     base: &'a [f64],
     /// The level that nodes are filled to.
     even: f64,
-    /// If the layer is for only some of the nodes: each seat's work in the other layer.
+    /// Each worker's work in the other layer, if only some of the workers take part in this layer.
     elsewhere: Option<Vec<f64>>,
 }
 
@@ -48,10 +48,10 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         Layer { even: self.even + rise, elsewhere, ..self }
     }
 
-    /// Seats `units`, which are in key order and stay so.
+    /// Assigns a worker to each of `units`, and keeps them in key order.
     pub fn share(&self, units: Vec<WorkUnit>) -> Vec<WorkUnit> {
         let (even, tolerance, homes) = (self.even, self.tiler.tolerance(), self.homes(&units));
-        // The gap between the level that sheds and the level that fills keeps plans still.
+        // Hysteresis: a node sheds at a higher level than it is filled to, so plans stay stable.
         let mut units = self.shed(units, even + 1.5 * tolerance, even + tolerance / 2.0);
         let is_afresh = self.needs_full_repartition(&units);
         if is_afresh {
@@ -81,8 +81,8 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         loads(units, &self.weight, self.base)
     }
 
-    /// Mending scatters what it moves, and with small shares the neighbours that this adds cost
-    /// more in every iteration than moving all of the layer does once.
+    /// Whether to repartition the whole layer. Incremental moves scatter blocks, and with small
+    /// shares the added neighbours soon cost more than moving the whole layer once.
     fn needs_full_repartition(&self, units: &[WorkUnit]) -> bool {
         let (workers, loads) = (self.tiler.workers, self.loads(units));
         let total: f64 = units.iter().map(&self.weight).sum();
@@ -93,11 +93,11 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         let thin = (0..workers.len())
             .filter(is_thin)
             .map(|worker_index| loads[worker_index] - self.base[worker_index]);
-        // Of what lies thinly, about half would have to move to fill up the rest.
+        // About half of the underfilled nodes' units would have to move to fill the other half.
         self.tiler.granularity.smallness * free.max(thin.sum::<f64>() / 2.0) > MAX_MENDED * total
     }
 
-    /// Frees the little of this layer that lies with the other layer's nodes.
+    /// Unassigns the units of workers that have less than `SCRAP_LEVEL` of this layer.
     fn unassign_remainders(&self, units: &mut [WorkUnit]) {
         let (workers, loads) = (self.tiler.workers, self.loads(units));
         let least = self.elsewhere.as_ref().map_or(0.0, |_| SCRAP_LEVEL * self.even);
@@ -108,7 +108,7 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         }
     }
 
-    /// For each seat, the key at which its heaviest stretch starts.
+    /// Each worker's home: the first key of its heaviest contiguous range of units.
     fn homes(&self, units: &[WorkUnit]) -> Vec<u64> {
         let mut homes = vec![(0.0, u64::MAX); self.tiler.workers.len()];
         for stretch in units.chunk_by(|one, next| one.worker_index == next.worker_index) {
@@ -122,7 +122,7 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         homes.into_iter().map(|(_, key)| key).collect()
     }
 
-    /// Brings each node that is above `limit` down to `target`, outlying pieces first.
+    /// Reduces each node that is above `limit` to `target`, unassigning outlying units first.
     fn shed(&self, units: Vec<WorkUnit>, limit: f64, target: f64) -> Vec<WorkUnit> {
         let (workers, loads, homes) = (self.tiler.workers, self.loads(&units), self.homes(&units));
         let (mut kept, mut crowded) = (Vec::new(), vec![Vec::new(); workers.len()]);
@@ -155,8 +155,8 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         kept
     }
 
-    /// Every move leaves small stretches far from their nodes' homes, which add halo and
-    /// neighbours. Frees the smallest, but only up to half the weight that must move anyway.
+    /// Unassigns the smallest ranges that are far from their nodes' homes, since they add halo and
+    /// neighbours. It frees at most half of the weight that must move anyway.
     fn defragment(&self, units: &mut [WorkUnit]) {
         let homes = self.homes(units);
         let weight = |stretch: &[WorkUnit]| stretch.iter().map(&self.weight).sum::<f64>();
@@ -178,7 +178,7 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         }
     }
 
-    /// Lets each stretch grow over the free pieces at its ends, while its node is within `limit`.
+    /// Extends each range over the unassigned units at its ends, while its node is within `limit`.
     fn adopt(&self, units: &mut [WorkUnit], loads: &mut [f64], limit: f64) {
         let forwards = (1..units.len()).map(|at| (at - 1, at));
         for (from, to) in forwards.clone().chain(forwards.rev().map(|(low, high)| (high, low))) {
@@ -193,7 +193,7 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         }
     }
 
-    /// The emptiest nodes: as few as can take `weight`, because each gains a stretch.
+    /// The least loaded nodes that can take `weight`. Few are used, since each gains a new range.
     fn recipients(&self, loads: &[f64], weight: f64) -> Vec<Recipient> {
         let recipient = |(worker_index, &load)| Recipient {
             worker_index,
@@ -202,7 +202,7 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         };
         let mut recipients: Vec<Recipient> = loads.iter().enumerate().map(recipient).collect();
         let least = MIN_LEVEL * self.even;
-        // A node that has no part in a layer for few comes after those whose part is thin.
+        // If only some nodes take part in this layer, fill those before adding another node.
         let turn =
             |recipient: &Recipient| match self.elsewhere.as_ref().filter(|_| recipient.load == 0.0)
             {

@@ -1,7 +1,7 @@
-//! Finds room for copies that are too large to be spread over just any partners.
+//! Bin packing for replicas that are too large to be spread over arbitrary partners.
 //!
-//! Where shares are small, a node of the calm runs two shares of the state in a few blocks. Their
-//! holders have to be chosen as in bin packing, and become its partners by that.
+//! With small shares, a node of the cold layer runs two shares of state in a few blocks. Their
+//! holders are chosen by bin packing, and thereby become that node's partners.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -9,16 +9,16 @@ use std::collections::BTreeSet;
 use crate::replica::{MAX_FLUSHED, Replica, states_run};
 use crate::workers::{Workers, scatter};
 
-/// A copy is bulky if its runner or its block has more state than this.
+/// A replica is bulky if its runner, or its block, has more than this many shares of state.
 const BULKY_NODE: f64 = 1.25;
 const BULKY_BLOCK: f64 = 0.31;
-/// A runner's copies go to this many holders before any gets a second, so that its work divides.
+/// A runner's replicas go to at least this many holders, so that a takeover divides its work.
 const MIN_HOLDERS: usize = 3;
-/// How far down the ranking to look for a node that has room whatever the smaller copies do.
+/// How many nodes are searched for one that has capacity even if no smaller replica moves.
 const CANDIDATES: usize = 64;
 
-/// Gives each bulky copy a holder, largest first. It stays where it is if it still fits, or else
-/// goes to one of its runner's holders, or else to the node with the most room.
+/// Gives each bulky replica a holder, largest first. It prefers the present holder, then another
+/// holder of the same runner's replicas, and then the node with the most free capacity.
 pub fn pack(workers: &Workers, copies: &mut [Replica]) {
     let run = states_run(copies, workers.len());
     let is_bulky = |copy: &&mut Replica| {
@@ -29,7 +29,7 @@ pub fn pack(workers: &Workers, copies: &mut [Replica]) {
     let mut room: Vec<f64> = (0..workers.len())
         .map(|worker_index| MAX_FLUSHED * workers.speed(worker_index) - run[worker_index])
         .collect();
-    // The room that would be left if the smaller copies all stayed.
+    // The capacity that would be left if no smaller replica moved.
     let mut spare = Ranking::new(&room);
     for copy in &copies {
         copy.settled_with()
@@ -61,7 +61,7 @@ pub fn pack(workers: &Workers, copies: &mut [Replica]) {
     }
 }
 
-/// An amount for each seat, kept in order.
+/// An amount for each worker, kept sorted.
 struct Ranking {
     amounts: Vec<f64>,
     order: BTreeSet<(Reverse<i64>, usize, usize)>,

@@ -1,5 +1,5 @@
-//! Who runs each piece. Calm pieces are shared out by their bulk, and then hot ones fill every
-//! node up to the same arithmetic.
+//! Assigns each unit's runner. Cold units are balanced by bulk first, and then hot units fill every
+//! node to the same amount of work.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use crate::balance::balance_greedily;
 use crate::layer::{Layer, loads};
 use crate::tiling::{Tiler, WorkUnit};
 
-/// Seats every piece of the grid, starting from the previous plan's. They are in key order.
+/// Assigns a worker to every unit, starting from the previous plan. The result is in key order.
 pub fn assign_runners(tiler: &mut Tiler<'_>, inherited: Vec<WorkUnit>) -> Vec<WorkUnit> {
     let units = if inherited.is_empty() { vec![tiler.unit(Block::ROOT, None)] } else { inherited };
     tiler.estimate(&units);
@@ -30,8 +30,8 @@ pub fn assign_runners(tiler: &mut Tiler<'_>, inherited: Vec<WorkUnit>) -> Vec<Wo
     units
 }
 
-/// Where a storm has passed, its small blocks lie with many nodes. Frees those that can merge. The
-/// rest stay: where a share is hundreds of blocks, every one of them is as small.
+/// Unassigns small blocks that have become cold and can merge, since they are spread over many
+/// nodes. Small blocks that cannot merge keep their workers.
 fn gather_cooled(tiler: &Tiler<'_>, mut units: Vec<WorkUnit>) -> Vec<WorkUnit> {
     let is_crumb = |p: &&mut WorkUnit| !tiler.is_hot(p) && tiler.state(p) < tiler.tolerance() / 2.0;
     let crumbs = units.iter_mut().filter(is_crumb);

@@ -9,7 +9,7 @@ use rcgen::{
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, PrivatePkcs8KeyDer};
 
-/// The cheapest to verify of the signatures that browsers accept.
+/// The signature algorithm: the cheapest to verify of those that browsers accept.
 const FOR_BROWSERS: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 /// The cluster's certificate or key cannot be made or used.
@@ -75,7 +75,7 @@ impl Authority {
         Ok(Issued { certificate: certificate.into(), key })
     }
 
-    /// A number that stands for the cluster, by which its disks are told from another's.
+    /// An id derived from the certificate, which distinguishes this cluster's disks from others.
     pub fn cluster_id(&self) -> Result<u64, IdentityError> {
         Ok(digest(&SHA256, &self.certificate()?).as_ref().get_u64_le())
     }
@@ -85,8 +85,8 @@ impl Authority {
     }
 }
 
-/// Valid at any time that a clock can show, so that a jumping clock cuts no link. Expiry would
-/// protect nothing: every node holds the key that issues certificates.
+/// Parameters for a certificate that never expires, so that a clock jump breaks no link. Expiry
+/// would protect nothing, since every node holds the key that issues certificates.
 fn timeless(names: Vec<String>, subject: &str) -> Result<CertificateParams, IdentityError> {
     let mut params = CertificateParams::new(names).map_err(IdentityError::new)?;
     params.not_before = date_time_ymd(1970, 1, 1);

@@ -1,4 +1,4 @@
-//! The end of a connection that answers.
+//! The end of a connection that responds to requests.
 
 use std::io;
 use std::net::SocketAddr;
@@ -28,19 +28,19 @@ const ARRIVALS_MAX: usize = 256;
 
 pub(crate) type Callee = Connection<Ticket>;
 
-/// Names a question that arrived. No two of one link's questions share a ticket.
+/// Identifies an incoming request. Tickets are unique within one link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket(pub u64);
 
 /// What other nodes send to this one.
 pub enum Arrival {
-    /// A question, and the means to answer it.
+    /// A request, and the responder for it.
     Request(Bytes, Responder),
-    /// Nobody waits for this earlier question's answer any more.
+    /// The caller no longer waits for the response to this earlier request.
     Abandoned(Ticket),
 }
 
-/// Where connections are served.
+/// The runtime and the queue that serve incoming connections.
 #[derive(Clone)]
 pub struct Inbound {
     pub(crate) runtime: Handle,
@@ -48,7 +48,7 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    /// A desk whose connections run on `runtime`, and the queue of what arrives at it.
+    /// Creates an `Inbound` whose connections run on `runtime`, and the queue of its arrivals.
     pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
         let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
         (Self { runtime, arrivals }, queue)
@@ -67,7 +67,7 @@ impl Desks {
     }
 }
 
-/// Answers one question. If it is dropped instead, the caller gets [`LinkError::Unanswered`].
+/// Responds to one request. If it is dropped instead, the caller gets [`LinkError::Unanswered`].
 pub struct Responder {
     callee: Arc<Callee>,
     call: CallId,
@@ -76,18 +76,18 @@ pub struct Responder {
 }
 
 impl Responder {
-    /// The name under which the question may be [`Arrival::Abandoned`].
+    /// The ticket that identifies the request in [`Arrival::Abandoned`].
     pub fn ticket(&self) -> Ticket {
         self.ticket
     }
 
-    /// Sends the answer, if the caller still waits for it.
+    /// Sends the response, if the caller is still waiting.
     pub fn answer(mut self, answer: impl Into<Payload>) {
         let answer = answer.into();
         if answer.remaining() <= MESSAGE_BYTES_MAX {
             self.answer = Some(answer);
         } else {
-            tracing::error!(bytes = answer.remaining(), "an answer is too large for a link");
+            tracing::error!(bytes = answer.remaining(), "a response is too large for a link");
         }
     }
 }
@@ -103,7 +103,7 @@ impl Drop for Responder {
 }
 
 impl Callee {
-    /// Reads a new connection's greeting, and has it served at the desk that it asks for.
+    /// Reads a new connection's TLS hello, and serves it on the [`Inbound`] that it asks for.
     pub async fn welcome(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
@@ -131,7 +131,7 @@ impl Callee {
         }
     }
 
-    /// Hands on questions until the connection ends, then abandons those still open.
+    /// Forwards requests until the connection ends, and then abandons those still open.
     async fn serve(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
@@ -168,7 +168,7 @@ impl Callee {
                 Ok(message) => message,
                 Err(error) => return error,
             };
-            // Room is found first, so that a ticket cannot be lost if the connection ends here.
+            // Reserve a queue slot first, so that no ticket is lost if the connection ends here.
             let room = arrivals.reserve().await;
             let arrival = match message {
                 Message::Data(call, request) => {
@@ -204,9 +204,9 @@ impl Callee {
         })
     }
 
-    /// Gives a sign of life while a long question arrives, since the caller's pings queue behind
-    /// it on a slow network. Closing is left to the caller, unless it seems to have vanished: a
-    /// call that crossed our close would take this process for gone.
+    /// Sends a ping while a long request arrives, because the caller's own pings queue behind the
+    /// request on a slow network. The callee closes the connection only if the caller seems to have
+    /// vanished: a call that raced with the close would conclude that this process is gone.
     pub fn tick(&self) {
         let heard = self.activity.heard.swap(false, Relaxed);
         let spoke = self.activity.spoke.swap(false, Relaxed);

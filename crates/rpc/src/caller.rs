@@ -1,4 +1,4 @@
-//! The end of a connection that asks.
+//! The end of a connection that sends requests.
 
 use std::io;
 use std::net::SocketAddr;
@@ -22,20 +22,20 @@ use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 type CallResult = Result<Bytes, LinkError>;
 pub(crate) type Caller = Connection<oneshot::Sender<CallResult>>;
 
-/// Each lane has a TCP connection of its own, so no buffer is shared between them.
+/// A class of traffic. Each lane has its own TCP connection, so lanes share no buffer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Lane {
-    /// Calls between voters, which may have a [`Inbound`](crate::Inbound) of their own.
+    /// Calls between voters, which may have their own [`Inbound`](crate::Inbound).
     Consensus,
     /// Calls that are small both ways and must not wait.
     Control,
     /// Calls for data that a step or a reader is waiting for.
     Halo,
-    /// Calls for data that can take its time.
+    /// Calls for data that is not urgent.
     Bulk,
 }
 
-/// A call under way. It resolves to the answer, and dropping it cancels the call.
+/// A call in flight. It resolves to the response, and dropping it cancels the call.
 #[must_use = "dropping a call cancels it"]
 pub struct Call {
     outcome: oneshot::Receiver<CallResult>,
@@ -77,7 +77,7 @@ impl Caller {
             if let Some(error) = refusal {
                 return drop(sender.send(Err(error)));
             }
-            // Silence counts from when there is something to hear.
+            // Start counting silence when the first call opens.
             if state.open.is_empty() {
                 state.quiet_ticks = 0;
             }

@@ -32,7 +32,7 @@ pub(crate) struct Connection<T> {
 pub(crate) struct State<T> {
     pub open: BTreeMap<CallId, T>,
     pub outbox: Outbox,
-    /// Ticks in a row in which nothing was heard.
+    /// Consecutive ticks in which nothing was received.
     pub quiet_ticks: u32,
     /// Why the connection ended. No call is opened afterwards.
     pub end: Option<LinkError>,
@@ -50,14 +50,14 @@ impl<T> Connection<T> {
         })
     }
 
-    /// Changes the state, and has the writer look at the outbox.
+    /// Changes the state, and wakes the writer to send the outbox.
     pub fn post<R>(&self, change: impl FnOnce(&mut State<T>) -> R) -> R {
         let result = change(&mut self.state.lock());
         self.sendable.notify_one();
         result
     }
 
-    /// Ends the connection. The first reason given stands.
+    /// Ends the connection. Only the first reason is kept.
     pub fn end(&self, why: LinkError) {
         self.state.lock().end.get_or_insert(why);
         self.ended.cancel();
@@ -90,7 +90,7 @@ impl<T> Connection<T> {
             if let Err(error) = written.await {
                 return error;
             }
-            // A socket that is always ready must not keep the thread from the control lane.
+            // Yield, so that a socket that is always ready cannot starve the control lane.
             if bytes >= FRAME_BYTES_MAX {
                 tokio::task::yield_now().await;
             }

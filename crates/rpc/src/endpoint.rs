@@ -9,12 +9,12 @@ use crate::LinkError;
 use crate::socket::Meter;
 use crate::tls::Tls;
 
-/// Silence is counted in ticks that this process lived through, and not by the clock, so that a
-/// node that was itself paused does not wake up to blame its peers.
+/// The ticks without a response after which a peer is silent. Counting ticks, and not clock time,
+/// keeps a node that was itself paused from blaming its peers.
 pub(crate) const SILENT_TICKS: u32 = 5;
 
-/// Long enough to last between cycles that follow each other closely. Each cycle also makes
-/// connections that it alone needs, to the holders of its batches, and those must not pile up.
+/// The idle ticks after which a connection closes. This keeps connections between frequent cycles,
+/// but those that only one cycle needed do not accumulate.
 pub(crate) const IDLE_TICKS: u32 = 120;
 
 pub(crate) struct Endpoint {
@@ -32,17 +32,17 @@ impl Endpoint {
         Self { address, tls, meter, tick, requests, warned_this_tick }
     }
 
-    /// Until its handshake ends a peer may be anyone, and must not hold a socket for long.
+    /// The handshake timeout. An unauthenticated peer must not hold a socket for long.
     pub fn handshake_limit(&self) -> Duration {
         self.tick * 4 * SILENT_TICKS
     }
 
-    /// A number that no other question to this link has.
+    /// A number that no other request to this link has.
     pub fn number_question(&self) -> u64 {
         self.requests.fetch_add(1, Relaxed)
     }
 
-    /// Logs the end of a connection. A misconfigured peer keeps trying, so warnings are rationed.
+    /// Logs the end of a connection. Warnings are rate-limited, since a misconfigured peer retries.
     pub fn report(&self, peer: SocketAddr, why: &LinkError) {
         let needs_operator = matches!(why, LinkError::Foreign(_) | LinkError::Local(_));
         if needs_operator && !self.warned_this_tick.swap(true, Relaxed) {

@@ -1,10 +1,10 @@
-//! Why a call ended without an answer.
+//! Why a call ended without a response.
 
 use std::io::{self, ErrorKind};
 
 use rustls::AlertDescription;
 
-/// Why a call ended without an answer. The question may still have arrived.
+/// Why a call ended without a response. The request may still have arrived.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LinkError {
     /// The connection was refused or reset, which the peer's kernel does once the process is gone.
@@ -16,16 +16,16 @@ pub enum LinkError {
     /// The peer is not one of this cluster's nodes, or does not speak this wire version.
     #[error("{0}")]
     Foreign(String),
-    /// The peer is alive, and dropped the question.
+    /// The peer is alive, but dropped the request.
     #[error("the peer did not answer the question")]
     Unanswered,
     /// Too many calls to this peer are outstanding, and this one was not sent.
     #[error("too many calls to the peer are outstanding")]
     Busy,
-    /// The question is over [`crate::MESSAGE_BYTES_MAX`], and was not sent.
+    /// The request is over [`crate::MESSAGE_BYTES_MAX`], and was not sent.
     #[error("a message of {0} bytes is too large for a link")]
     TooLarge(usize),
-    /// The trouble is at this end, such as too many open files, and says nothing of the peer.
+    /// A local failure, such as too many open files. It says nothing about the peer.
     #[error("this node cannot make calls: {0}")]
     Local(String),
 }

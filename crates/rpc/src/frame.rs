@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-/// The longest question or answer.
+/// The longest request or response.
 pub const MESSAGE_BYTES_MAX: usize = 1 << 30;
 
 /// The longest body of a frame, and so about the most that a short message waits for.
@@ -29,11 +29,11 @@ pub(crate) struct CallId(pub u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
-    /// Part of the caller's question, or of the callee's answer.
+    /// Part of a request or a response.
     Data = 0,
     /// The sender has given up on the call, and will send no more of it.
     Cancel = 1,
-    /// From the caller, a request for a sign of life. From the callee, that sign.
+    /// A liveness check from the caller, or the callee's reply to one.
     Ping = 2,
 }
 
@@ -102,7 +102,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
 
     pub async fn next(&mut self) -> io::Result<Message> {
         loop {
-            // A socket that is always ready must not keep the thread from the control lane.
+            // Yield, so that a socket that is always ready cannot starve the control lane.
             if self.bytes_since_yield >= FRAME_BYTES_MAX {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;

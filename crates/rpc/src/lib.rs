@@ -1,10 +1,10 @@
 //! Calls between the nodes of one cluster, over mutual TLS 1.3.
 //!
-//! A call is a question and its answer, each a string of bytes. The callee may keep a question for
+//! A call is a request and its response, each a string of bytes. The callee may keep a request for
 //! as long as it likes. What the link guarantees:
 //!
-//! - A call ends exactly once: with its answer, or with a [`LinkError`] that tells a process that
-//!   is gone from one that is silent. After an error the question may or may not have arrived; it
+//! - A call ends exactly once: with its response, or with a [`LinkError`] that tells a process that
+//!   is gone from one that is silent. After an error the request may or may not have arrived; it
 //!   never arrives twice.
 //! - Dropping a [`Call`] cancels it, and the callee is told.
 //! - Calls are not ordered. Those of one [`Lane`] never queue behind those of another, and within

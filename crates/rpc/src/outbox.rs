@@ -13,7 +13,7 @@ struct Outgoing {
     rest: Payload,
 }
 
-/// Holds at most one message or cancellation for each open call, so the limit on calls bounds it.
+/// The send queue. It holds at most one item for each open call, so the call limit bounds it.
 #[derive(Default)]
 pub(crate) struct Outbox {
     ping: bool,
@@ -45,7 +45,7 @@ impl Outbox {
         self.cancels.push(call);
     }
 
-    /// Takes a message back. If a part was sent, [`Self::cancel`] must follow.
+    /// Removes a queued message. If a part was sent, [`Self::cancel`] must follow.
     pub fn withdraw(&mut self, call: CallId) -> Sent {
         let found = self
             .classes

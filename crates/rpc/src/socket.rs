@@ -1,4 +1,4 @@
-//! TCP as links need it: tuned, counted, and read in large gulps without a buffer of its own.
+//! TCP sockets for links: tuned, metered, and read in large chunks through a shared buffer.
 
 use std::cell::Cell;
 use std::io::{self, IoSlice};
@@ -14,20 +14,20 @@ use tokio::runtime::Handle;
 
 use crate::frame::FRAME_BYTES_MAX;
 
-/// Every node of a large cluster may call a new leader at the same moment.
+/// The listen backlog. Every node of a large cluster may call a new leader at the same moment.
 const BACKLOG: u32 = 4096;
 
-/// Room for a frame and the TLS records' own bytes.
+/// The size of one read: a frame plus its TLS overhead.
 const GULP_BYTES: usize = FRAME_BYTES_MAX + (8 << 10);
 
 thread_local! {
-    /// A socket borrows this while it holds unread bytes, so a quiet connection owns no buffer.
+    /// A read buffer that a socket borrows while it has unread bytes, so idle sockets need none.
     static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
 }
 
 fn unconnected(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    // On outgoing sockets too, or one could keep a restarting neighbour from its port.
+    // Outgoing sockets need this too, or they could block a restarting local node's port.
     socket.set_reuseaddr(true)?;
     Ok(socket)
 }
@@ -72,7 +72,7 @@ pub(crate) struct Socket {
     stream: TcpStream,
     meter: Arc<Meter>,
     activity: Arc<Activity>,
-    /// rustls asks for a few kilobytes at a time, which would cost a system call each.
+    /// Bytes read ahead. rustls reads a few kilobytes at a time, which would be a system call each.
     gulp: Vec<u8>,
     consumed: usize,
 }
@@ -80,7 +80,7 @@ pub(crate) struct Socket {
 impl Socket {
     pub fn new(stream: TcpStream, meter: Arc<Meter>, activity: Arc<Activity>) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        // What the kernel has queued can be neither overtaken nor withdrawn.
+        // Keep the kernel's send queue short: its bytes cannot be reordered or withdrawn.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * FRAME_BYTES_MAX as u32)?;
         Ok(Self { stream, meter, activity, gulp: Vec::new(), consumed: 0 })

@@ -11,12 +11,12 @@ use tokio_rustls::TlsConnector;
 
 use crate::{Authority, IdentityError};
 
-/// The names in every node's certificate, which proves membership of the cluster and no address.
-/// The name that a caller asks for tells the callee what the connection will carry.
+/// The server names in every node's certificate, which proves cluster membership and not an
+/// address. The name that a caller asks for tells the callee which lane the connection is for.
 pub(crate) const CONSENSUS_NAME: &str = "consensus.stratus.internal";
 pub(crate) const NODE_NAME: &str = "node.stratus.internal";
 
-/// The layout of frames. The handshake compares it, along with the version of their payloads.
+/// The version of the frame format. The handshake compares it, and the payloads' version.
 const FRAME_VERSION: u32 = 1;
 
 /// The cryptography that Stratus uses everywhere, with the cheapest cipher first.

@@ -11,9 +11,9 @@ use tikv_jemallocator::Jemalloc;
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 
-/// jemalloc clears a reused buffer of 16 KiB or more by giving its pages back, and each then faults
-/// again. Up to this size, which is twice a block's, writing the zeros is much cheaper. A larger
-/// buffer may never be touched in full.
+/// The largest buffer that is zeroed by writing: twice a block's size. jemalloc zeroes a reused
+/// buffer of 16 KiB or more by releasing its pages, and the page faults cost much more than
+/// writing. A larger buffer may never be touched in full.
 const MAX_WRITTEN_ZEROS: usize = 8 << 20;
 
 struct Allocator;
@@ -65,8 +65,8 @@ unsafe impl Sync for Options {}
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static CONFIGURATION: Options = Options(OPTIONS.as_ptr());
 
-/// The first arena is made before `oversize_threshold` is read, and keeps the default. It would
-/// give back at once every free run of 8 MiB, which a few neighbouring blocks make.
+/// Sets `oversize_threshold` on the first arena, which is created before the options are read. With
+/// the default, jemalloc releases every free range of 8 MiB at once, which is a few blocks.
 pub fn keep_large_runs() {
     let (name, mut never) = (c"arena.0.oversize_threshold", usize::MAX);
     let (value, size) = ((&raw mut never).cast(), size_of::<usize>());

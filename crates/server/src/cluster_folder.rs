@@ -11,17 +11,17 @@ use stratus_rpc::Authority;
 const CERTIFICATE: &str = "ca.pem";
 const KEY: &str = "ca.key";
 const TOKEN: &str = "token";
-/// An operator replaces a leaked token by hand.
+/// The shortest administrator token. It is checked because operators may write the token by hand.
 const MIN_TOKEN_LENGTH: usize = 16;
 
-/// Makes whatever the folder lacks. An identity is never replaced: its nodes would be locked out.
+/// Creates the folder's missing files. It never replaces the authority, which would lock out nodes.
 pub fn init(dir: &Path) -> Result<()> {
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(dir)
         .with_context(|| format!("cannot make {}", dir.display()))?;
-    // The certificate is written after the key, so it marks a whole identity.
+    // The certificate is written after the key, so if it exists, the key does too.
     if !dir.join(CERTIFICATE).exists() {
         let authority = Authority::generate()?;
         write(dir, KEY, &authority.key_pem, 0o600)?;

@@ -28,7 +28,7 @@ pub struct Options {
     /// Your own certificate chain for HTTPS [default: one issued by the cluster's ca.pem].
     #[arg(long, value_name = "PEM_FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
-    /// Its key.
+    /// The private key of --tls-cert.
     #[arg(long, value_name = "PEM_FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
 }
@@ -41,7 +41,7 @@ pub struct HttpListener {
 }
 
 impl Options {
-    /// `advertise` is where other nodes reach this one.
+    /// Binds the port for clients. `advertise` is the address at which other nodes reach this one.
     pub fn open(
         &self,
         authority: &Authority,

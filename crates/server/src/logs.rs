@@ -22,7 +22,7 @@ pub fn init(format: Format) {
         Ok(levels) => (levels, None),
         Err(mistake) => (None, Some(mistake)),
     };
-    // Libraries call routine things errors, such as a voter that is down. Stratus reports those.
+    // Hide libraries' logs: they log routine events, such as a voter being down, as errors.
     let levels = levels.unwrap_or_else(|| Targets::new().with_target("stratus", Level::INFO));
     let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
     let lines = match format {

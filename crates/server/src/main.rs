@@ -26,7 +26,7 @@ enum Command {
     Run(Box<run::Options>),
     /// Mark node folders that were put back from a backup, so that they ignore all newer ones.
     Restore {
-        /// The same for every folder of this restore, and never used before.
+        /// A name for this restore: the same for all its folders, and never used before.
         #[arg(long)]
         name: String,
         /// The folders, whose nodes must be stopped.

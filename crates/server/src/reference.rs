@@ -15,7 +15,7 @@ use stratus_kernel::{Input, Model, Observations};
 struct Job {
     model: Model,
     grid: Grid,
-    /// The iteration that the given cells are.
+    /// The iteration of the input cells.
     start: u64,
     until: u64,
     batches: Vec<Batch>,
@@ -32,7 +32,7 @@ struct Batch {
 enum Report {
     /// The state's digest, and the statistics in quanta.
     Step { digest: String, statistics: Vec<i128> },
-    /// Nothing follows this.
+    /// The model failed. This is the last output.
     Failure(String),
 }
 

@@ -51,7 +51,8 @@ pub struct Options {
     /// The disk space that the node may use, such as 20GB [default: most of what is free].
     #[arg(long, value_name = "BYTES", value_parser = bytes)]
     disk: Option<u64>,
-    /// How much more it may take for a while, where nodes share a disk and never fill it evenly.
+    /// Extra disk space that the node may use briefly, when nodes share a disk and fill it
+    /// unevenly.
     #[arg(long, value_name = "BYTES", value_parser = bytes, default_value = "0")]
     disk_slack: u64,
     /// How to write the log, which goes to stderr. STRATUS_LOG sets levels, such as `debug`.
@@ -63,8 +64,7 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 
-/// The exit status of a node that was asked to drain and could not. It is not a crash, so whatever
-/// restarts nodes has to tell it from one.
+/// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
 const NOT_DRAINED: u8 = 3;
 
 #[derive(Debug, thiserror::Error)]
@@ -81,7 +81,7 @@ pub fn run(options: Options) -> Result<()> {
     logs::init(options.log_format);
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
-    // Work on other threads is not waited for: nothing that was promised depends on it.
+    // Do not wait for other threads: no guarantee depends on their unfinished work.
     runtime.shutdown_background();
     outcome
 }
@@ -134,7 +134,7 @@ impl Signals {
                 _ = self.interrupt.recv() => return Ok(()),
                 _ = self.terminate.recv() => {}
             }
-            // It cannot hand over what its folder holds from earlier runs, and may never join.
+            // A node that has not joined cannot hand over its data, and may never join.
             if !handle.ready() {
                 return Err(NotJoined);
             }

@@ -4,12 +4,11 @@ use std::io;
 
 use memmap2::MmapMut;
 
-/// The unit of all reads and writes. No two records share a page, so a torn write harms only its
-/// own.
+/// The unit of reads and writes. Records never share a page, so a torn write harms only one record.
 pub const PAGE_BYTES: usize = 4096;
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A buffer of this size is worth a huge page.
+/// The smallest buffer that uses huge pages.
 const MIN_LARGE_BYTES: usize = 256 << 10;
 
 /// An array of pages that grows when it is written past its end.
@@ -17,34 +16,34 @@ const MIN_LARGE_BYTES: usize = 256 << 10;
 /// Buffers are whole pages, and start at an address that is a multiple of the page size. When a
 /// disk is handed to a store, all that can be read from it is already durable.
 pub trait Disk: Send + Sync + 'static {
-    /// How many pages it has.
+    /// The disk's size in pages.
     fn pages(&self) -> io::Result<u64>;
 
-    /// How many pages it could grow by.
+    /// How many pages the disk could grow by.
     fn spare_pages(&self) -> io::Result<u64>;
 
     /// Fills `buffer`, starting at `page`, through a cache. That cache may keep the old contents of
     /// a page that was being written meanwhile.
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
 
-    /// The same, from the device itself.
+    /// Like [`Self::read`], but bypasses the cache.
     fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()>;
 
     /// Writes `buffer`, starting at `page`. Until the next flush, any part of it may be lost.
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()>;
 
-    /// Makes the writes since the last flush durable. After an error they never will be.
+    /// Makes the writes since the last flush durable. After an error, those writes are lost.
     fn flush(&self) -> io::Result<()>;
 
-    /// Fails if opening the disk again would not find what has been flushed. So does a flush.
+    /// Fails if reopening the disk would not find the flushed data. A flush also checks this.
     fn check(&self) -> io::Result<()> {
         Ok(())
     }
 
-    /// Gives up all but the first `pages`.
+    /// Shrinks the disk to `pages` pages.
     fn truncate(&self, pages: u64) -> io::Result<()>;
 
-    /// A number that nobody could guess. It comes from the disk so that a simulation can seed it.
+    /// An unpredictable number. It comes from the disk so that a simulation can seed it.
     fn random(&self) -> io::Result<u64>;
 }
 
@@ -60,12 +59,12 @@ pub(crate) struct Buffer {
 }
 
 impl Buffer {
-    /// One that is used often enough to repay the clearing of a huge page.
+    /// A buffer that will be reused often enough to justify zeroing a huge page.
     pub fn reused() -> Buffer {
         Buffer { is_reused: true, ..Buffer::default() }
     }
 
-    /// Room for `count` pages, which hold anything.
+    /// A slice of `count` pages, with arbitrary contents.
     pub fn pages(&mut self, count: u64) -> &mut [u8] {
         let bytes = count as usize * PAGE_BYTES;
         let fits = |memory: &MmapMut| memory.len() >= bytes + HUGE_PAGE_BYTES;

@@ -5,7 +5,7 @@ use std::io;
 /// Why the store could not do what was asked.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
-    /// There is no room. Nothing of the group counts as written.
+    /// The disk is full. No record of the group counts as written.
     #[error("the disk or its budget is full: free some space, or give the node a larger budget")]
     Full,
     /// The record failed its checksum. The store has forgotten it; write it again from a copy.

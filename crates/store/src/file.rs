@@ -10,15 +10,15 @@ use std::path::Path;
 
 use crate::{Disk, Error, GuardedFile, PAGE_BYTES};
 
-/// Left to others on the file system, above all to the consensus log, which has to stay writable
-/// for the cluster to agree to free anything.
+/// File system space that the store leaves free, mainly for the consensus log. That log must stay
+/// writable, or the cluster cannot agree to free any data.
 const RESERVE_BYTES: u64 = 64 << 20;
 
 /// One file, locked against other processes for as long as this value lives.
 #[derive(Debug)]
 pub struct FileDisk {
     guarded: GuardedFile,
-    /// The same file, through the page cache.
+    /// A second handle on the file, which reads through the page cache.
     cached: File,
 }
 
@@ -30,16 +30,16 @@ impl FileDisk {
             TryLockError::WouldBlock => Error::Locked,
             TryLockError::Error(error) => error.into(),
         })?;
-        // A killed process leaves writes that are readable but not durable, and a failed flush
-        // leaves pages in the cache that the disk never got. Neither may pass for a record.
+        // Flush, then drop the cache. A killed process or a failed flush can leave cached pages
+        // that are not durable, and those must not be taken for records.
         file.sync_all()?;
         cache::evict(&file)?;
-        // Some file systems refuse.
+        // Ignore failure: some file systems do not support direct I/O.
         cache::set_bypassed(&file, true).ok();
         Ok(FileDisk { guarded: GuardedFile::new(file, path)?, cached: File::open(path)? })
     }
 
-    /// Some file systems accept the flag for direct I/O, and then refuse the calls.
+    /// Runs `call`, and retries without direct I/O if the file system rejects it.
     fn with_fallback(&self, mut call: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         match call() {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
@@ -52,7 +52,7 @@ impl FileDisk {
     }
 }
 
-/// A file's name is durable only once the folder that holds it is flushed, and so on upwards.
+/// Creates the file, and flushes each folder that gained an entry, so that its name is durable.
 fn create_durably(path: &Path) -> io::Result<File> {
     let folder = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
     let new_folders = folder.ancestors().take_while(|folder| !folder.exists()).count();

@@ -1,6 +1,6 @@
 //! A part of a record on consecutive pages: a header, some of the payload, then zeros.
 //!
-//! Each piece describes itself fully, so it can be found and verified with no other page's help.
+//! Each fragment describes itself, so it can be found and verified without any other page.
 
 use bytes::{Buf, BufMut};
 use twox_hash::XxHash3_64;
@@ -9,30 +9,31 @@ use crate::PAGE_BYTES;
 use crate::disk::pages_for;
 use crate::space::Extent;
 
-/// The longest piece, which bounds the memory for any one read or write.
+/// The longest fragment, which bounds the memory for one read or write.
 pub const MAX_PAGES: u64 = 1024;
 
-/// The secret and the checksum, which covers everything after it.
+/// The size of the secret and the checksum. The checksum covers everything after it.
 const SEAL_BYTES: usize = 16 + 8;
 const FIXED_BYTES: usize = SEAL_BYTES + 4 * 8 + 4 + 1 + 2;
 
-/// Tells one writing of a record from every other, and orders them.
+/// Identifies and orders the versions of a record. Each write makes a new version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp {
-    /// Greater than that of any piece that was readable at the time.
+    /// A number greater than that of any fragment that was readable at the time of the write.
     pub sequence: u64,
-    /// Drawn at each opening, in case a piece was unreadable then and is readable later.
+    /// A random number for each opening of the store. It distinguishes two versions with the same
+    /// sequence, which can happen if a fragment was temporarily unreadable.
     pub opening: u64,
 }
 
-/// Where the pieces of one writing of a record are, in the order of its payload.
+/// The locations of the fragments of one version of a record, in payload order.
 #[derive(Clone)]
 pub struct Place {
     pub stamp: Stamp,
     pub extents: Vec<Extent>,
 }
 
-/// A piece's contents.
+/// A fragment's contents.
 pub struct Fragment<'a> {
     pub stamp: Stamp,
     pub name: &'a [u8],
@@ -50,12 +51,12 @@ pub fn header_bytes(name: &[u8], label: &[u8]) -> usize {
 }
 
 impl<'a> Fragment<'a> {
-    /// The pages that it takes.
+    /// The number of pages that the fragment takes.
     pub fn pages(&self) -> u64 {
         pages_for(header_bytes(self.name, self.label) + self.part.len())
     }
 
-    /// Lays it out at the start of `out`, which is bound for `page`.
+    /// Encodes the fragment at the start of `out`, which will be written at `page`.
     pub fn seal(&self, secret: u128, page: u64, out: &mut [u8]) {
         let out = &mut out[..self.pages() as usize * PAGE_BYTES];
         let (mut seal, body) = out.split_at_mut(SEAL_BYTES);
@@ -75,7 +76,7 @@ impl<'a> Fragment<'a> {
         seal.put_u64_le(checksum(page, &body[..body.len() - padding_bytes]));
     }
 
-    /// The piece at the start of `bytes`, which were read from `page`, if there is a sound one.
+    /// The fragment at the start of `bytes`, which were read from `page`, if it is valid.
     pub fn verify(secret: u128, page: u64, bytes: &'a [u8]) -> Option<Fragment<'a>> {
         let [part_bytes, name_bytes, label_bytes] = lengths(secret, bytes)?;
         let body = bytes.get(SEAL_BYTES..FIXED_BYTES + name_bytes + label_bytes + part_bytes)?;
@@ -97,7 +98,7 @@ impl<'a> Fragment<'a> {
     }
 }
 
-/// If `first_page` looks like the start of a piece, the pages that it claims to take.
+/// If `first_page` looks like the start of a fragment, the number of pages that its header claims.
 pub fn claimed_pages(secret: u128, first_page: &[u8]) -> Option<u64> {
     let pages = pages_for(FIXED_BYTES + lengths(secret, first_page)?.iter().sum::<usize>());
     (pages <= MAX_PAGES).then_some(pages)
@@ -108,7 +109,7 @@ fn lengths(secret: u128, bytes: &[u8]) -> Option<[usize; 3]> {
     Some([fields.get_u32_le() as usize, fields.get_u8().into(), fields.get_u16_le().into()])
 }
 
-/// Seeded by the page, so that a write that went to the wrong place does not verify there.
+/// A checksum seeded with the page number, so that a misdirected write fails verification.
 fn checksum(page: u64, body: &[u8]) -> u64 {
     XxHash3_64::oneshot_with_seed(page, body)
 }

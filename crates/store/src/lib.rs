@@ -16,8 +16,8 @@
 //! # Layout
 //!
 //! One file of 4 KiB pages: two that hold copies of the superblock, one for the scan map, and then
-//! *pieces*, each a header and a part of one record's payload. There is no index or log on the
-//! disk; `open` finds the pieces as it verifies them. Released pages are overwritten in place, so
+//! *fragments*, each a header and a part of one record's payload. There is no index or log on the
+//! disk; `open` finds the fragments as it verifies them. Released pages are overwritten in place, so
 //! in the steady state a flush has no file system metadata to write.
 //!
 //! The scan map says where records that are not [deferred](Store::open_deferring) may be, so that

@@ -11,9 +11,9 @@ pub const MAX_LABEL_BYTES: usize = 8192;
 /// A value to keep.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
-    /// What it is read by: at most [`MAX_NAME_BYTES`].
+    /// The record's key: at most [`MAX_NAME_BYTES`].
     pub name: Vec<u8>,
-    /// What its owner needs to know of it after a restart: at most [`MAX_LABEL_BYTES`].
+    /// Metadata that is listed when the store is opened: at most [`MAX_LABEL_BYTES`].
     pub label: Vec<u8>,
     /// The value.
     pub payload: Bytes,
@@ -22,9 +22,9 @@ pub struct Record {
 /// A record that was found whole and durable when the store was opened.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
-    /// As written.
+    /// The record's name.
     pub name: Vec<u8>,
-    /// As written.
+    /// The record's label.
     pub label: Vec<u8>,
     /// The size of its payload.
     pub bytes: u64,

@@ -9,7 +9,7 @@ use crate::fragment::{self, Fragment, Place, Stamp};
 use crate::space::Extent;
 use crate::{Disk, Entry, PAGE_BYTES};
 
-/// Twice the longest piece, so that a piece cut by one window is whole in the next.
+/// The size of one read. At twice the longest fragment, each fragment is whole in some read.
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
@@ -17,13 +17,13 @@ const MAX_THREADS: u64 = 8;
 
 /// What a disk holds.
 pub struct Recovered {
-    /// The newest whole writing of each name.
+    /// The newest complete version of each name.
     pub records: BTreeMap<Vec<u8>, (Entry, Place)>,
     /// A sequence number beyond any that was seen.
     pub next_sequence: u64,
 }
 
-/// The sound pieces of one writing, by their offsets in its payload.
+/// The valid fragments of one version of a record, by their offsets in its payload.
 struct Writing {
     entry: Entry,
     found_bytes: u64,
@@ -43,7 +43,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
         writing.found_bytes += fragment.part.len() as u64;
         writing.extents.insert(fragment.offset, extent);
     };
-    // A piece belongs to the thread in whose range it begins.
+    // Each fragment is handled by the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
     let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
     let scan = |thread: u64| {
@@ -80,7 +80,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
     Recovered { records, next_sequence }
 }
 
-/// Finds the pieces that begin in `range`, and that end by page `end`.
+/// Finds the fragments that begin in `range` and end by page `end`.
 fn each_piece(
     disk: &dyn Disk,
     secret: u128,
@@ -100,7 +100,7 @@ fn each_piece(
             if claimed.is_some_and(|pages| page + pages > window.end()) && window.end() < end {
                 break;
             }
-            // The pages that an unsound piece claims may since have gone to other records.
+            // Skip only one page of an invalid fragment: other records may be on the rest.
             let fragment = Fragment::verify(secret, page, rest);
             let extent =
                 Extent { first: page, pages: fragment.as_ref().map_or(1, Fragment::pages) };
@@ -112,7 +112,7 @@ fn each_piece(
     }
 }
 
-/// A bad sector costs only the record that it is in.
+/// Reads a range, page by page after an error, so that a bad sector loses only its own record.
 fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) {
     if disk.read(first, bytes).is_err() {
         for (page, bytes) in (first..).zip(bytes.chunks_mut(PAGE_BYTES)) {

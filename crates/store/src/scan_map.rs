@@ -18,7 +18,7 @@ const PAGE: u64 = superblock::PAGES;
 /// The first page that can hold a record.
 pub const FIRST_RECORD_PAGE: u64 = PAGE + 1;
 
-/// After a checksum, a sequence number and the size of a zone.
+/// The bitmap's size: a page, less a checksum, a sequence number and the zone size.
 const BITMAP_BYTES: usize = PAGE_BYTES - 3 * 8;
 const ZONES: u64 = BITMAP_BYTES as u64 * 8;
 
@@ -28,7 +28,7 @@ pub struct ScanMap {
 }
 
 impl ScanMap {
-    /// One that covers `extents`, on a disk of `end` pages.
+    /// A map that covers `extents`, on a disk of `end` pages.
     pub fn new(end: u64, extents: impl Iterator<Item = Extent>) -> ScanMap {
         let zone_pages = end.div_ceil(ZONES).next_power_of_two();
         let mut map = ScanMap { zone_pages, bitmap: vec![0; BITMAP_BYTES] };
@@ -36,7 +36,7 @@ impl ScanMap {
         map
     }
 
-    /// Whether it has a zone for each of `end` pages.
+    /// Whether the map's zones reach to page `end`.
     pub fn spans(&self, end: u64) -> bool {
         end <= self.zone_pages * ZONES
     }
@@ -65,7 +65,7 @@ impl ScanMap {
         extents
     }
 
-    /// The map, and a sequence number beyond that of any piece which it does not cover.
+    /// Reads the map, and a sequence number above that of every fragment that it does not cover.
     pub fn read(disk: &dyn Disk, disk_id: u64) -> Option<(ScanMap, u64)> {
         let mut buffer = Buffer::default();
         let page = buffer.pages(1);
@@ -76,7 +76,7 @@ impl ScanMap {
         Some((ScanMap { zone_pages, bitmap: fields.to_vec() }, next_sequence))
     }
 
-    /// Writes it, without a flush.
+    /// Writes the map, without a flush.
     pub fn write(&self, disk: &dyn Disk, disk_id: u64, next_sequence: u64) -> io::Result<()> {
         let mut buffer = Buffer::default();
         let page = buffer.pages(1);

@@ -11,7 +11,7 @@ use crate::{Disk, PAGE_BYTES};
 /// What a real disk writes whole or not at all.
 const SECTOR_BYTES: usize = 512;
 
-/// Shared, so that a copy of a disk costs little.
+/// One page. It is shared, so that copying a disk is cheap.
 type Page = Arc<[u8; PAGE_BYTES]>;
 
 /// A way for a disk to stop working.
@@ -34,9 +34,9 @@ pub struct SimulatedDisk(Arc<Mutex<State>>);
 
 struct State {
     durable: Vec<Page>,
-    /// Written since the last flush.
+    /// Pages written since the last flush.
     dirty: BTreeMap<u64, Page>,
-    /// Readable, but given up on by a flush that failed.
+    /// Pages that a failed flush lost, but that can still be read back.
     phantom: BTreeMap<u64, Page>,
     capacity_pages: u64,
     failure: Option<Failure>,
@@ -64,7 +64,7 @@ impl SimulatedDisk {
         })))
     }
 
-    /// Another disk, in good health, that holds just what this one has flushed.
+    /// A new, healthy disk that holds only what this disk has flushed.
     pub fn copy(&self, seed: u64) -> SimulatedDisk {
         SimulatedDisk::holding(self.state().durable.clone(), seed)
     }
@@ -79,7 +79,7 @@ impl SimulatedDisk {
         self.state().failure = failure;
     }
 
-    /// How it is failing, if it is.
+    /// The disk's current failure, if any.
     pub fn failure(&self) -> Option<Failure> {
         self.state().failure
     }
@@ -89,7 +89,7 @@ impl SimulatedDisk {
         self.state().is_unlinked = true;
     }
 
-    /// Stops it from growing beyond `bytes`.
+    /// Limits the disk's size to `bytes`.
     pub fn set_capacity(&self, bytes: u64) {
         self.state().capacity_pages = bytes / PAGE_BYTES as u64;
     }
@@ -108,7 +108,7 @@ impl SimulatedDisk {
         state.restart();
     }
 
-    /// Flips bit number `bit` of the flushed bytes, counting round and round.
+    /// Flips bit number `bit` of the flushed bytes, modulo their length.
     pub fn flip_bit(&self, bit: u64) {
         let mut state = self.state();
         let Some(byte) = (bit as usize / 8).checked_rem(state.durable.len() * PAGE_BYTES) else {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-/// A hole of this size is worth a write of its own, rather than a longer file.
+/// The smallest hole that is filled with a separate write, in preference to growing the file.
 const WORTHWHILE_PAGES: u64 = 64;
 
 /// Consecutive pages.
@@ -18,7 +18,7 @@ impl Extent {
     }
 }
 
-/// The pages of a disk. Records can be cut anywhere, so every free page is usable, unless a
+/// The free-page allocator. Records can be cut anywhere, so every free page is usable, unless a
 /// record's header alone needs several.
 #[derive(Debug)]
 pub struct Space {
@@ -66,9 +66,9 @@ impl Space {
         self.end - self.free_pages
     }
 
-    /// Takes between `min` and `wanted` pages, without growing past `limit`.
+    /// Allocates between `min` and `wanted` pages, without growing past `limit`.
     ///
-    /// Low pages go first, which keeps the end of the file free to be cut off.
+    /// Low pages are used first, so that the end of the file stays free and can be truncated.
     pub fn take(&mut self, min: u64, wanted: u64, limit: u64) -> Option<Extent> {
         let holes = || self.holes.iter().map(|(&first, &pages)| Extent { first, pages });
         let room = limit.saturating_sub(self.end);

@@ -25,14 +25,14 @@ type LabelTest = fn(&[u8]) -> bool;
 /// Named, immutable records. Calls block; only writers ever wait for another thread's I/O.
 pub struct Store {
     disk: Box<dyn Disk>,
-    /// As it was when the store was opened.
+    /// The superblock as it was when the store was opened.
     superblock: Superblock,
     /// The generation of the last group that was flushed. Only a writer changes it.
     generation: AtomicU64,
     budget_pages: u64,
     is_deferred: LabelTest,
-    /// Held from a group's first write to its flush, and taken before `index`. The system reports
-    /// a failed write to one flush only, so that flush has to be the writer's own.
+    /// Held from a group's first write to its flush, and locked before `index`. The OS reports a
+    /// failed write to only one flush, so that flush must be the writer's own.
     writer: Mutex<Writer>,
     /// Held while the rest of the disk is read. Taken after `writer` and before `index`.
     deferred: Mutex<Deferred>,
@@ -85,7 +85,7 @@ pub struct Scrubbed {
 }
 
 impl Store {
-    /// Opens `disk` for `cluster`, and lists, by name, the records whose every byte verifies.
+    /// Opens `disk` for `cluster`, and lists the records that verify in full, sorted by name.
     ///
     /// The disk will not grow beyond `budget_bytes`.
     pub fn open(
@@ -173,7 +173,7 @@ impl Store {
         deferred
     }
 
-    /// A random number, drawn when the disk was first used. A copy of the disk has the same.
+    /// A random id, drawn when the disk was first used. A copy of the disk has the same id.
     pub fn disk_id(&self) -> u64 {
         self.superblock.disk_id
     }
@@ -223,7 +223,7 @@ impl Store {
         if written.is_err() {
             writer.map = None;
             layout.abandon(&mut lock(&self.index).space);
-            // After a failure the file system's own record of the new pages is in doubt as well.
+            // After a failure the file's new length may not be durable either, so undo the growth.
             self.shrink_towards(end, &writer);
             return written;
         }
@@ -238,7 +238,7 @@ impl Store {
     }
 
     /// Makes the scan map cover `new`, as of the next flush. Bits are cleared only when deferred
-    /// records are written, so a steady churn of others soon stops changing the map.
+    /// records are written, so steady writes of other records soon stop changing the map.
     fn update_map(
         &self,
         writer: &mut Writer,
@@ -291,12 +291,12 @@ impl Store {
         }
     }
 
-    /// Frees the room of the record called `name`, if there is one. This does no I/O.
+    /// Frees the pages of the record called `name`, if there is one. This does no I/O.
     pub fn release(&self, name: &[u8]) {
         lock(&self.index).remove(name);
     }
 
-    /// How full it is.
+    /// How full the store is.
     pub fn usage(&self) -> Usage {
         let limit_pages = self.limit_pages().unwrap_or(0);
         let index = lock(&self.index);
@@ -308,10 +308,10 @@ impl Store {
         }
     }
 
-    /// Verifies the next records in turn, stopping once it has read `bytes`. Call it now and then.
+    /// Verifies the next records, until it has read `bytes`. Call it periodically.
     ///
-    /// The end of a round also mends the superblock, and gives back memory and disk space that
-    /// the round had no use for.
+    /// At the end of each round it also repairs the superblock, and releases memory and disk space
+    /// that were not needed during the round.
     pub fn scrub(&self, bytes: u64) -> Scrubbed {
         let mut step = Scrubbed::default();
         while step.bytes < bytes {
@@ -336,7 +336,7 @@ impl Store {
         let is_damaged = Superblock::is_damaged(&*self.disk);
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::reused();
-        // A repair would disguise a file that has been overwritten.
+        // Check first, because a repair would hide that the file has been overwritten.
         if is_damaged && self.check().is_ok() {
             self.flushed_superblock().repair(&*self.disk);
         }

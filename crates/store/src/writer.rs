@@ -1,7 +1,7 @@
-//! Pours a group of records into free extents, with one write for each extent.
+//! Lays out a group of records in free extents, with one write for each extent.
 //!
-//! Small records share a write, and a large one is cut wherever an extent ends. Records that are
-//! written together lie together and tend to be released together, which keeps holes large.
+//! Small records share a write, and a large record is cut wherever an extent ends. Records that are
+//! written together are adjacent and tend to be released together, which keeps holes large.
 
 use crate::disk::{Buffer, pages_for};
 use crate::fragment::{self, Fragment, Place, Stamp};
@@ -15,7 +15,7 @@ pub struct Layout {
     writes: Vec<(Extent, Vec<Cut>)>,
 }
 
-/// The part of a record's payload that makes one piece.
+/// The part of a record's payload that makes one fragment.
 struct Cut {
     record: usize,
     bytes: std::ops::Range<usize>,
@@ -26,7 +26,7 @@ fn pages_from(record: &Record, offset: usize) -> u64 {
 }
 
 impl Layout {
-    /// Takes room for all of `records` from `space`, or for none. They are stamped from `first` on.
+    /// Allocates pages for all of `records`, or for none. Their stamps start at `first`.
     pub fn new(
         records: &[Record],
         first: Stamp,
@@ -77,7 +77,7 @@ impl Layout {
         end
     }
 
-    /// Gives its room back.
+    /// Returns the layout's pages to `space`.
     pub fn abandon(self, space: &mut Space) {
         self.writes.into_iter().for_each(|(extent, _)| space.give_back(extent));
     }

@@ -12,7 +12,7 @@ use stratus_store::{Disk, Entry, Error, Failure, PAGE_BYTES, Record, SimulatedDi
 
 const PAGE: u64 = PAGE_BYTES as u64;
 
-/// Those with odd numbers are deferred.
+/// A test record. Records with odd numbers are deferred.
 fn record(number: u64) -> Record {
     let mut payload = vec![0; (number * number * 131 % 40_000) as usize];
     Rng::with_seed(number).fill(&mut payload);

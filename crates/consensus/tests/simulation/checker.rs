@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_consensus::{StateMachine, VoterId};
 
-/// A leader numbers its proposals from 0.
+/// A proposed command. Each leader numbers its proposals from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash, Serialize, Deserialize)]
 pub struct Proposal {
     pub term: u64,
@@ -40,7 +40,7 @@ struct Record {
     history: Vec<Chain>,
     /// How many commands each leader began with.
     leaders: BTreeMap<u64, usize>,
-    /// The cluster that was founded here. Copies of another cluster's disk may be on several nodes.
+    /// The id of the cluster under test. Some nodes may have copies of another cluster's disk.
     cluster: Option<[u8; 16]>,
     /// The node that first sent a request under each voter's id.
     holders: BTreeMap<VoterId, usize>,
@@ -48,7 +48,7 @@ struct Record {
 }
 
 thread_local! {
-    /// A simulation keeps to one thread, and its state machines are made by `Default`.
+    /// The record is thread-local, because `Default` cannot pass it to the state machines.
     static RECORD: RefCell<Record> = RefCell::default();
 }
 
@@ -82,12 +82,12 @@ pub fn elections() -> usize {
     RECORD.with_borrow(|record| record.leaders.len())
 }
 
-/// Equal for two runs only if they applied the same commands at the same indexes.
+/// A hash of the history: equal only if two runs applied the same commands at the same indexes.
 pub fn fingerprint() -> u64 {
     RECORD.with_borrow(|record| record.history.last().map_or(0, |chain| chain.hash))
 }
 
-/// No two nodes ever use one voter's id. Every request begins with its cluster and its sender.
+/// Checks that no two nodes use the same voter id. A request begins with its cluster and sender.
 pub fn sent(node: usize, request: &[u8]) {
     let (cluster, id): ([u8; 16], VoterId) = postcard::from_bytes(request).expect("an envelope");
     let first = RECORD.with_borrow_mut(|record| {
@@ -99,7 +99,7 @@ pub fn sent(node: usize, request: &[u8]) {
     }
 }
 
-/// A leader starts from everything that any earlier term applied, and owns its term.
+/// Checks that a new leader has all that earlier terms applied, and is its term's only leader.
 pub fn leading(term: u64, chain: &Chain) {
     let (earlier, rival) = RECORD.with_borrow_mut(|record| {
         let earlier = record.history.partition_point(|chain| chain.last.term < term);

@@ -29,7 +29,7 @@ fn a_voter_starts_whatever_has_been_done_to_its_file() {
 fn bits_that_flip_under_a_running_voter_cost_it_only_its_seat() {
     for seed in 0..8 {
         let mut world = World::new(seed, 3);
-        // So that pages leave redb's cache, and are read back.
+        // Large commands evict pages from redb's cache, so that they are read back.
         world.longest_command = 1_000_000;
         world.until("a failed read", |world| {
             world.nodes[1].disk.drive().rot();

@@ -65,13 +65,13 @@ pub struct Network {
     /// By the time of arrival, and then the order of sending.
     in_flight: BTreeMap<(u64, u64), Packet>,
     sent: u64,
-    /// The links that have been used since a test last cleared this.
+    /// The links that have been used since a test last cleared this set.
     pub used: BTreeSet<(SocketAddr, SocketAddr)>,
     pub cut: BTreeSet<(SocketAddr, SocketAddr)>,
     /// What is sent on these links arrives once they are released.
     pub held: BTreeSet<(SocketAddr, SocketAddr)>,
     pub loss: f64,
-    /// The share of packets that are up to three seconds late.
+    /// The fraction of packets that are delayed by up to three seconds.
     pub strays: f64,
     pub slowest_ms: u64,
 }

@@ -50,7 +50,7 @@ impl Process {
         }
     }
 
-    /// Moves its clock, with nothing run in between.
+    /// Advances the process's clock without running any task.
     pub fn skip(&self, ms: u64) {
         self.runtime.block_on(tokio::time::advance(Duration::from_millis(ms)));
     }

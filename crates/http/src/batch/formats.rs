@@ -1,4 +1,4 @@
-//! Tells Arrow streams, Arrow files and Parquet apart, and reads only the columns that count.
+//! Detects Arrow streams, Arrow files and Parquet, and reads only the columns that are needed.
 
 use std::fmt::Display;
 use std::io::Cursor;
@@ -13,9 +13,9 @@ use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderB
 
 use super::{Refusal, Target};
 
-/// A table that is decoded a part at a time, so that one that is too long is refused early.
+/// A table that is decoded in parts, so that an oversized table is refused early.
 pub(super) struct Table {
-    /// All its columns. The parts may have only those that the target names.
+    /// All the table's columns. The parts may have only the columns that the target names.
     pub schema: SchemaRef,
     pub parts: Box<dyn Iterator<Item = Result<RecordBatch, Refusal>>>,
 }

@@ -20,12 +20,12 @@ pub const MAX_BATCH_BYTES: usize = 256 << 20;
 /// How many tables a node decodes at once.
 pub(crate) const MAX_DECODERS: usize = 4;
 
-/// What a table has to become.
+/// The grid and schema that a table is decoded for.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     /// The grid that its observations must lie on.
     pub grid: Grid,
-    /// How many of the grid's axes its owner sees. Positions along the others may be left out.
+    /// How many of the grid's axes the user declared. Positions along the others may be omitted.
     pub dimensions: usize,
     /// The model's observation fields.
     pub schema: Schema,
@@ -34,13 +34,13 @@ pub struct Target {
 /// Why a table was refused.
 #[derive(Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
-    /// It could not be read, or it lacks a column of the right type.
+    /// The table could not be read, or lacks a column of the right type.
     #[error("{0}")]
     Malformed(String),
-    /// It would pass a limit once decoded.
+    /// The decoded table would exceed a limit.
     #[error("{0}; send it as several smaller batches")]
     TooLarge(String),
-    /// Some of its values are unusable.
+    /// Some of the table's values are unusable.
     #[error("the batch was refused whole: {}; mend or drop those rows", list(.0))]
     BadRows(Vec<BadRows>),
 }
@@ -72,7 +72,7 @@ pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
     decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|()| packed)
 }
 
-/// Gives `emit` a few rows at a time. They must not be used unless this then succeeds.
+/// Passes rows to `emit`, a few at a time. Discard them if this function returns an error.
 fn decode_in_stripes(
     target: &Target,
     body: Bytes,

@@ -11,7 +11,7 @@ use stratus_grid::{Dtype, Field};
 
 use super::{BadRows, Defect, Refusal, Target};
 
-/// Rows are written once for each column, so this many at a time should stay in the cache.
+/// The rows packed at a time. Each column is a pass over them, so they should fit in the CPU cache.
 const STRIPE_ROWS: usize = 4096;
 /// How far rounding to the model's type may move a position, in cells. An `f4` can exceed this
 /// only beyond cell 2^21.
@@ -153,7 +153,8 @@ impl Slots<'_> {
         }
     }
 
-    /// `convert` gives a value's bytes and their meaning, or `None` if the field cannot hold it.
+    /// Writes one column. `convert` returns a value's bytes and its number, or `None` if the field
+    /// cannot hold the value.
     fn write<T, const BYTES: usize>(
         self,
         column: &dyn Array,

@@ -1,4 +1,4 @@
-//! What holds of every plan, however odd the problem.
+//! Properties that every plan has, for arbitrary problems.
 
 use std::collections::BTreeSet;
 
@@ -7,10 +7,10 @@ use proptest::prelude::*;
 use stratus_grid::Grid;
 use stratus_planner::{Capacity, MachineId, NodeId, Plan, PlanDelta, Problem, Sample, plan};
 
-/// Which nodes are there, with their speeds, and heaps of observations.
+/// One planning step: each node's speed if it is present, and clusters of observations.
 type Step = (Vec<Option<f64>>, Vec<([u32; 3], f32, usize)>);
 
-/// With this many, the shares of a small grid are cut by the small grain.
+/// The most nodes. It is enough to give a small grid small shares.
 const MAX_NODES: usize = 48;
 
 fn step() -> impl Strategy<Value = Step> {

@@ -12,14 +12,15 @@ use crate::weather::Weather;
 pub struct Figures {
     /// The busiest node's arithmetic over the mean, for its speed.
     pub work: f64,
-    /// The same for the idlest node.
+    /// The least loaded node's work over the mean, for its speed.
     pub least_work: f64,
-    /// The same for the most bytes that a node flushes.
+    /// The most bytes that a node flushes, over the mean, for its speed.
     pub flushed: f64,
     pub total_work_s: f64,
-    /// Halo bytes between nodes, each block asking for its own, over the observations' bytes.
+    /// The halo bytes between nodes, fetched for each block separately, over the observations'
+    /// bytes.
     pub halo: f64,
-    /// These are means over the nodes.
+    /// The mean number of blocks of a node. The next two fields are means too.
     pub blocks: f64,
     pub neighbours: f64,
     pub partners: f64,

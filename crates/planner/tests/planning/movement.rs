@@ -50,7 +50,7 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
             change(&mut nodes);
             let new = next(&weather, &nodes, Some(&old));
             let shares = moved(&weather.grid, &old, &new)[0] * count as f64;
-            // Where shares are small, a node of the calm runs two, and as many may be tidied.
+            // With small shares, a cold node runs two shares, and defragmenting may move two more.
             assert!(shares < if count < 64 { 1.1 } else { 4.2 }, "{shares} shares on {count}");
             let figures = Figures::of(&new, &weather, &nodes);
             assert!(figures.work < 1.2 && figures.least_work > 0.6, "{count}: {figures:?}");
