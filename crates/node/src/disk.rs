@@ -106,7 +106,10 @@ impl Disk {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         self.readers.run([task(Reading::Deferred, move || {
             let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
-            tracing::info!(records = records.len(), "verified the pages of the batch and commit tables");
+            tracing::info!(
+                records = records.len(),
+                "verified the pages of the batch and commit tables"
+            );
             inbox.report(Event::Verified(records));
         })]);
     }
@@ -121,7 +124,9 @@ impl Disk {
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
             let bytes = (used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
             for name in store.scrub(bytes).lost {
-                tracing::warn!("a record failed its checksum, and will be repaired from another copy");
+                tracing::warn!(
+                    "a record failed its checksum, and will be repaired from another copy"
+                );
                 inbox.report(Event::Corrupted(name));
             }
         })]);
