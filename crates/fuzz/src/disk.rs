@@ -11,7 +11,7 @@ use stratus_store::{Disk, PAGE_BYTES, Record, Store};
 const CLUSTER: u64 = 7;
 const BUDGET_BYTES: u64 = 1 << 30;
 
-/// After any damage a record is whole or is absent, and the store takes new ones.
+/// Checks that after any damage each record is intact or absent, and the store accepts writes.
 pub(crate) fn records(input: &[u8]) {
     let (mut input, disk) = (Unstructured::new(input), Memory::default());
     let sizes: [u16; 4] = input.arbitrary().unwrap_or_default();
@@ -36,7 +36,8 @@ pub(crate) fn records(input: &[u8]) {
     }
 }
 
-/// Any bytes decode to cells of the right size or to an error, and any cells survive coding.
+/// Checks that any bytes decode to cells of the right size or to an error, and that cells
+/// round-trip.
 pub(crate) fn block(input: &[u8]) {
     let Some((&[rows, columns, types, history], bytes)) = input.split_first_chunk() else { return };
     let dtype = |n: u8| [Dtype::F4, Dtype::F8, Dtype::I4, Dtype::I8][usize::from(n % 4)];

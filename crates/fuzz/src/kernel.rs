@@ -11,19 +11,19 @@ static SPECIMEN: LazyLock<Model> = LazyLock::new(|| {
     serde_json::from_str(json).expect("the specimen is a model")
 });
 
-/// Any description, over a sound module that was compiled for another.
+/// Loads an arbitrary description with a valid module that was compiled for another description.
 pub(crate) fn model(input: &[u8]) {
     if let Ok(model) = serde_json::from_slice(input) {
         try_out(&Model { module: SPECIMEN.module.clone(), ..model });
     }
 }
 
-/// Any module, under a sound description.
+/// Loads an arbitrary module with a valid description.
 pub(crate) fn module(input: &[u8]) {
     try_out(&Model { module: Bytes::copy_from_slice(input), ..SPECIMEN.clone() });
 }
 
-/// A model may fail, but a step that succeeds gives finite values for just its own cells.
+/// Steps `model` once. It may fail, but a success must give finite values for exactly its cells.
 fn try_out(model: &Model) {
     let Ok(kernel) = load(model) else { return };
     let grid = &Grid::new([3, 4, 5], [false, false, true]).expect("the shape is small");

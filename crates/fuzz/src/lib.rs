@@ -30,7 +30,7 @@ pub const TARGETS: &[(&str, Target)] = &[
     ("voter_file", voter::file),
 ];
 
-/// Damages a sound `image` as the rest of `input` says. Random bytes would fail the first
+/// Damages a valid `image` as the rest of `input` directs. Purely random bytes would fail the first
 /// checksum, and never reach the code behind it.
 fn damage(image: &mut Vec<u8>, input: &mut Unstructured<'_>) -> arbitrary::Result<()> {
     const PAGE: usize = stratus_store::PAGE_BYTES;

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use stratus_grid::{Dtype, Field, Grid, RowFormat, Schema};
 use stratus_http::batch::{Target, decode};
 
-/// Lets the Arrow and Parquet readers panic, and says where they do. In a node that ends only a
-/// decoder's own process. A panic in Stratus's code is still a finding.
+/// Tolerates and reports panics in the Arrow and Parquet readers, because in a node they end only a
+/// decoder process. A panic in Stratus's own code still fails the run.
 pub fn tolerate_library_panics() {
     let report = take_hook();
     set_hook(Box::new(move |panic| match panic.location() {
@@ -16,7 +16,7 @@ pub fn tolerate_library_panics() {
     }));
 }
 
-/// Whatever is accepted is whole rows of finite values on the grid.
+/// Checks that an accepted table decodes to whole rows of finite values on the grid.
 pub(crate) fn table(input: &[u8]) {
     let fields = [("z", Dtype::F4), ("y", Dtype::F8), ("x", Dtype::F4), ("t", Dtype::F4)];
     let schema = Schema(fields.map(|(name, dtype)| Field { name: name.into(), dtype }).into());

@@ -46,7 +46,7 @@ pub(crate) fn file(input: &[u8]) {
     });
 }
 
-/// Gives the bytes, as another node's request, to a node that has no seat.
+/// Sends the bytes, as another node's request, to a node that is not a voter.
 pub(crate) fn votes(input: &[u8]) {
     block_on(async {
         let (voter, _events) = start(false, Memory(None)).await.expect("it starts");

@@ -25,7 +25,8 @@ pub(crate) fn frames(input: &[u8]) {
     });
 }
 
-/// Decodes the bytes as a question, an answer, a log entry and a snapshot, and asks a node.
+/// Decodes the bytes as a request, a response, a log entry and a snapshot, and sends them to a
+/// node.
 pub(crate) fn messages(input: &[u8]) {
     let message = Bytes::copy_from_slice(input);
     let question = Event::PeerRequested { ticket: Ticket(0), message: message.clone() };

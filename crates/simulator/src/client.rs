@@ -11,7 +11,7 @@ use crate::check::Circumstances;
 use crate::ids::{HostId, ProcessId};
 use crate::late_requests::LateRequests;
 
-/// What came of a request: `None` if no reply did.
+/// The result of a request, or `None` if no reply arrived.
 pub type Reply = Option<Result<Response, Error>>;
 
 /// The caller of [`World::call`], which makes one call at a time.
@@ -22,7 +22,7 @@ type Then = Box<dyn FnOnce(&mut World, Reply)>;
 #[derive(Default)]
 pub(crate) struct Clients {
     waiting: BTreeMap<Ticket, Waiting>,
-    /// Clients between two attempts.
+    /// The number of clients that are waiting to retry.
     retrying: usize,
     /// Whether the random workload goes on.
     pub active: bool,
@@ -30,11 +30,11 @@ pub(crate) struct Clients {
     pub shunned: Option<HostId>,
     /// Whether an operator enlarges the disks as soon as work is refused for lack of space.
     pub has_operator: bool,
-    /// Numbers the names of simulations, batches and tags.
+    /// The last number used in the name of a simulation, batch or tag.
     pub last_name: u64,
     last_caller: CallerId,
     last_sequence: u64,
-    /// The index that the newest refusal of a stale call gave.
+    /// The log index from the latest refusal of a stale call.
     known_index: Index,
     pub late: LateRequests,
 }
@@ -47,7 +47,7 @@ struct Waiting {
 }
 
 impl Clients {
-    /// Forgets what a restore from a backup has made untrue.
+    /// Forgets the client state that a restore from a backup has invalidated.
     pub fn forget_history(&mut self) {
         (self.known_index, self.late) = Default::default();
     }
@@ -93,12 +93,12 @@ impl World {
         }
     }
 
-    /// Sends a request to one node, and ignores the answer.
+    /// Sends a request to one node, and ignores the response.
     pub fn call_and_forget(&mut self, host: HostId, request: Request, timeout: Duration) {
         self.request(host, None, request, timeout, Box::new(|_, _| {}));
     }
 
-    /// Sends a request until it has a final answer, which it must before long.
+    /// Retries a request until it has a final response. Panics if that takes too long.
     pub fn call(&mut self, request: Request) -> Result<Response, Error> {
         let outcome = std::rc::Rc::new(std::cell::RefCell::new(None));
         let (sink, what) = (outcome.clone(), inspect::describe_request(&request));
@@ -118,7 +118,8 @@ impl World {
         self.persist_as(Some(caller), request, attempts, then);
     }
 
-    /// The same, as the next call of `caller`. With no caller, the attempts share no identity.
+    /// Like [`Self::persist`], as the next call of `caller`. With no caller, attempts have no call
+    /// id.
     pub(crate) fn persist_as(
         &mut self,
         caller: Option<CallerId>,

@@ -17,7 +17,7 @@ impl Clock {
         self.since.1 + (now - self.since.0).mul_f64(self.rate)
     }
 
-    /// The true time that has to pass before it reads `reading`.
+    /// The true time that must pass before the clock shows `reading`.
     pub fn until(&self, reading: Duration, now: Duration) -> Duration {
         reading.saturating_sub(self.reading(now)).div_f64(self.rate) + Duration::from_micros(1)
     }

@@ -1,7 +1,7 @@
-//! The replicated log, reduced to its contract. `stratus-consensus` simulates its own insides.
+//! A model of the replicated log's contract. `stratus-consensus` has its own simulation.
 //!
-//! An entry commits only while its leader reaches a majority of the voters. A leader that has lost
-//! office may go on believing that it leads, and any prefix of what it proposed may still commit.
+//! An entry commits only while its leader reaches a majority of the voters. A replaced leader may
+//! still believe that it leads, and any prefix of its proposals may still commit.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
@@ -24,9 +24,9 @@ pub(crate) struct Consensus {
     pub log: Log,
     term: Term,
     voters: BTreeMap<HostId, Voter>,
-    /// Those who believe that they lead. Only the one of the present term does.
+    /// The nodes that believe they lead, by term. Only the leader of the present term does.
     reigns: BTreeMap<Term, Reign>,
-    /// Proposed in the present term, and not yet committed.
+    /// The entries proposed in the present term, and not yet committed.
     pending: VecDeque<Bytes>,
     /// The voters that the present leader has asked for.
     wanted: Vec<SocketAddr>,
@@ -39,16 +39,16 @@ pub(crate) struct Consensus {
 
 #[derive(Clone)]
 struct Voter {
-    /// Whether it still has the disk that it votes with.
+    /// Whether the voter still has the disk that it votes with.
     has_disk: bool,
-    /// Where a leader last found it.
+    /// The address at which a leader last found the voter.
     address: SocketAddr,
 }
 
 #[derive(Clone)]
 struct Reign {
     leader: ProcessId,
-    /// When it will find out that it no longer leads, unless a majority confirms it first.
+    /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
     told_seats: Vec<SocketAddr>,
@@ -59,12 +59,12 @@ impl Consensus {
         self.voters.insert(host, Voter { has_disk: true, address });
     }
 
-    /// Goes back to `backup`, in a new term, so that what was scheduled for an earlier one is void.
+    /// Restores `backup` in a new term, which invalidates events scheduled for earlier terms.
     pub fn restore(&mut self, backup: Consensus) {
         *self = Consensus { term: Term(self.term.0 + 1), ..backup };
     }
 
-    /// Its disk is no longer the one that it voted with.
+    /// Records that `host` no longer has the disk that it voted with.
     pub fn unseat(&mut self, host: HostId) {
         self.voters.entry(host).and_modify(|voter| voter.has_disk = false);
     }
@@ -89,8 +89,8 @@ impl Consensus {
         seats
     }
 
-    /// A cluster's limit applies from when its status has shown all its voters. Only a drain or a
-    /// removal lowers it, whatever becomes of the voters.
+    /// Updates `max_lost_disks`. A limit applies once the cluster's status has shown all its
+    /// voters. Only a drain or a removal lowers the limit.
     fn review_limit(&mut self, enrolled_before: &[NodeId]) {
         let ledger = self.log.ledger();
         let limit = |machines: usize| [0, 0, 1, 1, 1, 2][machines];
@@ -103,7 +103,7 @@ impl Consensus {
         self.max_lost_disks = self.max_lost_disks.max(limit(shown)).min(limit(enrolled));
     }
 
-    /// Whether it counts towards the size of a majority, with its disk or without.
+    /// Whether `host` is a configured voter, with or without its disk.
     pub fn counts(&self, host: HostId) -> bool {
         self.voters.contains_key(&host)
     }
@@ -113,7 +113,7 @@ impl Consensus {
     }
 }
 
-/// Up to five.
+/// The number of machines with a member that `counts`, capped at five.
 fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
     let machines = ledger.members.iter().filter(|it| counts(it)).map(|it| &it.machine);
     machines.collect::<BTreeSet<_>>().len().min(5)
@@ -125,7 +125,7 @@ impl World {
         self.consensus.reigns.get(&self.consensus.term).map(|reign| reign.leader.host)
     }
 
-    /// Has some voter that can do so take office, whatever the state of the leader.
+    /// Elects an eligible voter, even if the present leader is healthy.
     pub fn elect(&mut self) {
         self.elect_among(self.consensus.seated().collect());
     }
@@ -140,8 +140,8 @@ impl World {
         self.after(delay, move |world| world.replicate(term));
     }
 
-    /// The voters must be as many as the enrolled machines call for, but that a machine which is
-    /// down cannot be recruited.
+    /// Sets the wanted voters, and checks that there are as many as the enrolled machines require.
+    /// A machine that is down need not be added.
     pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[SocketAddr]) {
         if term != self.consensus.term {
             return;
@@ -155,7 +155,7 @@ impl World {
             wanted.len()
                 < promised.min(count_machines(ledger, |it| it.is_staying() || has_seat(it)))
         };
-        // The leader may not have heard of the newest entries, but its replica is older still.
+        // The leader's ledger may be stale, so blame it only for what its ledger shows.
         if is_too_few(self.ledger()) {
             let knew = self.process(leader).is_some_and(|it| is_too_few(&it.node.ledger()));
             Promise::Durable.require(!knew, format_args!("the voters are to be only {wanted:?}"));
@@ -266,7 +266,7 @@ impl World {
         self.tell(leader, Event::Leading { term, snapshot: self.consensus.log.snapshot() });
     }
 
-    /// A leader that is cut off takes its time to find out. One that hears its successor does not.
+    /// Ends stale leaderships: slowly if partitioned, and at once on contact with the successor.
     fn end_reigns(&mut self) {
         let confirmed = self.confirmed_leader();
         for (term, mut reign) in std::mem::take(&mut self.consensus.reigns) {
@@ -284,8 +284,8 @@ impl World {
         }
     }
 
-    /// Seats the wanted nodes that answer. Other voters leave only while enough remain, and only if
-    /// a majority of the new set answers.
+    /// Adds the wanted nodes that respond. Other voters are removed only while enough remain, and
+    /// only if a majority of the new set responds.
     fn change_voters(&mut self, leader: ProcessId) {
         let Consensus { wanted, voters, .. } = &self.consensus;
         let answers = |host: HostId| self.linked(leader.host, host);

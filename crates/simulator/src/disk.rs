@@ -15,7 +15,7 @@ use crate::world::SimEvent;
 #[derive(Default)]
 pub(crate) struct DiskQueue {
     waiting: VecDeque<Change>,
-    /// The group that is being written. It reaches the disk when its time is up.
+    /// The group that is being written. It reaches the disk when its simulated write time ends.
     ops: Vec<Op>,
     records: Vec<Record>,
 }
@@ -130,7 +130,7 @@ impl World {
         }
     }
 
-    /// Gets some way through the group that `process` was writing when it ended.
+    /// Writes a random part of the group that `process` was writing when it ended.
     pub(crate) fn interrupt_write(&mut self, process: &Process) {
         if !process.disk_queue.records.is_empty() {
             self.marks.insert("a process ended during a write");
@@ -158,7 +158,7 @@ impl World {
         self.after_disk(id, delay, Box::new(read));
     }
 
-    /// Takes as long as an archive of any age might. The node hears of the result a little later.
+    /// Verifies the deferred records, after a delay that covers LSM tables of any size.
     pub(crate) fn verify_deferred(&mut self, id: ProcessId) {
         let Some(process) = self.process(id) else { return };
         if process.store.usage().used_bytes == 0 {

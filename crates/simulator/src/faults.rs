@@ -1,4 +1,4 @@
-//! What can be done to a host.
+//! The faults that can be injected into a host.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::host::Slowness;
 use crate::ids::{HostId, ProcessId};
 
 impl World {
-    /// Cuts the power: the process ends without a word, and unflushed writes are lost or torn.
+    /// Cuts the power: no connection is closed, and unflushed writes are lost or torn.
     pub fn cut_power(&mut self, host: HostId) {
         self[host].powered = false;
         self.kill(host);
@@ -43,7 +43,7 @@ impl World {
         self.consensus.unseat(host);
     }
 
-    /// Deletes the files of the process on `host`, which goes on with those that it has open.
+    /// Deletes the files of the process on `host`, which continues with its open handles.
     pub fn empty_folder(&mut self, host: HostId) {
         let Some(process) = &mut self[host].process else { return };
         process.is_unlinked = true;
@@ -56,7 +56,7 @@ impl World {
         self.after(delay, move |world| world.check_folder(id));
     }
 
-    /// The host and its disk are gone for good.
+    /// Destroys `host` and its disk permanently.
     pub fn destroy(&mut self, host: HostId) {
         self.cut_power(host);
         self.replace_disk(host, None);
@@ -93,7 +93,7 @@ impl World {
 
     /// Flips one bit in every copy of the record `name` on the disk of `host`.
     pub fn flip_bit_of(&mut self, host: HostId, name: Name) {
-        /// Where a piece's header has its record's name.
+        /// The offset of the record's name in a fragment's header.
         const NAME_OFFSET: usize = 63;
         self.leave_ghost(host);
         let name = postcard::to_stdvec(&name).expect("a name can be encoded");
@@ -113,18 +113,18 @@ impl World {
         self[host].disk.fail(failure);
     }
 
-    /// Stops the store of `host` from growing, as if others had filled the file system, or lets it.
+    /// Sets whether the store of `host` cannot grow, as if other programs filled the file system.
     pub fn set_disk_full(&mut self, host: HostId, full: bool) {
         let bytes = self[host].disk.pages().unwrap_or(0) * PAGE_BYTES as u64;
         self[host].disk.set_capacity(if full { bytes } else { u64::MAX });
     }
 
-    /// Lets the store of `host` grow to `bytes`, though its node believes that it has more room.
+    /// Limits the disk of `host` to `bytes`, without telling its node.
     pub fn set_disk_capacity(&mut self, host: HostId, bytes: u64) {
         self[host].disk.set_capacity(bytes);
     }
 
-    /// Stops every read and write on `host` from ending, or lets them.
+    /// Sets whether every read and write on `host` hangs.
     pub fn set_disk_hung(&mut self, host: HostId, hung: bool) {
         self[host].disk_hangs = hung;
     }
@@ -151,7 +151,7 @@ impl World {
         }
     }
 
-    /// Makes its process recompute cones wrongly, in a way of its own.
+    /// Makes the process on `host` compute wrong cones, with an error that is unique to the host.
     pub fn corrupt_cones(&mut self, host: HostId) {
         if let Some(process) = &self[host].process {
             process.processor.gauge.cone_error.store(host.0 as u8 + 1, Relaxed);

@@ -74,7 +74,7 @@ impl World {
     }
 }
 
-/// A commit that is forked, and that a replay of its simulation then computes again.
+/// A race between forks of a commit and a replay that recomputes that commit.
 #[derive(Clone, Copy)]
 struct Race {
     parent: SimId,
@@ -141,7 +141,7 @@ impl Race {
                 && anchor.iter().all(|hosts| hosts.iter().any(|it| !paused.contains(it)))
         });
         let Some(paused) = world.pick(choices) else { return };
-        // With another node, the replay's plan has other blocks than the commit.
+        // A new node changes the plan, so the replay's blocks differ from the commit's.
         if world.hosts.len() < MAX_HOSTS && world.rng.bool() {
             world.add_host(world.hosts.len());
         }

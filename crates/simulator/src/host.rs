@@ -1,4 +1,4 @@
-//! A place where a node runs: an address and a disk on some machine, and the process there.
+//! A simulated host: an address and a disk on some machine, and the node process that uses them.
 
 use std::net::SocketAddr;
 use std::ops::{Index, IndexMut};
@@ -18,7 +18,7 @@ use crate::ids::{CLUSTER, HostId, ProcessId};
 use crate::processor::Processor;
 use crate::{World, kernel, model};
 
-/// What outlives a process.
+/// The state of a host that survives a restart of its process.
 pub struct Host {
     pub(crate) machine: usize,
     pub(crate) address: SocketAddr,
@@ -27,28 +27,28 @@ pub struct Host {
     pub(crate) epoch: Option<EpochId>,
     pub(crate) process: Option<Process>,
     pub(crate) starts: u64,
-    /// A machine with power refuses connections to a dead process. One without says nothing.
+    /// Whether the machine has power. With power, calls to a dead process are refused at once.
     pub(crate) powered: bool,
-    /// Destroyed, or drained and gone: it will not be started again.
+    /// Whether the host was destroyed or drained, and so will not start again.
     pub(crate) retired: bool,
-    /// Whether anybody has ever asked it to drain. A restart forgets a signal, but a request may
-    /// still be on its way, so the nemesis never counts on such a host again.
+    /// Whether the host was ever asked to drain. A drain request may still arrive after a restart,
+    /// so the nemesis never relies on such a host again.
     pub(crate) leaving: bool,
     pub(crate) slowness: Slowness,
     /// While this is set, no read or write ends.
     pub(crate) disk_hangs: bool,
-    /// The note of a crash. It is never cleared, so every later start reports it again.
+    /// The crash record. It is never cleared, so every later start reports it again.
     last_crash: Option<Crash>,
 }
 
 /// How many times longer than usual each part takes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slowness {
-    /// Jobs.
+    /// The slowdown of compute jobs.
     pub processor: u32,
-    /// Reads and writes.
+    /// The slowdown of reads and writes.
     pub disk: u32,
-    /// Messages in either direction.
+    /// The slowdown of messages in either direction.
     pub link: u32,
     /// The time that each byte adds to a message in either direction. It is usually zero.
     pub link_byte: Duration,
@@ -63,15 +63,15 @@ pub(crate) struct Process {
     pub disk_queue: DiskQueue,
     pub paused: bool,
     pub ready: bool,
-    /// Whether its files have been deleted under it.
+    /// Whether the process's files were deleted while it ran.
     pub is_unlinked: bool,
-    /// What consensus last told it of who leads.
+    /// The last leader hint that consensus gave the process.
     pub leader_hint: Option<SocketAddr>,
-    /// The newest entry of the log when it started.
+    /// The log's last index when the process started.
     index_at_start: stratus_protocol::Index,
-    /// It was told of this many hosts when it started.
+    /// The number of seeds that the process was started with.
     pub seeds: usize,
-    /// When it is next to be advanced.
+    /// When the process is next advanced.
     alarm: Option<Duration>,
 }
 
@@ -262,7 +262,7 @@ impl World {
         self.wake(id, delay);
     }
 
-    /// Has a process advanced after `delay`, unless it will be sooner.
+    /// Schedules a process to advance after `delay`, unless it is already scheduled sooner.
     pub(crate) fn wake(&mut self, id: ProcessId, delay: Duration) {
         let time = self.now + delay;
         let Some(process) = self.process(id) else { return };
@@ -352,7 +352,7 @@ impl World {
         let mut members = self.ledger().members.iter().filter(|it| HostId::of(it) == id.host);
         if members.any(|member| member.health != NodeHealth::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
-            // It had nobody to hand over to, and says so. Its operator starts it again.
+            // The node had no other node to drain to. Its operator restarts it.
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }

@@ -20,7 +20,7 @@ pub(crate) struct ProcessId {
 }
 
 impl HostId {
-    /// Where other nodes reach it, unless it has swapped addresses with another host.
+    /// The host's initial address, which is its address until it swaps with another host.
     pub fn address(self) -> SocketAddr {
         SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
     }
@@ -37,7 +37,7 @@ impl HostId {
 }
 
 impl ProcessId {
-    /// The inverse of `to_string`. A node gives that as its URL, so the ledger shows who joined.
+    /// The inverse of `to_string`. A node's URL is that string, so the ledger shows who joined.
     pub fn from_url(url: &str) -> ProcessId {
         let parse = || {
             let (host, start) = url.strip_prefix('h')?.split_once('.')?;

@@ -1,4 +1,4 @@
-//! The hashing models as kernels, which insist on the inputs that the contract promises them.
+//! Kernels for the hashing models. They assert that their inputs meet the kernel contract.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU32};
@@ -11,7 +11,7 @@ use stratus_protocol::Loader;
 use crate::model::{ENDLESS, POISON, Rule, around, parse};
 use crate::wrong_bits::FaultyProcessor;
 
-/// What passes between a process's kernels and the simulator.
+/// The counters and faults that a process's kernels share with the simulator.
 #[derive(Default)]
 pub(crate) struct Gauge {
     cells: AtomicU32,
@@ -80,7 +80,7 @@ impl Hashing {
 }
 
 impl Kernel for Hashing {
-    /// Only cones call this form.
+    /// Steps a whole region at once. Only cones call this method.
     fn step(&self, input: &Input<'_>, shards: &[Totals]) -> Result<Outcome, Failure> {
         let outcome = self.step_in_parts(input, shards, &mut |_, _| ())?;
         let mut bytes = outcome.cells.bytes().to_vec();

@@ -41,7 +41,7 @@ impl World {
         }
     }
 
-    /// Nobody reads the answer, so only the checker of the log judges what the duplicate does.
+    /// Delivers a duplicate. Its response is ignored, so only the log checker judges its effect.
     fn deliver_duplicate(&mut self, call: Call, request: Request) {
         let host = self.pick(self.hosts()).expect("some host is left");
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else { return };
@@ -51,7 +51,7 @@ impl World {
         self.after(DUPLICATE_TIMEOUT, move |world| world.tell(node, Event::Abandoned(ticket)));
     }
 
-    /// Has more callers make a change than the ledger remembers.
+    /// Makes changes from more callers than the ledger remembers, which evicts the oldest callers.
     fn evict_callers(&mut self) {
         self.clients.late.has_evicted_callers = true;
         for _ in 0..MAX_CALLERS + MAX_CALLERS / 4 {
@@ -63,8 +63,8 @@ impl World {
         }
     }
 
-    /// One client, which sets and unsets the same few things for as long as clients are active.
-    /// With no `caller` it sends no call identities, as a plain HTTP client does.
+    /// Runs a client that repeatedly sets and unsets a few settings, while clients are active. With
+    /// no `caller` it sends no call ids, like a plain HTTP client.
     pub(crate) fn run_settings_client(&mut self, caller: Option<CallerId>) {
         let pause = self.between(20..2560);
         self.after(pause, move |world| {
@@ -88,7 +88,7 @@ impl World {
                     false => Request::Tag { sim, tag, iteration },
                 }
             }
-            // To create a simulation again with another retention would rightly conflict.
+            // Skip while a create call is open: its retry would conflict with the new retention.
             (5..8, Some(sim))
                 if !self.oracle.calls.creates(&self.ledger().simulations[&sim].name) =>
             {

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use clap::Parser;
 use stratus_simulator::{simulate, sweep};
 
-/// A fifth of a run is spent in the system's allocator.
+/// The allocator. With the system's allocator, a fifth of a run is spent allocating.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

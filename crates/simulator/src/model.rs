@@ -23,7 +23,7 @@ pub(crate) struct Rule {
     salt: u64,
 }
 
-/// The words of the cell at some indices, which are within the grid.
+/// A lookup of a cell's state bytes. The cell must be within the grid.
 pub(crate) type State<'a> = &'a dyn Fn(Cell) -> &'a [u8];
 
 /// A small simulation of an odd shape, and a model for it.
@@ -108,8 +108,8 @@ pub fn parse(grid: &Grid, fields: &[u8]) -> (Cell, u32) {
     ([0, 1, 2].map(|axis| nearest(axis) % grid.shape()[axis]), u32::from_le_bytes(words[3]))
 }
 
-/// Visits each place within `margin` of `centre` that is on the grid, with a number for its offset.
-/// Round a thin periodic axis, one cell can be several places.
+/// Visits each position within `margin` of `centre` on the grid, with a number for its offset. On a
+/// short periodic axis, one cell can be visited several times.
 pub(crate) fn around(grid: &Grid, centre: Cell, margin: Margin, mut visit: impl FnMut(Cell, u64)) {
     let line = |axis: usize| {
         let (length, margin) = (grid.shape()[axis] as i32, margin[axis] as i32);
@@ -131,7 +131,8 @@ impl Rule {
         Rule { reach: model.reach, ordered: model.ordered, salt }
     }
 
-    /// What an observation makes of the state around it. Its origin counts only where order does.
+    /// Hashes an observation with the state around it. Its origin is included only in ordered
+    /// models.
     pub fn trigger(
         &self,
         grid: &Grid,

@@ -19,7 +19,7 @@ use crate::ids::{CLUSTER, HostId, ProcessId};
 
 pub(crate) const MAX_HOSTS: usize = 24;
 
-/// A seed's draws follow this order.
+/// A kind of fault. Reordering the variants changes what each seed does.
 #[derive(Clone, Copy, Debug, EnumIter)]
 enum Fault {
     Kill,
@@ -58,16 +58,16 @@ enum Fault {
 }
 
 pub(crate) struct Nemesis {
-    /// Each run has only some kinds, so that they strike often enough to meet each other.
+    /// The kinds of fault in this run. Using a subset makes those kinds overlap more often.
     repertoire: Vec<Fault>,
     /// The machines whose data has been harmed since everything was last repaired.
     damaged: BTreeSet<usize>,
-    /// Until then a disk fails its reads, and so goes on doing harm.
+    /// The time until which some disk fails its reads, and so counts as being damaged.
     harmful_until: Duration,
     backups: Vec<(HostId, SimulatedDisk)>,
-    /// Two starved machines would rightly be taken for a model that never ends.
+    /// The one machine that may be starved. Timeouts on two would be blamed on the model.
     starvable: Option<usize>,
-    /// Whether it damages two machines even where that is not promised to be survived.
+    /// Whether to damage two machines even if the cluster does not promise to survive that.
     is_reckless: bool,
 }
 
@@ -92,7 +92,7 @@ impl Nemesis {
         Nemesis { repertoire, damaged, harmful_until, backups, starvable, is_reckless: false }
     }
 
-    /// One that damages disks often, and two at once however small the cluster.
+    /// A nemesis that damages disks often, and two at once however small the cluster is.
     pub fn reckless(world: &mut World) -> Nemesis {
         use Fault::*;
         let mut nemesis = Nemesis { is_reckless: true, ..Nemesis::new(world) };
@@ -100,13 +100,13 @@ impl Nemesis {
         nemesis
     }
 
-    /// Strikes again and again for `duration`.
+    /// Injects faults repeatedly for `duration`.
     pub fn rage(&mut self, world: &mut World, duration: Duration) {
         let (end, longest_gap_ms) = (world.now + duration, 640 << world.rng.u32(..5));
         while world.now < end {
             let gap = world.between(10..longest_gap_ms);
             world.pass(gap);
-            // Counting happenings, not time, lands most faults where much is going on.
+            // Waiting for a number of events, not a time, puts most faults in busy periods.
             (0..world.rng.u32(..300)).for_each(|_| world.step());
             let wanted = world.ledger().copies_wanted();
             let is_limited = !self.damaged.is_empty() || world.oracle.disks.least_wanted < wanted;
@@ -141,7 +141,7 @@ impl Nemesis {
             EmptyDisk | OldDisk | ForeignDisk | MovedDisk | Destroy | Rot | FailingReads
             | EmptiedFolder => {
                 self.damage(world, fault, host);
-                // Two machines at the same instant are the worst that is promised.
+                // Losing two machines at once is the worst case that the cluster must survive.
                 if let Some(second) = world.pick(world.hosts()).filter(|_| world.rng.bool()) {
                     self.damage(world, fault, second);
                 }
@@ -289,8 +289,8 @@ impl Nemesis {
     }
 }
 
-/// Machines lose power one after another, each after the last has been given up for dead, and stay
-/// away until the faults end or another fault starts them.
+/// Cuts the power of several machines, each after the previous one is marked down. They stay off
+/// until the faults end or another fault starts them.
 fn exodus(world: &mut World, first: HostId) {
     let mut next = Some(first);
     for _ in 0..world.rng.u32(1..4) {
@@ -332,7 +332,7 @@ pub(crate) fn afflict(world: &mut World, host: HostId) {
     }
 }
 
-/// A node that could not open its disk meanwhile is started again.
+/// Ends a disk failure, and restarts the node if the failure kept it from starting.
 fn mend_disk(world: &mut World, host: HostId) {
     world.fail_disk(host, None);
     world.start(host);
@@ -370,7 +370,7 @@ fn flap(world: &mut World, cuts: Vec<(Vec<HostId>, Vec<HostId>)>, times: u32) {
     });
 }
 
-/// By a signal to the node, or by a request to any.
+/// Drains `host`, by a signal to its node or by a request to any node.
 fn drain(world: &mut World, host: HostId) {
     world[host].leaving = true;
     let members = world.ledger().members.iter();
@@ -381,7 +381,7 @@ fn drain(world: &mut World, host: HostId) {
     }
 }
 
-/// Has the cluster forget a node that does not report, and that may well come back.
+/// Removes an unreachable node from the cluster. The node may come back later.
 fn remove(world: &mut World) {
     let silent = world.ledger().members.iter().filter(|it| !it.is_reachable());
     let staying = silent.filter(|it| !world[HostId::of(it)].leaving).map(|it| it.id);
@@ -394,7 +394,7 @@ fn on_machine_of(world: &World, host: HostId) -> Vec<HostId> {
     world.hosts().into_iter().filter(|&it| world[it].machine == world[host].machine).collect()
 }
 
-/// How many machines would have a host that is staying, were it not for `going`.
+/// How many machines have a host that is neither leaving nor in `going`.
 pub(crate) fn staying_machines(world: &World, going: &[HostId]) -> usize {
     let staying = world.hosts().into_iter().filter(|it| !going.contains(it) && !world[*it].leaving);
     staying.map(|host| world[host].machine).collect::<BTreeSet<_>>().len()

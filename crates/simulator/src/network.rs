@@ -1,8 +1,8 @@
-//! Calls between nodes, as a link over TCP gives them.
+//! Simulated calls between nodes, with the behaviour of a link over TCP.
 //!
-//! Messages take their own times, so they overtake each other. One that meets a cut waits for it
-//! to heal. A call whose two ends cannot both hear each other ends in silence after a while, and
-//! its question may or may not have arrived.
+//! Each message has its own delay, so messages are reordered. A message that meets a partition
+//! waits for it to heal. A call that is cut in either direction times out, and its request may or
+//! may not have arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,12 +13,12 @@ use stratus_protocol::{Event, Lane, LinkError, Op, Ticket};
 use crate::World;
 use crate::ids::{HostId, ProcessId};
 
-/// How long a link goes unheard before it is given up.
+/// How long a call may hear nothing before it fails.
 const SILENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Network {
-    /// What the first of each pair sends to the second is lost, for each of these many reasons.
+    /// For each (sender, receiver) pair, the number of active faults that drop its messages.
     cuts: BTreeMap<(HostId, HostId), u32>,
     calls: BTreeMap<Ticket, Call>,
     tickets: BTreeMap<(ProcessId, Op), Ticket>,
@@ -103,7 +103,7 @@ impl World {
         self.reply(ticket, Ok(message.into()));
     }
 
-    /// The caller has lost interest. Its question, or the answer, may be on the way regardless.
+    /// Cancels a call. Its request or response may still be in flight.
     pub(crate) fn cancel_call(&mut self, from: ProcessId, op: Op) {
         if let Some(ticket) = self.network.tickets.remove(&(from, op)) {
             let delay = self.about(self.pace.message * 2);
@@ -111,7 +111,7 @@ impl World {
         }
     }
 
-    /// Flips a bit of `pattern` in every answer to `host`, as faulty memory there might.
+    /// Flips a bit of `pattern` in every response to `host`, as faulty memory there might.
     pub fn tamper(&mut self, fault: Option<(HostId, &'static [u8])>) {
         self.network.has_tampered = true;
         self.network.tampering = fault;
@@ -124,7 +124,7 @@ impl World {
         }
     }
 
-    /// What others come to see when a process has ended.
+    /// Closes the connections of a process that has ended.
     pub(crate) fn close_connections(&mut self, id: ProcessId) {
         for ticket in self.calls_where(|call| call.from == id) {
             let op = self.network.calls[&ticket].op;

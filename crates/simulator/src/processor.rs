@@ -1,4 +1,4 @@
-//! A process's threads, which take as long over a job as its kernel calls did work.
+//! A process's simulated threads. A job takes time in proportion to its kernels' work.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use crate::World;
 use crate::ids::ProcessId;
 use crate::kernel::Gauge;
 
-/// A job keeps the speed that it began with for at most this long.
+/// How often a long job's speed is recomputed.
 const MAX_STRETCH: Duration = Duration::from_secs(60);
 
 /// Makes the event that ends a job, given its wall time.
@@ -40,7 +40,7 @@ impl Processor {
         all.filter(|priority| is_step(priority)).count()
     }
 
-    /// Other jobs have a thread of their own, so that they need not wait for a step to end.
+    /// Takes the next job that can start. Jobs other than steps get one extra thread.
     fn take_next(&mut self) -> Option<(Op, Job)> {
         let next = self.queue.first_entry()?;
         let threads = self.threads + usize::from(!is_step(&next.key().0));
@@ -80,8 +80,8 @@ impl World {
         }
     }
 
-    /// Spends a job's time at the processor's present speed. A long job is looked at again, so that
-    /// one which began on a slow processor does not stay slow for minutes after it has healed.
+    /// Spends a job's time at the processor's present speed. Long jobs run in stretches, so that
+    /// they speed up when a slow processor recovers.
     fn work(&mut self, id: ProcessId, op: Op, left: Duration, spent: Duration, done: Finish) {
         let slowness = self[id.host].slowness.processor;
         let wall = (left * slowness).min(MAX_STRETCH);

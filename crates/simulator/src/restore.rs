@@ -34,8 +34,8 @@ struct Folder {
 }
 
 impl World {
-    /// Call this while clients are active, and before any disk is damaged. It leaves the cluster
-    /// in the same condition.
+    /// Runs the backup and restore. Call it while clients are active and before any disk is
+    /// damaged. Both conditions still hold afterwards.
     pub(crate) fn abandon_a_history(&mut self) {
         let warm_up = self.between(160..10_240);
         self.pass(warm_up);
@@ -111,7 +111,7 @@ impl World {
         newer
     }
 
-    /// A node whose folder was refused has been given an empty one by then.
+    /// Waits until every node has joined. A node whose folder was refused gets an empty folder.
     fn await_every_node(&mut self) {
         self.until("every node has joined the restored cluster", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host))

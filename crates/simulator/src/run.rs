@@ -1,4 +1,4 @@
-//! One seed's run: a random cluster, clients and faults, then healing and a reckoning.
+//! One seed's run: a random cluster, clients and faults, then healing and the final checks.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -12,22 +12,22 @@ use crate::World;
 use crate::check::Promise;
 use crate::nemesis::{Nemesis, afflict, staying_machines};
 
-/// Longer than a node keeps anything that it might be asked for again.
+/// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
 
 /// A run in which every promise was kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// The rare things that it reached.
+    /// The rare code paths that the run reached.
     pub marks: BTreeSet<&'static str>,
-    /// Differs between any two runs that went differently.
+    /// A hash of the run, which differs between runs that behaved differently.
     pub fingerprint: u64,
 }
 
 /// A run in which a promise was broken, or a node panicked.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
-    /// Replays it.
+    /// The seed, which replays the run.
     pub seed: u64,
     /// The simulated time.
     pub at: Duration,
@@ -76,8 +76,8 @@ impl World {
         }
     }
 
-    /// Four machines need not come through the loss of two disks. They may stop, but the checkers
-    /// still allow no wrong bit and no false acknowledgment, during the faults or after them.
+    /// Loses two disks of four machines, which is more than is promised. The cluster may stop, but
+    /// the checkers still allow no wrong bit and no false acknowledgment.
     fn lose_more_than_is_survived(&mut self) {
         self.start_clients();
         let (calm, storm) = (self.between(640..5120), self.between(5000..20_000));
@@ -87,8 +87,8 @@ impl World {
         self.pass(Duration::from_secs(20));
     }
 
-    /// Heals every fault, and requires that all is there, that work goes on, even round one node
-    /// that stays broken, and that nothing is left once everything is deleted.
+    /// Heals every fault. Then requires that no data is lost, that work continues even with one
+    /// broken node, and that nothing is left after everything is deleted.
     pub fn recover(&mut self) {
         self.trace(format_args!("healing"));
         (self.clients.active, self.clients.has_operator) = (false, true);
@@ -130,15 +130,15 @@ impl World {
         loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
             self.pass(QUIET);
-            // A request to create one can take effect long after its client has given up.
+            // A create request can take effect long after its client has given up.
             if self.simulations().is_empty() {
                 return self.check_nothing_is_left();
             }
         }
     }
 
-    /// Machines count until they are removed, so a cluster with fewer than `needed` left needs its
-    /// operator before it makes do with fewer voters or copies.
+    /// Removes destroyed machines, as an operator would, if fewer than `needed` machines are left.
+    /// Until then the cluster does not accept fewer voters or copies.
     fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
             let mut members = world.ledger().members.iter().filter(|it| it.counts_toward_size());
@@ -152,7 +152,7 @@ impl World {
         }
     }
 
-    /// A cluster whose disks are too small rightly refuses new work until its operator acts.
+    /// Handles a refusal for lack of disk space, which lasts until an operator enlarges the disks.
     pub(crate) fn lacks_space(&mut self) {
         const AMPLE_BYTES: u64 = 1 << 34;
         self.marks.insert("new work was refused for lack of space");
@@ -161,7 +161,7 @@ impl World {
         }
     }
 
-    /// A run that was accepted can still pause before an anchor, which only its status shows.
+    /// Detects runs that paused for lack of disk space, which only their status shows.
     fn notice_paused_runs(&mut self) {
         let ledger = self.ledger();
         let mut due = ledger.simulations.values().filter(|sim| sim.committed < Some(sim.until));
@@ -182,7 +182,7 @@ impl World {
             .broken(format_args!("copies were not rebuilt in {}", self.describe_ledger()));
     }
 
-    /// Five where there are five machines, else three, else two, and never two on one machine.
+    /// Whether there are five voters, or three or two in a smaller cluster, on distinct machines.
     fn has_all_its_voters(&self) -> bool {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
         let expected = if machines.len() >= 5 { 5 } else { machines.len().min(3) };
@@ -192,7 +192,7 @@ impl World {
             && voting.len() == expected
     }
 
-    /// Clients move on from a node that fails them, which would hide one that never recovers.
+    /// Requires a response from every node, since client failover would hide a broken node.
     fn hear_from_every_node(&mut self) {
         for host in self.hosts() {
             self.until(&format!("{host} answers"), |world| {
@@ -212,8 +212,8 @@ impl World {
         }
     }
 
-    /// A node that never got in from its address, and whose seeds lead to no member, needs its
-    /// operator. One that the ledger has at that address must find its own way back.
+    /// Restarts a node with new seeds, if it never joined from this address and its seeds lead to
+    /// no member. A node that the ledger lists at this address must rejoin by itself.
     fn reintroduce(&mut self, host: crate::HostId) {
         let seeds_of_stranger = |host: crate::HostId| {
             let process = self[host].process.as_ref()?;
@@ -228,7 +228,7 @@ impl World {
         if members.any(|it| it.address == self[host].address && it.health != NodeHealth::Gone) {
             return;
         }
-        // Seeds are the hosts up to some number, and so are the seeds' seeds.
+        // A node's seeds are the first hosts by address, so a count describes all it can reach.
         let Some(mut reach) = seeds_of_stranger(host) else { return };
         let mut seeds = self.hosts();
         seeds.sort_by_key(|&seed| self[seed].address);

@@ -5,12 +5,12 @@ use std::sync::Mutex;
 
 use crate::{Violation, simulate};
 
-/// What some seeds came to.
+/// The results of a sweep over many seeds.
 #[derive(Debug, Default)]
 pub struct Sweep {
     /// The seeds that failed, in order.
     pub violations: Vec<Violation>,
-    /// In how many of the others each rare thing was reached.
+    /// For each rare code path, the number of passing seeds that reached it.
     pub marks: BTreeMap<&'static str, usize>,
 }
 

@@ -29,7 +29,7 @@ impl World {
         self.oracle.as_sent(&self.ledger().simulations[&sim].definition)
     }
 
-    /// Has a batch acknowledged.
+    /// Sends a batch, and waits for its acknowledgment.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
         match self.call(Request::Observe { sim, id: id.into(), rows: rows.into() })? {
             Response::Ack(ack) => Ok(ack),
@@ -183,7 +183,7 @@ impl World {
     }
 
     pub(crate) fn new_batch(&mut self, sim: &Simulation, most_rows: usize) -> Request {
-        // Only this many make it worth dividing a block's observations. They must not stay long.
+        // Only a huge batch makes the planner shard a block. Use one only with a short lifetime.
         let is_brief = sim.definition.model.lifetime.is_some_and(|iterations| iterations <= 3);
         let is_huge = is_brief && most_rows > 10 && self.one_in(10);
         let count = if is_huge { 5000 } else { self.rng.usize(1..=most_rows) };
@@ -195,7 +195,8 @@ impl World {
         Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into() }
     }
 
-    /// Under its own id it counts once. Under another it counts again, as does one that a fork left out.
+    /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left
+    /// it out, it counts again.
     fn repeated_batch(&mut self, sim: &Simulation) -> Request {
         let left_out = self.oracle.forks.get(&sim.name).into_iter().flat_map(|fork| &fork.without);
         let ids = Vec::from_iter(self.oracle.batches(sim.id).keys().chain(left_out).cloned());

@@ -15,7 +15,7 @@ use crate::host::Host;
 use crate::ids::HostId;
 use crate::network::Network;
 
-/// No run needs nearly this many happenings, unless a node is spinning.
+/// The most events in one run. Only a node that is in a busy loop reaches this.
 const MAX_EVENTS: u64 = 4_000_000;
 
 /// How long a healthy cluster is given for anything that it is asked to do.
@@ -33,25 +33,25 @@ pub struct World {
     pub(crate) consensus: Consensus,
     pub(crate) clients: Clients,
     pub(crate) oracle: Oracle,
-    /// The host whose node ran last, and so is in the middle of something.
+    /// The host whose node ran last, and so probably has work in progress.
     pub(crate) busy: HostId,
     pub(crate) tracing: bool,
     /// A hash of when each node ran and how much it did.
     pub(crate) fingerprint: u64,
-    /// The rare things that this run has reached.
+    /// The rare code paths that this run has reached.
     pub(crate) marks: BTreeSet<&'static str>,
     agenda: BTreeMap<(Duration, u64), SimEvent>,
     pub(crate) scheduled: u64,
 }
 
-/// What is typical of one world's hardware. Which part is the slow one decides the order of events.
+/// The typical speeds and sizes of one world's hardware. Varying them varies the order of events.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct HardwareProfile {
     pub message: Duration,
     pub flush: Duration,
-    /// For each cell that a kernel reads or writes.
+    /// The time for each cell that a kernel reads or writes.
     pub cell: Duration,
-    /// For the deferred records of a disk. `None` for a random time at each start.
+    /// The time to verify a disk's deferred records, or `None` for a random time at each start.
     pub verification: Option<Duration>,
     pub memory_bytes: u64,
     pub disk_bytes: u64,
@@ -136,7 +136,7 @@ impl World {
         }
     }
 
-    /// Runs until `reached` holds, which it must before long. `what` says what is waited for.
+    /// Runs until `reached` holds, or panics with `what` after a timeout.
     pub fn until(&mut self, what: &str, mut reached: impl FnMut(&mut World) -> bool) {
         let deadline = self.now + PROGRESS_TIMEOUT;
         while !reached(self) {
@@ -167,13 +167,13 @@ impl World {
         });
     }
 
-    /// Usually within half of `typical`, and now and then far longer.
+    /// A random time, usually within 50% of `typical` and occasionally far longer.
     pub(crate) fn about(&mut self, typical: Duration) -> Duration {
         let stretch = if self.rng.u32(..50) == 0 { 8.0 } else { 1.0 };
         typical.mul_f64(0.5 + self.rng.f64() * stretch)
     }
 
-    /// A time within `range_ms`, each doubling of which is as likely as any other.
+    /// A random time within `range_ms`, roughly uniform on a logarithmic scale.
     pub(crate) fn between(&mut self, range_ms: Range<u64>) -> Duration {
         let least = range_ms.start << self.rng.u32(..=(range_ms.end / range_ms.start).ilog2());
         Duration::from_micros(self.rng.u64(least * 1000..=(2 * least).min(range_ms.end) * 1000))

@@ -21,7 +21,7 @@ use crate::ids::HostId;
 /// The end of the message with which a simulation stops when two results differ.
 const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
 
-/// An operator takes this long. A replay that is tried again at once may reuse wrong blocks and stop.
+/// The delay before an operator clears a failure. An immediate retry could reuse wrong blocks.
 const REPAIR_TIME: Duration = Duration::from_secs(5);
 
 /// The simulations for which some kernel has given a wrong result.

@@ -1,4 +1,4 @@
-//! Queues stay bounded while a cluster works, and it lets go of everything afterwards.
+//! Checks that queues stay bounded while a cluster works, and that nothing leaks afterwards.
 
 use std::collections::BTreeSet;
 
@@ -8,14 +8,15 @@ use super::Promise;
 use crate::World;
 use crate::ids::ProcessId;
 
-/// Far more than the blocks of a few small simulations times a window of iterations, and far less
-/// than what a queue that only grows reaches in a run.
+/// The longest allowed queue. It is far above the normal length in a small simulated cluster, and
+/// far below the length that a leaking queue reaches in one run.
 const MAX_QUEUED: usize = 2000;
 
-/// An idle node follows the leader and reports to it. The leader also calls those that are down.
+/// The most calls that an idle node has open, to follow the leader and report to it. The leader
+/// also calls the nodes that are down.
 const MAX_IDLE_CALLS: usize = 4;
 
-/// The ledger settles only the simulations that an entry changes. This looks at them all.
+/// Checks every simulation, since the ledger updates only those that an entry changes.
 pub(super) fn check_settled(ledger: &Ledger) {
     let mut kept = BTreeSet::new();
     for sim in ledger.simulations.values() {

@@ -1,7 +1,7 @@
 //! Checks that a client's change takes effect only while its call is open.
 //!
-//! A call is open from its first attempt until the client has a final answer to it, or to a later
-//! call of the same caller. Whatever an entry of the log changes, an open call must have asked for.
+//! A call is open from its first attempt until the client has a final response to it, or to a later
+//! call of the same caller. Every change in a log entry must have been requested by an open call.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -48,13 +48,13 @@ impl Settings {
 }
 
 impl OpenCalls {
-    /// Notes an attempt. Returns the circumstances of the call's first attempt, since the answer
-    /// to this attempt may have been decided at any time after that.
+    /// Records an attempt. Returns the circumstances of the call's first attempt, since the
+    /// response to this attempt may have been decided at any time after that.
     pub fn attempt(&mut self, call: Call, request: &Request, now: Circumstances) -> Circumstances {
         self.0.entry((call.caller, call.sequence)).or_insert((request.clone(), now)).1.clone()
     }
 
-    /// Notes that the client has a final answer to `call`.
+    /// Records that the client has a final response to `call`.
     pub fn close(&mut self, Call { caller, sequence, .. }: Call) {
         self.0.extract_if((caller, 0)..=(caller, sequence), |_, _| true).for_each(drop);
     }

@@ -1,11 +1,11 @@
-//! What each disk could give back if the power failed now.
+//! Tracks what each disk would still hold if the power failed now.
 //!
 //! A copy of each disk's flushed bytes is read at every start and after every fault. In between,
-//! the writes that its store has confirmed are added to what was found.
+//! the writes that its store confirms are added.
 //!
-//! A disk that has just been destroyed cannot be held against the cluster until the cluster has
-//! had word of it. So damage leaves a *ghost* of the disk's records, which stands in for them only
-//! while the ledger still counts on the process that was running at the time.
+//! The cluster cannot be blamed for relying on a destroyed disk before it learns of the loss. So
+//! damage leaves a *ghost*: a copy of the disk's records, which counts only while the ledger still
+//! relies on the process that was running at the time.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -21,18 +21,18 @@ use crate::World;
 use crate::ids::{CLUSTER, HostId, ProcessId};
 use crate::model::FIELD_BYTES;
 
-/// Payloads by what they hold and the number of earlier iterations that they were coded against.
+/// Payloads, by name and by the number of earlier iterations that they were coded against.
 type Records = BTreeMap<(Name, u8), Bytes>;
 
 #[derive(Clone, Default)]
 pub(crate) struct Disks {
     surveys: BTreeMap<HostId, Survey>,
     ghosts: Vec<Ghost>,
-    /// Payloads that have been found right, which spares decoding them at every check.
+    /// A cache of payloads already verified, so that each check need not decode them again.
     verified: RefCell<HashMap<(BlockId, u8), Bytes>>,
-    /// Hosts whose flipped bits no scrub or restart has yet had the chance to find.
+    /// Hosts with flipped bits that no scrub or restart has had a chance to find yet.
     rotting: BTreeSet<HostId>,
-    /// The fewest copies that the ledger has settled for, since this was last reset.
+    /// The lowest number of copies that the ledger has wanted since this field was reset.
     pub least_wanted: usize,
 }
 
@@ -41,7 +41,7 @@ struct Survey {
     is_fresh: bool,
     disk: Option<DiskId>,
     records: Records,
-    /// These may still be on the disk, but only by luck.
+    /// Released records, which may still be on the disk but must not be relied on.
     released: BTreeSet<(Name, u8)>,
 }
 
@@ -76,7 +76,8 @@ impl Disks {
         survey.released.insert(name);
     }
 
-    /// What a process writes on a damaged disk may be coded against the damage, or be lost to it.
+    /// Records confirmed writes. Writes to a damaged disk may depend on the damaged data, or be
+    /// lost.
     pub fn written(&mut self, id: ProcessId, records: &[Record]) {
         for (name, record) in records.iter().filter_map(|it| Some((parse(&it.name)?, it))) {
             let survey = self.surveys.entry(id.host).or_default();
@@ -106,7 +107,7 @@ impl Disks {
         survey
     }
 
-    /// All the records that stand to a member's credit.
+    /// The records that count for `member`: those on its disk, and those of its ghosts.
     fn of(&self, member: &Member) -> Vec<&Records> {
         let joined = ProcessId::from_url(&member.url);
         let survey = self.surveys.get(&joined.host).filter(|it| it.disk == Some(member.disk));
@@ -117,7 +118,7 @@ impl Disks {
 }
 
 impl World {
-    /// To be called just before the disk of `host` is damaged or replaced.
+    /// Saves a ghost of the disk of `host`. Call it just before the disk is damaged or replaced.
     pub(crate) fn leave_ghost(&mut self, host: HostId) {
         let process = ProcessId { host, start: self[host].starts };
         let survey = self.oracle.disks.survey(host, &self.hosts[host.0].disk);
@@ -142,7 +143,7 @@ impl World {
         self.survey_all();
         let members = self.oracle.members.iter().chain(&self.oracle.joined);
         let members = members.filter(|member| member.is_alive());
-        // A disk that joins from another machine in this very entry counts on one of the two.
+        // A disk that moves to another machine in this entry may count on either machine.
         let before = self.fewest_holding(members.clone(), sim, iteration);
         match self.oracle.joined.is_empty() {
             true => before,
@@ -150,7 +151,7 @@ impl World {
         }
     }
 
-    /// Each disk counts only on the machine of the first of `members` that has it.
+    /// The fewest machines that hold any cell. A disk counts only for the first member that has it.
     fn fewest_holding<'a>(
         &self,
         members: impl Iterator<Item = &'a Member>,
@@ -198,7 +199,7 @@ impl World {
     /// Whether `records` alone decode to the reference's cells for `id`.
     fn can_produce(&self, records: &[&Records], id: BlockId, definition: &Definition) -> bool {
         let mut codings = Vec::new();
-        // The chain is followed back for as long as some later record is coded against it.
+        // Follow the chain back while some later record is coded against the next link.
         let (mut link, mut owed) = (Some(id), 1);
         while owed > 0 {
             let Some(id) = link else { return false };
@@ -274,7 +275,7 @@ impl World {
         })
     }
 
-    /// Whether all damage has been noticed, and what cannot be recomputed has all its copies again.
+    /// Whether all damage has been detected, and irreplaceable data has all its copies again.
     pub fn is_repaired(&mut self) -> bool {
         let (ledger, wanted) = (self.ledger(), self.ledger().copies_wanted());
         let machines = |holders: &[_]| {

@@ -1,7 +1,7 @@
-//! A node that has drained has handed over its data to disks that exist.
+//! Checks that a drained node has handed its data to disks that still exist.
 //!
-//! A disk that is lost during a drain may be lost too late for anyone to know. One that was lost
-//! before the drain began must never be counted.
+//! A disk that is lost during a drain may be lost too late to detect. A disk that was lost before
+//! the drain began must never be counted.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -11,7 +11,7 @@ use stratus_protocol::{Ledger, NodeId};
 
 use super::{Oracle, Promise};
 
-/// Each copy of a block of a commit, with the stay in the cluster during which it was promised.
+/// The copies of a commit's blocks, each with the incarnation of the node that acknowledged it.
 pub(super) type Copies = BTreeSet<(Block, NodeId, Incarnation)>;
 
 impl Oracle {

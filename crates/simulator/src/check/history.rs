@@ -9,8 +9,8 @@ use stratus_protocol::{Iteration, Page};
 use crate::World;
 
 impl World {
-    /// Whether `page` has every batch from the first of `known` to its end, and no other. A last
-    /// page may lack only those after `known`, which its node had not heard of.
+    /// Whether `page` has every batch from the first of `known` to the page's end, and no other. A
+    /// last page may lack only batches after `known`, which its node had not yet received.
     pub(super) fn lists_batches(
         &self,
         sim: &Simulation,

@@ -1,4 +1,4 @@
-//! What must hold at the moment that the log commits an entry.
+//! The checks on each entry, at the moment when the log commits it.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,8 @@ use stratus_protocol::{Iteration, Log, SimId};
 use super::{Batches, Promise, Seen, reference};
 use crate::{World, model};
 
-/// For data that cannot be recomputed: three where more than three machines have been neither
-/// drained nor removed, and otherwise two.
+/// How many machines must hold data that cannot be recomputed: three if more than three machines
+/// are neither drained nor removed, and otherwise two.
 fn machines_owed(members: &[Member]) -> usize {
     let staying = members.iter().filter(|it| it.health != NodeHealth::Gone && !it.draining);
     let machines: BTreeSet<_> = staying.map(|member| &member.machine).collect();
@@ -24,7 +24,7 @@ impl World {
         super::bounds::check_settled(ledger);
         self.check_drains(ledger);
         self.oracle.check_fork_copies(ledger);
-        // One entry can both rest on a node's promises and end them, or begin them.
+        // One entry can rely on a node's copies and also begin or end its incarnation.
         let known: BTreeSet<_> = self.oracle.members.iter().map(|it| it.incarnation).collect();
         let joined = ledger.members.iter().filter(|member| !known.contains(&member.incarnation));
         self.oracle.joined = joined.cloned().collect();
@@ -89,7 +89,7 @@ impl World {
         }
     }
 
-    /// Gives all the simulation's batches. No entry can both record a batch and seal it.
+    /// Checks and returns all the simulation's batches. No entry both records and seals a batch.
     fn check_batches(&mut self, sim: &Simulation, seen: &Seen, owed: usize) -> Batches {
         let (new, old): (Batches, Batches) = sim
             .recent_batches

@@ -32,7 +32,7 @@ use stratus_protocol::{Iteration, SimId, StateId};
 pub(crate) use changes::{GUEST, Settings};
 pub(crate) use replies::Circumstances;
 
-/// What a checker can find broken.
+/// A guarantee that a checker can find violated.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Promise {
     /// A commit is flushed on two machines, and is never lost within its retention.
@@ -45,7 +45,7 @@ pub(crate) enum Promise {
     Acknowledged,
     /// Work resumes once faults end.
     Progress,
-    /// A node catches up before it answers, and claims only what it has.
+    /// A node catches up before it responds, and claims only data that it has.
     CaughtUp,
     /// A client's changes take effect once each, and in the order in which it made them.
     CallOrder,
@@ -53,7 +53,7 @@ pub(crate) enum Promise {
     Bounds,
 }
 
-/// What is known to be true.
+/// The ground truth against which the checkers compare the cluster.
 #[derive(Clone, Default)]
 pub(crate) struct Oracle {
     pub disks: disks::Disks,
@@ -61,7 +61,7 @@ pub(crate) struct Oracle {
     pub calls: changes::OpenCalls,
     /// Every state that was ever committed, as the reference computes it.
     states: BTreeMap<StateId, Cells>,
-    /// Every simulation that there ever was, as it began.
+    /// Every simulation ever created, in its initial state.
     origins: BTreeMap<SimId, Simulation>,
     /// The rows that clients have sent under each batch id.
     pub rows: BTreeMap<String, Bytes>,
@@ -91,7 +91,7 @@ struct Seen {
     committed: Option<Iteration>,
     started: Iteration,
     has_failed: bool,
-    /// Each commit before this has been past the retention at some time.
+    /// Every earlier commit has been outside the retention period at some time.
     retained_from: Iteration,
     batches: Batches,
     next_sequence: u64,

@@ -1,4 +1,4 @@
-//! What a reply to a client may say, given what was true when the client asked and what is now.
+//! Checks each reply to a client against the ledger's state at the request and at the reply.
 
 use stratus_grid::Cells;
 use stratus_protocol::ledger::Simulation;
@@ -41,7 +41,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
 }
 
 impl World {
-    /// Takes note of a request that is about to be sent.
+    /// Records the circumstances of a request that is about to be sent.
     pub(crate) fn witness(&mut self, node: ProcessId, request: &Request) -> Circumstances {
         let oracle = &mut self.oracle;
         match request {
@@ -184,7 +184,7 @@ impl World {
         }
     }
 
-    /// `None` if the iteration has not been committed.
+    /// The bytes that a read must return, or `None` if the iteration has not been committed.
     fn expected_read(&self, request: &Request) -> Option<Vec<u8>> {
         let &Request::Read { sim, iteration, region, field, .. } = request else { return None };
         let Simulation { base, definition, .. } = &self.oracle.origins[&sim];

@@ -62,7 +62,7 @@ fn fork(scene: &mut Scene, name: &str, iteration: u64) -> SimId {
     id
 }
 
-/// The least of several tries, so that a busy processor does not count.
+/// The time to apply some entries: the minimum of several tries, to exclude scheduling noise.
 fn time_to_apply_entries(ledger: &Ledger) -> Duration {
     let mut ledger = ledger.clone();
     let mut time = |_| {

@@ -1,4 +1,4 @@
-//! Steps that a block's second holder takes, with no verdict from the leader.
+//! Backup steps, which a block's second holder runs without a decision from the leader.
 
 use stratus_protocol::Counters;
 use stratus_simulator::Slowness;
@@ -9,7 +9,7 @@ fn total(scene: &Scene, count: impl Fn(Counters) -> u64) -> u64 {
     scene.world.hosts().into_iter().map(|host| count(scene.world.counters(host))).sum()
 }
 
-/// The backup steps in a few iterations with so many observations, while one node is slower.
+/// Counts the backup steps in a few iterations with `observations` rows and one slow node.
 fn backups_beside_a_slow_node(seed: u64, observations: usize) -> u64 {
     let mut scene = Scene::new(seed, 7, |_| {});
     let (sim, host, rows) = (scene.sim, scene.non_voter(), scene.rows(observations));

@@ -9,7 +9,7 @@ use stratus_simulator::model;
 
 use crate::scene::{Scene, each_seed};
 
-/// Its batches begin and end between the anchor and the commits that are recomputed.
+/// A scene whose batches begin and end between the anchor and the commits that are recomputed.
 fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
     // Rows that are drawn one at a time are scattered.
     scene_with(seed, machines, newest, |scene| (0..200).flat_map(|_| scene.rows(1)).collect())

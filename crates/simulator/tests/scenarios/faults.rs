@@ -252,7 +252,7 @@ fn a_node_that_takes_seconds_over_each_flush_or_step_is_passed_over() {
             scene.world.run(scene.sim, 5).unwrap();
             let host = scene.follower();
             scene.world.set_slowness(host, slowness);
-            // At its pace, these would take far longer than a run is given.
+            // At the slow node's pace, these iterations would exceed the progress timeout.
             scene.world.run(scene.sim, 400).unwrap();
         }
     });

@@ -1,4 +1,4 @@
-//! What the leader of a large cluster is spared.
+//! Work that the leader of a large cluster does not have to do.
 
 use fastrand::Rng;
 use stratus_protocol::Request;

@@ -1,4 +1,4 @@
-//! A lease costs disk and, once lost, computing. It should cost neither when nobody is reading.
+//! Leases, which must cost no disk space or recomputation when nobody is reading.
 
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::{Error, Iteration, Reader, Request};

@@ -114,7 +114,7 @@ fn the_first_disks_to_have_room_wait_a_little_for_the_others_and_then_go_on_alon
 
 const DISK_BYTES: u64 = 1 << 20;
 
-/// Disks that really end where their nodes believe, and a state that fills them in a few anchors.
+/// A scene whose disks are exactly as large as configured, and fill up within a few anchors.
 fn small_disks(seed: u64, retention: u64) -> Scene {
     let mut scene = Scene::with_disk(seed, 4, DISK_BYTES, |definition| {
         definition.retention = retention;

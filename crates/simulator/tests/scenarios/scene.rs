@@ -18,7 +18,7 @@ pub struct Scene {
     rng: Rng,
 }
 
-/// Each seed has other speeds of network, disk and processor, and so another order of events.
+/// Runs `scenario` for several seeds, each with different network, disk and processor speeds.
 /// `STRATUS_SEEDS` is how many seeds to run, and `STRATUS_FIRST_SEED` where to start.
 pub fn each_seed(scenario: impl Fn(u64)) {
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
@@ -112,13 +112,13 @@ impl Scene {
         self.world.until("it seals", |it| it.ledger().simulations[&sim].recent_batches.is_empty());
     }
 
-    /// So many observations at one point that the planner divides them among nodes.
+    /// Sends so many observations at one point that the planner shards their block.
     pub fn observe_a_crowd(&mut self) {
         let rows = self.rows(1).repeat(20_000);
         self.world.observe(self.sim, "crowd", rows).unwrap();
     }
 
-    /// Returns as soon as an iteration is open.
+    /// Starts a run, and returns as soon as an iteration is open.
     pub fn start_running(&mut self, until: Iteration) {
         let sim = self.sim;
         self.world.call(Request::Run { sim, until }).unwrap();

@@ -20,7 +20,7 @@ fn experiments_make_way_for_the_forecast_and_never_stop() {
         }
         let before = opened(&scene);
         scene.world.pass(2 * SECOND);
-        // Two a second, and a last window of two for each experiment.
+        // Allow two iterations a second, plus a last window of two for each experiment.
         assert!(opened(&scene) - before <= 2 * 2 + 2 * 4);
 
         for &sim in &sims {

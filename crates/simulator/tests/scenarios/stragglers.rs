@@ -1,4 +1,4 @@
-//! Nodes that are slow, or stop for a moment, and what the leader makes of them.
+//! How the leader detects and handles nodes that are slow or pause briefly.
 
 use std::sync::Arc;
 
@@ -8,8 +8,8 @@ use stratus_simulator::{HostId, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
-/// Stops a host most of the time, until it is found slow. The period is not round, or the
-/// simulated voters would find it stopped at every look.
+/// Pauses a host most of the time, until it is marked slow. The period is not a round number, or
+/// the simulated voters would find the host paused at every check.
 fn stutter_until_slow(scene: &mut Scene, host: HostId) {
     for _ in 0..100 {
         scene.world.set_paused(host, true);
@@ -42,7 +42,7 @@ fn a_slow_leader_of_many_sheds_its_work_at_once_and_its_office_only_later() {
         scene.world.pass(5 * SECOND);
         let leader = scene.world.leader().unwrap();
         stutter_until_slow(&mut scene, leader);
-        // A verdict takes longer than this to wear off, and a hand-over much less.
+        // This is shorter than a slow verdict lasts, and much longer than a leadership transfer.
         scene.world.pass(SECOND / 2);
         assert_eq!(scene.member(leader).health, NodeHealth::Degraded(Cause::Slow));
         assert_eq!(scene.world.leader(), Some(leader));

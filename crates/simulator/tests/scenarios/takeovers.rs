@@ -28,7 +28,7 @@ fn a_node_takes_over_blocks_when_other_nodes_are_absent_though_as_many() {
         }
         scene.world.until("all know", |it| voters.iter().all(|&host| it.is_up_to_date(host)));
 
-        // This entry answers the paused node's request for news, so it gets the later ones together.
+        // This entry ends the paused node's long poll, so it gets the later entries together.
         scene.world.set_paused(voters[2], true);
         scene.world.call_once(leader, Request::Untag { sim, tag: "none".into() }, SECOND);
         let killed: BTreeSet<_> = others.iter().map(|&host| scene.member(host).id).collect();

@@ -5,7 +5,7 @@ use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
 use stratus_simulator::HostId;
 
-/// Cuts the power of a host, and waits until it has long been given up for dead.
+/// Cuts the power of a host, and waits until long after it is marked down.
 fn switch_off(scene: &mut Scene, host: HostId) {
     let node = scene.member(host).id;
     scene.world.cut_power(host);
