@@ -2,6 +2,7 @@
 
 use stratus_grid::{Dtype, Field, Grid, Region, Schema};
 use stratus_protocol::{Request, Response};
+use stratus_simulator::HostId;
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -70,4 +71,20 @@ fn reading_a_commit_piece_by_piece_decodes_nothing_if_it_fits_in_memory() {
         hosts.map(|host| scene.world.counters(host).decoded_records).sum::<u64>()
     };
     assert_eq!(decoded_after_reading(), decoded_after_reading());
+}
+
+#[test]
+fn one_holder_alone_produces_a_commit_that_is_stored_as_differences() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 20).unwrap();
+        let head = scene.world.ledger().head(scene.sim).unwrap().0;
+        scene.world.hosts().into_iter().for_each(|host| scene.world.cut_power(host));
+        scene.world.replace_disk(HostId(seed as usize % 3), None);
+        scene.world.heal();
+        scene.world.read(scene.sim, 20).unwrap();
+        assert!(scene.world.ledger().runs.keys().eq([&head]), "something was recomputed");
+        scene.world.run(scene.sim, 22).unwrap();
+    });
 }

@@ -113,3 +113,47 @@ fn a_commit_that_only_a_lease_keeps_has_not_expired_while_its_holders_may_come_b
         scene.world.read(sim, 48).unwrap();
     });
 }
+
+#[test]
+fn leases_fit_a_budget_and_lapse_and_what_they_lose_is_recomputed_or_expired() {
+    each_seed(|seed| {
+        let mut scene =
+            Scene::with_disk(seed, 3, 3 * Scene::STATE_BYTES + Scene::MODULE_BYTES, |_| {});
+        for iteration in 1..=8 {
+            scene.world.run(scene.sim, iteration).unwrap();
+            scene
+                .world
+                .call(Request::TakeLease {
+                    sim: scene.sim,
+                    iteration: None,
+                    reader: None,
+                    user: None,
+                })
+                .unwrap();
+        }
+        scene.world.pass(SECOND);
+        assert!(scene.simulation().leases.keys().eq(&[7, 8]));
+        scene.world.read(scene.sim, 3).unwrap();
+        let sim = scene.sim;
+        scene.world.until("leases lapse", |it| it.ledger().simulations[&sim].leases.is_empty());
+        scene.world.run(sim, 51).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        assert!(matches!(scene.world.read(sim, 3), Err(Error::Expired(_))));
+    });
+}
+
+#[test]
+fn a_replay_that_nobody_waits_for_is_given_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let sim = scene.sim;
+        scene.world.run(sim, 45).unwrap();
+        scene.world.set_times(SECOND / 1000, SECOND / 50);
+        let (region, reader) = (scene.simulation().definition.grid.whole(), scene.follower());
+        let read = Request::Read { sim, iteration: 44, region, field: None, if_stored: false };
+        assert!(scene.world.call_once(reader, read, SECOND).is_none(), "the reader gives up");
+        scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
+        scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
+        assert!(scene.simulation().leases.is_empty());
+    });
+}

@@ -251,3 +251,58 @@ fn a_read_that_waits_for_full_disks_says_so() {
     let reply = scene.world.call_once(scene.follower(), read, 120 * SECOND);
     assert!(matches!(&reply, Some(Err(it)) if it.to_string().contains("disks")), "{reply:?}");
 }
+
+#[test]
+fn the_window_shrinks_to_fit_the_disk() {
+    each_seed(|seed| {
+        let widest_window = |disk_bytes| {
+            let mut scene = Scene::with_disk(seed, 3, disk_bytes, |_| {});
+            let (sim, mut widest) = (scene.sim, 0);
+            scene.start_running(20);
+            scene.world.until("the run ends", |world| {
+                let (_, head) = world.ledger().head(sim).unwrap();
+                widest = head.open.len().max(widest);
+                head.done == 20
+            });
+            widest
+        };
+        assert_eq!(widest_window(3 * Scene::STATE_BYTES + Scene::MODULE_BYTES), 1);
+        assert!(widest_window(1 << 30) > 1);
+    });
+}
+
+#[test]
+fn the_window_stays_shut_for_a_while_after_disks_were_full() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        scene.start_running(400);
+        hosts.iter().for_each(|&host| scene.world.set_disk_full(host, true));
+        scene
+            .world
+            .until("no two work", |it| !it.ledger().has_machines(2, |node| node.is_schedulable()));
+        hosts.iter().for_each(|&host| scene.world.set_disk_full(host, false));
+        let resumed = scene.head().opened() + 10;
+        scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= resumed);
+        assert!(scene.head().open.len() <= 1);
+        scene.world.until("it widens", |it| it.ledger().head(sim).unwrap().1.open.len() > 1);
+    });
+}
+
+#[test]
+fn disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let hosts = scene.world.hosts();
+        let full = |world: &stratus_simulator::World| {
+            let members = world.ledger().members.iter();
+            members.filter(|member| member.health == NodeHealth::Degraded(Cause::Disk)).count()
+        };
+        scene.start_running(2000);
+        hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, true));
+        scene.world.until("two are full", |world| full(world) == 2);
+        hosts[2..].iter().for_each(|&host| scene.world.set_disk_full(host, false));
+        scene.world.until("they have room", |world| full(world) == 0);
+        assert!(scene.world.ledger().has_machines(3, |member| member.is_schedulable()));
+    });
+}

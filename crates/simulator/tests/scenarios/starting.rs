@@ -104,3 +104,19 @@ fn speeds_and_plans_wait_for_a_later_entry() {
         assert!(!is_urgent(&scene, |_| Decision::Speed(NodeId(1), 50)));
     });
 }
+
+#[test]
+fn nothing_opens_unasked_and_a_resent_batch_keeps_its_first_iteration() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+        scene.world.run(scene.sim, 5).unwrap();
+        scene.world.pass(10 * SECOND);
+        let rows = scene.rows(10);
+        let ack = scene.world.observe(scene.sim, "batch", rows.clone()).unwrap();
+        assert_eq!(ack.first_iteration, 6);
+        scene.world.run(scene.sim, 55).unwrap();
+        scene.world.until("the batch is freed", |world| world.ledger().parcels.is_empty());
+        assert_eq!(scene.world.observe(scene.sim, "batch", rows), Ok(ack));
+        scene.world.run(scene.sim, 57).unwrap();
+    });
+}

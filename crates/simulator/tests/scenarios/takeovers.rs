@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
-use stratus_simulator::World;
+use stratus_simulator::{Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -65,5 +65,57 @@ fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_o
         scene.world.cut(&cut_off, &others);
         scene.world.cut(&others, &cut_off);
         scene.world.read(sim, 15).unwrap();
+    });
+}
+
+#[test]
+fn an_open_iteration_keeps_its_batches_and_shards_when_its_nodes_change() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |it| it.model.lifetime = Some(4));
+        scene.observe_a_crowd();
+        scene.start_running(4);
+        let plan = scene.head().open[0].plan.clone();
+        let divided = plan.assignments.iter().find(|it| it.shards.len() > 1).unwrap();
+        let (helper, started) = (scene.host_of(divided.shards[1]), scene.simulation().started);
+        scene.world.set_paused(helper, true);
+        assert!(scene.observe("late").first_iteration > started);
+        scene.world.add_host(9);
+        scene.world.run(scene.sim, 8).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn halos_that_went_to_a_paused_node_are_asked_for_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.observe("batch");
+        scene.start_running(30);
+        let (host, sim) = (scene.follower(), scene.sim);
+        // The others run as far ahead of it as the window allows, and then it stops altogether.
+        scene.world.set_slowness(host, Slowness { processor: 100, disk: 100, ..Slowness::NONE });
+        scene.world.pass(SECOND / 10);
+        scene.world.set_paused(host, true);
+        scene.world.until("the run ends", |it| it.ledger().simulations[&sim].committed == Some(30));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_node_that_is_removed_while_it_drains_joins_again_and_hands_over() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        let (node, before) = (scene.member(host).id, scene.member(host).incarnation);
+        scene.world.set_paused(host, true);
+        scene.world.drain(host);
+        scene.world.until("it is silent", |it| !it.ledger().member(node).is_reachable());
+        scene.world.call(Request::Drain { node }).unwrap();
+        scene.world.call(Request::Remove { node }).unwrap();
+        scene.world.set_paused(host, false);
+        scene.world.until("it has left in a new incarnation", |it| {
+            let member = it.ledger().member(node);
+            member.incarnation != before && member.health == NodeHealth::Gone
+        });
     });
 }
