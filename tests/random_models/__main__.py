@@ -23,7 +23,7 @@ def _arguments() -> argparse.Namespace:
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     add("--doubtful", metavar="NAME", help="put this doubtful statement in every model")
     add("--every-python", action="store_true", help="share the seeds among the installed versions")
-    add("--most-failures", type=int, default=20, help="stop after this many")
+    add("--max-failures", type=int, default=20, help="stop after this many")
     add("--limit-s", type=float, default=float("inf"), help="start no model after this long")
     add("--shrink-s", type=float, default=120, help="how long to spend on reducing each failure")
     add("--out", type=Path, default=interpreters.ROOT / "target" / "random-models")

@@ -63,7 +63,7 @@ def run_seeds(cluster: stratus.LocalCluster, arguments: argparse.Namespace) -> l
             if not future.cancelled():
                 verdicts.append(future.result())
             failures = sum(verdict.is_defect for verdict in verdicts)
-            if failures >= arguments.most_failures or time.monotonic() > end:
+            if failures >= arguments.max_failures or time.monotonic() > end:
                 for waiting in futures:
                     waiting.cancel()
     return verdicts

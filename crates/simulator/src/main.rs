@@ -24,7 +24,7 @@ struct Options {
     jobs: Option<usize>,
     /// Stop after this many failures.
     #[arg(long, default_value_t = 20)]
-    most_failures: usize,
+    max_failures: usize,
     /// Run this one seed, and print every fault, event, effect and entry of the log.
     #[arg(long, value_name = "SEED", conflicts_with_all = ["seeds", "from", "jobs"])]
     trace: Option<u64>,
@@ -44,7 +44,7 @@ fn main() -> ExitCode {
             let sweep = sweep(
                 from..from + options.seeds,
                 options.jobs.unwrap_or_else(cores),
-                options.most_failures,
+                options.max_failures,
             );
             sweep.marks.iter().for_each(|(mark, seeds)| println!("{seeds:7} in which {mark}"));
             sweep.violations

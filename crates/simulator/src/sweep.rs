@@ -14,17 +14,17 @@ pub struct Sweep {
     pub marks: BTreeMap<&'static str, usize>,
 }
 
-/// Runs `seeds` on `threads` threads, but starts no more once `most_violations` have failed.
+/// Runs `seeds` on `threads` threads, but starts no more once `max_violations` have failed.
 pub fn sweep(
     seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
-    most_violations: usize,
+    max_violations: usize,
 ) -> Sweep {
     let shared = Mutex::new((seeds, Sweep::default()));
     let lock = || shared.lock().expect("nothing panics under this lock");
     let next_seed = || {
         let (seeds, sweep) = &mut *lock();
-        seeds.next().filter(|_| sweep.violations.len() < most_violations)
+        seeds.next().filter(|_| sweep.violations.len() < max_violations)
     };
     let work = || {
         for outcome in std::iter::from_fn(next_seed).map(|seed| simulate(seed, false)) {
