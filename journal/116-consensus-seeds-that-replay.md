@@ -38,7 +38,7 @@ Each distinct bug now has a directed scenario, and a planted bug which shows tha
 | 67, 738, 797 | `an_old_disk_does_not_undo_a_change_of_one_voter` | `voters-change-in-one-step` |
 | 1923 | `a_learner_with_uncommitted_entries_does_not_prevent_an_election` | `learner-vetoes` |
 | 10520 and four more | `a_restarted_voter_installs_a_snapshot_over_a_committed_change` | `snapshot-cuts-commits` |
-| 29525 | `a_voter_that_does_not_answer_is_still_reported_as_a_seat` | none: the fix was a new event |
+| 29525 | `a_voter_that_does_not_answer_is_still_reported_as_configured` | none: the fix was a new event |
 | 1798787507 | `a_voter_that_is_being_replaced_may_vote_from_an_old_copy_of_its_disk` | `replaced-voter-is-not-asked` |
 
 The first scenario for the snapshot passed with its bug planted. A lagging voter is not enough: openraft

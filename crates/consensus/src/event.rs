@@ -54,7 +54,7 @@ struct Told {
     ended: u64,
     leader: Option<SocketAddr>,
     voters: Vec<SocketAddr>,
-    seats: Vec<SocketAddr>,
+    configured_voters: Vec<SocketAddr>,
 }
 
 impl EventSender {
@@ -73,7 +73,7 @@ impl EventSender {
             self.send(Event::Leading { term, index, snapshot }).await;
             told.leading = Some(term);
             told.voters.clear();
-            told.seats.clear();
+            told.configured_voters.clear();
         }
     }
 
@@ -118,12 +118,12 @@ impl EventSender {
         }
     }
 
-    pub async fn seats(&self, term: u64, mut seats: Vec<SocketAddr>) {
-        seats.sort_unstable();
+    pub async fn configured_voters(&self, term: u64, mut configured_voters: Vec<SocketAddr>) {
+        configured_voters.sort_unstable();
         let mut told = self.told.lock().await;
-        if told.leading == Some(term) && told.seats != seats {
-            self.send(Event::ConfiguredVoters(seats.clone())).await;
-            told.seats = seats;
+        if told.leading == Some(term) && told.configured_voters != configured_voters {
+            self.send(Event::ConfiguredVoters(configured_voters.clone())).await;
+            told.configured_voters = configured_voters;
         }
     }
 

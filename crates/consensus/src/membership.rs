@@ -10,7 +10,7 @@ use openraft::{ChangeMembers, EntryPayload};
 
 use crate::check_quorum::QuorumCheck;
 use crate::message::Request;
-use crate::peers::FLUSH_DEADLINE;
+use crate::peers::FLUSH_TIMEOUT;
 use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
 use crate::voter::Voter;
 
@@ -89,9 +89,9 @@ impl<'a> MembershipChange<'a> {
             return None;
         }
         let change = async move {
-            let seated = peers.gather(calls, FLUSH_DEADLINE, |_| None).await;
-            if !seated.is_empty() {
-                nodes.extend(seated.into_keys().map(|address| (ids[&address], address)));
+            let added = peers.gather(calls, FLUSH_TIMEOUT, |_| None).await;
+            if !added.is_empty() {
+                nodes.extend(added.into_keys().map(|address| (ids[&address], address)));
                 let sets = vec![self.voters()];
                 self.append(sets, nodes).await;
             }

@@ -39,9 +39,9 @@ pub(crate) fn dial(transport: impl Transport) -> Dial {
 }
 
 /// The timeout of a request that is served from memory.
-pub(crate) const ASK_DEADLINE: Duration = Duration::from_millis(1500);
+pub(crate) const ASK_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The timeout of a request that waits for a flush.
-pub(crate) const FLUSH_DEADLINE: Duration = Duration::from_secs(4);
+pub(crate) const FLUSH_TIMEOUT: Duration = Duration::from_secs(4);
 /// The most voter addresses that are remembered: far more than there are live voters.
 const SIGHTINGS: usize = 32;
 

@@ -29,8 +29,8 @@ pub(crate) fn frames(input: &[u8]) {
 /// node.
 pub(crate) fn messages(input: &[u8]) {
     let message = Bytes::copy_from_slice(input);
-    let question = Event::PeerRequested { ticket: Ticket(0), message: message.clone() };
-    describe_event(&question);
+    let request = Event::PeerRequested { ticket: Ticket(0), message: message.clone() };
+    describe_event(&request);
     describe_event(&Event::PeerResponded { op: Op(0), result: Ok(message) });
     describe_entry(input);
     let _ = Log::restore(input);
@@ -52,7 +52,7 @@ pub(crate) fn messages(input: &[u8]) {
         loader: Arc::new(stratus_kernel::load),
     };
     let mut node = Node::new(config, Vec::new());
-    node.handle(question);
+    node.handle(request);
     node.advance(Duration::ZERO);
     node.advance(Duration::from_secs(60));
 }

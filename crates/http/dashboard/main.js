@@ -29,7 +29,7 @@ async function watch() {
 }
 
 async function refresh() {
-  latest = await json("status", { patienceMs: STATUS_TIMEOUT_MS });
+  latest = await json("status", { timeoutMs: STATUS_TIMEOUT_MS });
   if ($("leave").hidden) $("leave").textContent = `Sign out ${(await json("whoami")).name}`;
   $("board").hidden = $("leave").hidden = false;
   $("board").classList.remove("stale");

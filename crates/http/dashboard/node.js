@@ -16,9 +16,9 @@ export const token = {
   forget: () => sessionStorage.removeItem(TOKEN),
 };
 
-export async function ask(path, { method = "GET", patienceMs = REQUEST_TIMEOUT_MS } = {}) {
+export async function ask(path, { method = "GET", timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   const headers = { Authorization: `Bearer ${token.get()}` };
-  const signal = AbortSignal.timeout(patienceMs);
+  const signal = AbortSignal.timeout(timeoutMs);
   const answer = await fetch(`v1/${path}`, { method, headers, signal, cache: "no-store" });
   if (!answer.ok) throw new Refusal((await answer.json()).error);
   return answer;

@@ -118,6 +118,6 @@ pub(crate) fn event(news: News) -> Event {
         News::LostLeadership => Event::LostLeadership,
         News::LeaderIs(leader) => Event::LeaderIs(leader),
         News::ReadyVoters(voters) => Event::ReadyVoters(voters),
-        News::ConfiguredVoters(seats) => Event::ConfiguredVoters(seats),
+        News::ConfiguredVoters(voters) => Event::ConfiguredVoters(voters),
     }
 }

@@ -24,7 +24,7 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Every record is verified within about this many steps: ten minutes.
 const SCRUB_STEPS: u64 = 60;
-const SCRUB_BYTES_MIN: u64 = 256 << 10;
+const MIN_SCRUB_BYTES: u64 = 256 << 10;
 
 enum Change {
     Write(Op, Record),
@@ -122,7 +122,7 @@ impl Disk {
         self.readers.run([task(Reading::Scrub, move || {
             let Usage { used_bytes, available_bytes } = store.usage();
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
-            let bytes = (used_bytes / SCRUB_STEPS).max(SCRUB_BYTES_MIN);
+            let bytes = (used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
             for name in store.scrub(bytes).lost {
                 tracing::warn!(
                     "a record failed its checksum, and will be repaired from another copy"

@@ -13,7 +13,7 @@ use crate::cluster_identity::ClusterIdentity;
 use crate::inbox::{Client, DriverMessage, Inbox, View};
 
 /// The most requests that may be open at once, those that wait for a commit included.
-const REQUESTS_MAX: usize = 16_384;
+const MAX_REQUESTS: usize = 16_384;
 
 /// The first ticket for client requests. Tickets for peer requests start from zero.
 const FIRST_TICKET: u64 = 1 << 63;
@@ -55,7 +55,7 @@ impl Handle {
             link,
             cluster_identity,
             consensus,
-            room: Arc::new(Semaphore::new(REQUESTS_MAX)),
+            room: Arc::new(Semaphore::new(MAX_REQUESTS)),
             tickets: AtomicU64::new(FIRST_TICKET),
             ready: AtomicBool::new(false),
         }))

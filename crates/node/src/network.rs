@@ -75,7 +75,7 @@ impl Network {
         None
     }
 
-    pub fn poll_question(&mut self, context: &mut Context<'_>) -> Option<Event> {
+    pub fn poll_request(&mut self, context: &mut Context<'_>) -> Option<Event> {
         while let Poll::Ready(Some(arrival)) = self.arrivals.poll_recv(context) {
             if let Some(event) = self.route(arrival) {
                 return Some(event);

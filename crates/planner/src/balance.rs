@@ -34,7 +34,7 @@ pub fn balance_greedily(tiler: &Tiler<'_>, units: &mut [WorkUnit]) {
         let fits = |&(_, &index): &(usize, &usize)| {
             let [work, state] = after(index).map(|load| load / workers.speed(recipient));
             work / even < level(giver) - 0.01
-                && (state <= 1.1 * tiler.granularity.most_state || size(&units[index])[1] < 0.02)
+                && (state <= 1.1 * tiler.granularity.max_state || size(&units[index])[1] < 0.02)
         };
         // Choose the unit that leaves both nodes closest to their shares of work and state.
         let strain = |index: usize| {

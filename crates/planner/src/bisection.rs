@@ -28,17 +28,17 @@ impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
         &self,
         mut pool: Vec<WorkUnit>,
         recipients: &[Recipient],
-        seated: &mut Vec<WorkUnit>,
+        assigned: &mut Vec<WorkUnit>,
     ) {
         if recipients.len() == 1 || pool.is_empty() {
             let worker_index = Some(recipients[0].worker_index);
-            return seated.extend(pool.into_iter().map(|unit| WorkUnit { worker_index, ..unit }));
+            return assigned.extend(pool.into_iter().map(|unit| WorkUnit { worker_index, ..unit }));
         }
-        let (first, second) = recipients.split_at(self.divide_takers(&pool, recipients));
+        let (first, second) = recipients.split_at(self.divide_recipients(&pool, recipients));
         let cut = self.cut(&mut pool, first, second);
         let rest = pool.split_off(cut);
-        self.run(pool, first, seated);
-        self.run(rest, second, seated);
+        self.run(pool, first, assigned);
+        self.run(rest, second, assigned);
     }
 
     /// The prefix sums of the units' weights, from zero to the total.
@@ -51,7 +51,7 @@ impl<W: Fn(&WorkUnit) -> f64> Bisection<'_, W> {
     }
 
     /// How many recipients to assign to the units before the pool's shallowest central cut.
-    fn divide_takers(&self, pool: &[WorkUnit], recipients: &[Recipient]) -> usize {
+    fn divide_recipients(&self, pool: &[WorkUnit], recipients: &[Recipient]) -> usize {
         let before = self.running_weights(pool);
         let total = before[pool.len()];
         let fork = shallowest(pool, &before, 0.25 * total, 0.75 * total);

@@ -73,10 +73,10 @@ fn changes(entries: &[Entry]) -> impl Iterator<Item = &[Entry]> {
 
 fn settle(entries: &mut [Entry], inherited: f64, scatter: f64) {
     let runners: BTreeSet<NodeId> = entries.iter().filter_map(|entry| entry.runner).collect();
-    let witnesses = (runners.len() + entries.iter().filter(|e| e.runner.is_none()).count()) as f64;
+    let samples = (runners.len() + entries.iter().filter(|e| e.runner.is_none()).count()) as f64;
     let mean = entries.iter().map(|entry| entry.error).sum::<f64>() / entries.len() as f64;
     let believed =
-        (mean - inherited).abs() > NEGLIGIBLE.max(SIGNIFICANT * scatter / witnesses.sqrt());
+        (mean - inherited).abs() > NEGLIGIBLE.max(SIGNIFICANT * scatter / samples.sqrt());
     let error = if believed { mean } else { inherited };
     let [first, last] = [0, entries.len() - 1].map(|index| entries[index].block.first_key().0);
     let Some(turn) = (first ^ last).checked_ilog2() else {

@@ -20,9 +20,9 @@ pub struct Granularity {
     /// From 0 for large shares to 1 for small ones. It is continuous, so one node changes little.
     pub smallness: f64,
     /// The most state that a node runs. The node holds replicas to make up two shares.
-    pub most_state: f64,
+    pub max_state: f64,
     /// The largest block. A degraded node's work is divided among its partners in whole blocks.
-    pub most_block: f64,
+    pub max_block: f64,
     /// How far above its share a node may be filled. Finer cuts take more blocks, and the more
     /// nodes there are, the more each block costs: every node is sent the whole plan.
     pub tolerance: f64,
@@ -37,8 +37,8 @@ impl Granularity {
         let between = |large: f64, small: f64| large + smallness * (small - large);
         Granularity {
             smallness,
-            most_state: between(1.0, 2.1),
-            most_block: between(0.28, 0.6),
+            max_state: between(1.0, 2.1),
+            max_block: between(0.28, 0.6),
             tolerance: between(
                 (0.003 * count.sqrt()).clamp(0.025, 0.08),
                 (0.00016 * count).clamp(0.05, 0.16),

@@ -62,19 +62,19 @@ impl<'a, W: Fn(&WorkUnit) -> f64> Layer<'a, W> {
         let mut loads = self.loads(&units);
         self.adopt(&mut units, &mut loads, even + tolerance);
 
-        let (mut seated, pool): (Vec<_>, Vec<_>) =
+        let (mut assigned, pool): (Vec<_>, Vec<_>) =
             units.into_iter().partition(|p| p.worker_index.is_some());
         let pool = self.tiler.merge(pool);
         let mut recipients = self.recipients(&loads, pool.iter().map(&self.weight).sum());
         recipients.sort_by_key(|recipient| (homes[recipient.worker_index], recipient.worker_index));
         let bisection =
             Bisection { tiler: self.tiler, weight: &self.weight, limit: even + tolerance };
-        bisection.run(pool, &recipients, &mut seated);
-        seated.sort_by_key(WorkUnit::place);
+        bisection.run(pool, &recipients, &mut assigned);
+        assigned.sort_by_key(WorkUnit::place);
         if is_afresh {
-            remap_to_minimize_migration(self.tiler, &mut seated, self.base);
+            remap_to_minimize_migration(self.tiler, &mut assigned, self.base);
         }
-        seated
+        assigned
     }
 
     fn loads(&self, units: &[WorkUnit]) -> Vec<f64> {

@@ -19,19 +19,19 @@ pub fn remap_to_minimize_migration(tiler: &Tiler<'_>, units: &mut [WorkUnit], ba
     claims.sort_by_key(|&(_, cells)| Reverse(cells));
 
     // A share is identified by the worker that the bisection gave it to.
-    let mut seat_of: Vec<usize> = (0..workers.len()).collect();
-    let (mut share_of, mut is_settled) = (seat_of.clone(), vec![false; workers.len()]);
+    let mut worker_of: Vec<usize> = (0..workers.len()).collect();
+    let (mut share_of, mut is_settled) = (worker_of.clone(), vec![false; workers.len()]);
     for ((share, worker_index), _) in claims {
         let displaced = share_of[worker_index];
         let is_alike = (workers.speed(share), base[share])
             == (workers.speed(worker_index), base[worker_index]);
         if is_alike && !is_settled[share] && !is_settled[displaced] {
-            share_of.swap(worker_index, seat_of[share]);
-            seat_of.swap(share, displaced);
+            share_of.swap(worker_index, worker_of[share]);
+            worker_of.swap(share, displaced);
             is_settled[share] = true;
         }
     }
     units
         .iter_mut()
-        .for_each(|unit| unit.worker_index = unit.worker_index.map(|share| seat_of[share]));
+        .for_each(|unit| unit.worker_index = unit.worker_index.map(|share| worker_of[share]));
 }

@@ -15,7 +15,7 @@ use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
-use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::connection::{Connection, MAX_CALLS, TLS_BUFFER_BYTES};
 use crate::endpoint::{Endpoint, IDLE_TICKS};
 use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
@@ -24,7 +24,7 @@ use crate::tls::CONSENSUS_NAME;
 use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
 
 /// While this many arrivals wait, connections stop reading and TCP holds the senders back.
-const ARRIVALS_MAX: usize = 256;
+const MAX_ARRIVALS: usize = 256;
 
 pub(crate) type Callee = Connection<Ticket>;
 
@@ -50,18 +50,18 @@ pub struct Inbound {
 impl Inbound {
     /// Creates an `Inbound` whose connections run on `runtime`, and the queue of its arrivals.
     pub fn new(runtime: Handle) -> (Self, mpsc::Receiver<Arrival>) {
-        let (arrivals, queue) = mpsc::channel(ARRIVALS_MAX);
+        let (arrivals, queue) = mpsc::channel(MAX_ARRIVALS);
         (Self { runtime, arrivals }, queue)
     }
 }
 
 #[derive(Clone)]
-pub(crate) struct Desks {
+pub(crate) struct Inbounds {
     pub usual: Inbound,
     pub consensus: Option<Inbound>,
 }
 
-impl Desks {
+impl Inbounds {
     pub fn choose(&self, is_consensus: bool) -> &Inbound {
         self.consensus.as_ref().filter(|_| is_consensus).unwrap_or(&self.usual)
     }
@@ -107,7 +107,7 @@ impl Callee {
     pub async fn welcome(
         self: Arc<Self>,
         endpoint: Arc<Endpoint>,
-        desks: Desks,
+        inbounds: Inbounds,
         (stream, from): (TcpStream, SocketAddr),
     ) {
         let greeted = async {
@@ -115,7 +115,7 @@ impl Callee {
             let greeting = LazyConfigAcceptor::new(Acceptor::default(), socket);
             let mut greeting = timeout(endpoint.handshake_limit(), greeting).await??;
             let inbound =
-                desks.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
+                inbounds.choose(greeting.client_hello().server_name() == Some(CONSENSUS_NAME));
             greeting.io = greeting.io.move_to(&inbound.runtime)?;
             io::Result::Ok((Box::new(greeting), inbound.clone()))
         };
@@ -172,7 +172,7 @@ impl Callee {
             let room = arrivals.reserve().await;
             let arrival = match message {
                 Message::Data(call, request) => {
-                    self.open(call, request, Ticket(endpoint.number_question()))
+                    self.open(call, request, Ticket(endpoint.next_request_number()))
                 }
                 Message::Cancel(call) => self.abandon(call),
                 Message::Ping => {
@@ -189,7 +189,7 @@ impl Callee {
     fn open(self: &Arc<Self>, call: CallId, request: Bytes, ticket: Ticket) -> Option<Arrival> {
         let mut state = self.state.lock();
         state.open.insert(call, ticket);
-        let within_limit = state.open.len() <= CALLS_MAX;
+        let within_limit = state.open.len() <= MAX_CALLS;
         drop(state);
         let responder = Responder { callee: self.clone(), call, ticket, answer: None };
         within_limit.then_some(Arrival::Request(request, responder))

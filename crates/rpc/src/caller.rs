@@ -11,7 +11,7 @@ use bytes::{Buf, Bytes};
 use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 
-use crate::connection::{CALLS_MAX, Connection, TLS_BUFFER_BYTES};
+use crate::connection::{Connection, MAX_CALLS, TLS_BUFFER_BYTES};
 use crate::endpoint::{Endpoint, IDLE_TICKS, SILENT_TICKS};
 use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
@@ -69,7 +69,7 @@ impl Caller {
         self.post(|state| {
             let refusal = if request.remaining() > MESSAGE_BYTES_MAX {
                 Some(LinkError::TooLarge(request.remaining()))
-            } else if state.open.len() >= CALLS_MAX {
+            } else if state.open.len() >= MAX_CALLS {
                 Some(LinkError::Busy)
             } else {
                 state.end.clone()

@@ -16,7 +16,7 @@ use crate::outbox::Outbox;
 use crate::socket::Activity;
 
 /// The most calls that may be open on one connection.
-pub(crate) const CALLS_MAX: usize = 16_384;
+pub(crate) const MAX_CALLS: usize = 16_384;
 
 /// Lets rustls encrypt all the frames of one write before it makes a system call.
 pub(crate) const TLS_BUFFER_BYTES: Option<usize> = Some((CLASSES + 1) * FRAME_BYTES_MAX);

@@ -38,7 +38,7 @@ impl Endpoint {
     }
 
     /// A number that no other request to this link has.
-    pub fn number_question(&self) -> u64 {
+    pub fn next_request_number(&self) -> u64 {
         self.requests.fetch_add(1, Relaxed)
     }
 

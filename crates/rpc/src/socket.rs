@@ -18,7 +18,7 @@ use crate::frame::FRAME_BYTES_MAX;
 const BACKLOG: u32 = 4096;
 
 /// The size of one read: a frame plus its TLS overhead.
-const GULP_BYTES: usize = FRAME_BYTES_MAX + (8 << 10);
+const READ_AHEAD_BYTES: usize = FRAME_BYTES_MAX + (8 << 10);
 
 thread_local! {
     /// A read buffer that a socket borrows while it has unread bytes, so idle sockets need none.
@@ -73,7 +73,7 @@ pub(crate) struct Socket {
     meter: Arc<Meter>,
     activity: Arc<Activity>,
     /// Bytes read ahead. rustls reads a few kilobytes at a time, which would be a system call each.
-    gulp: Vec<u8>,
+    read_ahead: Vec<u8>,
     consumed: usize,
 }
 
@@ -83,7 +83,7 @@ impl Socket {
         // Keep the kernel's send queue short: its bytes cannot be reordered or withdrawn.
         #[cfg(target_os = "linux")]
         socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * FRAME_BYTES_MAX as u32)?;
-        Ok(Self { stream, meter, activity, gulp: Vec::new(), consumed: 0 })
+        Ok(Self { stream, meter, activity, read_ahead: Vec::new(), consumed: 0 })
     }
 
     /// Makes `runtime` the one that is woken when the socket is ready.
@@ -98,16 +98,17 @@ impl Socket {
 
     fn poll_read_large(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.stream.poll_read_ready(context))?;
-        let mut gulp = SPARE.take();
-        gulp.clear();
-        gulp.reserve(GULP_BYTES);
-        let read = tokio_util::io::poll_read_buf(Pin::new(&mut self.stream), context, &mut gulp);
-        if gulp.is_empty() {
-            SPARE.set(gulp);
+        let mut read_ahead = SPARE.take();
+        read_ahead.clear();
+        read_ahead.reserve(READ_AHEAD_BYTES);
+        let read =
+            tokio_util::io::poll_read_buf(Pin::new(&mut self.stream), context, &mut read_ahead);
+        if read_ahead.is_empty() {
+            SPARE.set(read_ahead);
         } else {
-            self.meter.received_bytes.fetch_add(gulp.len() as u64, Relaxed);
+            self.meter.received_bytes.fetch_add(read_ahead.len() as u64, Relaxed);
             self.activity.heard.store(true, Relaxed);
-            (self.gulp, self.consumed) = (gulp, 0);
+            (self.read_ahead, self.consumed) = (read_ahead, 0);
         }
         read.map_ok(|_| ())
     }
@@ -119,17 +120,17 @@ impl AsyncRead for Socket {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.gulp.is_empty() {
+        if self.read_ahead.is_empty() {
             ready!(self.poll_read_large(context))?;
-            if self.gulp.is_empty() {
+            if self.read_ahead.is_empty() {
                 return Poll::Ready(Ok(()));
             }
         }
-        let end = self.gulp.len().min(self.consumed + into.remaining());
-        into.put_slice(&self.gulp[self.consumed..end]);
+        let end = self.read_ahead.len().min(self.consumed + into.remaining());
+        into.put_slice(&self.read_ahead[self.consumed..end]);
         self.consumed = end;
-        if end == self.gulp.len() {
-            SPARE.set(std::mem::take(&mut self.gulp));
+        if end == self.read_ahead.len() {
+            SPARE.set(std::mem::take(&mut self.read_ahead));
         }
         Poll::Ready(Ok(()))
     }

@@ -69,7 +69,7 @@ async fn each_of_many_calls_gets_its_own_answer_while_others_are_cancelled() {
 }
 
 #[tokio::test]
-async fn a_question_may_be_parked_for_far_longer_than_a_peer_may_be_silent() {
+async fn a_request_may_be_parked_for_far_longer_than_a_peer_may_be_silent() {
     let (caller, callee, mut arrivals) = pair(&quick());
     let call = caller.call(callee.address(), Lane::Bulk, vec![1]);
     let (_, responder) = request(&mut arrivals).await;
@@ -89,7 +89,7 @@ async fn a_dropped_call_is_abandoned_at_the_callee() {
 }
 
 #[tokio::test]
-async fn the_questions_of_a_caller_that_is_gone_are_abandoned() {
+async fn the_requests_of_a_caller_that_is_gone_are_abandoned() {
     let (caller, callee, mut arrivals) = pair(&config());
     let call = caller.call(callee.address(), Lane::Bulk, vec![1]);
     let _parked = request(&mut arrivals).await;
@@ -203,7 +203,7 @@ async fn another_cluster_and_another_wire_version_are_refused() {
 }
 
 #[tokio::test]
-async fn the_public_certificate_without_its_key_gets_no_question_through() {
+async fn the_public_certificate_without_its_key_gets_no_request_through() {
     let ours = config();
     let (callee, arrivals) = Link::bind(&ours).unwrap();
     let mut impostor = config();

@@ -174,7 +174,8 @@ impl World {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else {
             return self.after(self.pace.message, |world| then(world, None));
         };
-        let (ticket, mut circumstances) = (self.network.new_ticket(), self.witness(node, &request));
+        let (ticket, mut circumstances) =
+            (self.network.new_ticket(), self.note_request(node, &request));
         if request.is_change() {
             call.into_iter().for_each(|call| self.clients.late.remember(call, &request));
             // For the checker, an attempt without an identity is the only call of its caller.

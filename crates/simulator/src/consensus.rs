@@ -25,7 +25,7 @@ pub(crate) struct Consensus {
     term: Term,
     voters: BTreeMap<HostId, Voter>,
     /// The nodes that believe they lead, by term. Only the leader of the present term does.
-    reigns: BTreeMap<Term, Reign>,
+    leaderships: BTreeMap<Term, Leadership>,
     /// The entries proposed in the present term, and not yet committed.
     pending: VecDeque<Bytes>,
     /// The voters that the present leader has asked for.
@@ -46,16 +46,16 @@ struct Voter {
 }
 
 #[derive(Clone)]
-struct Reign {
+struct Leadership {
     leader: ProcessId,
     /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
-    told_seats: Vec<SocketAddr>,
+    told_configured: Vec<SocketAddr>,
 }
 
 impl Consensus {
-    pub fn seat(&mut self, host: HostId, address: SocketAddr) {
+    pub fn add_voter(&mut self, host: HostId, address: SocketAddr) {
         self.voters.insert(host, Voter { has_disk: true, address });
     }
 
@@ -65,28 +65,29 @@ impl Consensus {
     }
 
     /// Records that `host` no longer has the disk that it voted with.
-    pub fn unseat(&mut self, host: HostId) {
+    pub fn lose_disk(&mut self, host: HostId) {
         self.voters.entry(host).and_modify(|voter| voter.has_disk = false);
     }
 
     /// Whether a majority would be left if the disks of `hosts` were lost.
     pub fn survives(&self, hosts: &[HostId]) -> bool {
-        self.seated().filter(|voter| !hosts.contains(voter)).count() > self.voters.len() / 2
+        self.voters_with_disks().filter(|voter| !hosts.contains(voter)).count()
+            > self.voters.len() / 2
     }
 
     /// Whether the voters are those that the leader wants, each with its disk.
     pub fn is_whole(&self) -> bool {
-        self.seats() == self.wanted && !self.has_lost_voter()
+        self.configured() == self.wanted && !self.has_lost_voter()
     }
 
     pub fn has_lost_voter(&self) -> bool {
         self.voters.values().any(|voter| !voter.has_disk)
     }
 
-    fn seats(&self) -> Vec<SocketAddr> {
-        let mut seats = Vec::from_iter(self.voters.values().map(|voter| voter.address));
-        seats.sort_unstable();
-        seats
+    fn configured(&self) -> Vec<SocketAddr> {
+        let mut configured = Vec::from_iter(self.voters.values().map(|voter| voter.address));
+        configured.sort_unstable();
+        configured
     }
 
     /// Updates `max_lost_disks`. A limit applies once the cluster's status has shown all its
@@ -108,7 +109,7 @@ impl Consensus {
         self.voters.contains_key(&host)
     }
 
-    pub fn seated(&self) -> impl Iterator<Item = HostId> {
+    pub fn voters_with_disks(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().filter(|(_, voter)| voter.has_disk).map(|(&host, _)| host)
     }
 }
@@ -122,12 +123,15 @@ fn count_machines(ledger: &Ledger, counts: impl Fn(&Member) -> bool) -> usize {
 impl World {
     /// The host whose node leads in the present term.
     pub fn leader(&self) -> Option<HostId> {
-        self.consensus.reigns.get(&self.consensus.term).map(|reign| reign.leader.host)
+        self.consensus
+            .leaderships
+            .get(&self.consensus.term)
+            .map(|leadership| leadership.leader.host)
     }
 
     /// Elects an eligible voter, even if the present leader is healthy.
     pub fn elect(&mut self) {
-        self.elect_among(self.consensus.seated().collect());
+        self.elect_among(self.consensus.voters_with_disks().collect());
     }
 
     pub(crate) fn propose(&mut self, term: Term, entry: Bytes) {
@@ -147,13 +151,17 @@ impl World {
             return;
         }
         self.consensus.wanted = wanted.to_vec();
-        let seats = self.consensus.reigns.get(&term).map_or(Vec::new(), |it| it.told_seats.clone());
+        let configured = self
+            .consensus
+            .leaderships
+            .get(&term)
+            .map_or(Vec::new(), |it| it.told_configured.clone());
         let is_too_few = |ledger: &Ledger| {
             let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
-            let has_seat =
-                |it: &Member| it.health != NodeHealth::Gone && seats.contains(&it.address);
+            let is_configured =
+                |it: &Member| it.health != NodeHealth::Gone && configured.contains(&it.address);
             wanted.len()
-                < promised.min(count_machines(ledger, |it| it.is_staying() || has_seat(it)))
+                < promised.min(count_machines(ledger, |it| it.is_staying() || is_configured(it)))
         };
         // The leader's ledger may be stale, so blame it only for what its ledger shows.
         if is_too_few(self.ledger()) {
@@ -165,7 +173,7 @@ impl World {
     pub(crate) fn hand_over(&mut self, from: ProcessId) {
         if self.confirmed_leader() == Some(from) {
             let is_wanted = |it: &HostId| self.consensus.wanted.contains(&self[*it].address);
-            let others = self.consensus.seated().filter(|&voter| voter != from.host);
+            let others = self.consensus.voters_with_disks().filter(|&voter| voter != from.host);
             let ready: Vec<_> = others.filter(|&voter| self.linked(from.host, voter)).collect();
             let staying: Vec<_> = ready.iter().copied().filter(is_wanted).collect();
             self.elect_among(if staying.is_empty() { ready } else { staying });
@@ -185,8 +193,8 @@ impl World {
         } else if self.now >= self.consensus.election_at {
             self.elect();
         }
-        self.end_reigns();
-        for voter in self.consensus.seated().collect::<Vec<_>>() {
+        self.end_leaderships();
+        for voter in self.consensus.voters_with_disks().collect::<Vec<_>>() {
             let leader = self.leader().filter(|&leader| self.linked(voter, leader));
             let hint = leader.map(|leader| self[leader].address);
             if let Some(process) = self[voter].process.as_mut().filter(|it| it.leader_hint != hint)
@@ -199,14 +207,15 @@ impl World {
     }
 
     fn has_majority(&self, host: HostId) -> bool {
-        let reached = self.consensus.seated().filter(|&voter| self.linked(host, voter));
+        let reached = self.consensus.voters_with_disks().filter(|&voter| self.linked(host, voter));
         let (reached, all) = (reached.count(), self.consensus.voters.len());
-        let is_remaining_half = 2 * reached == all && reached == self.consensus.seated().count();
+        let is_remaining_half =
+            2 * reached == all && reached == self.consensus.voters_with_disks().count();
         2 * reached > all || is_remaining_half && self.consensus.are_losses_declared
     }
 
     fn confirmed_leader(&self) -> Option<ProcessId> {
-        let leader = self.consensus.reigns.get(&self.consensus.term)?.leader;
+        let leader = self.consensus.leaderships.get(&self.consensus.term)?.leader;
         (self.awake(leader.host) == Some(leader) && self.has_majority(leader.host))
             .then_some(leader)
     }
@@ -253,7 +262,8 @@ impl World {
             });
         }
         pending.into_iter().take(surviving).for_each(|entry| self.commit(entry));
-        let earlier = self.consensus.reigns.extract_if(.., |_, reign| reign.leader == leader);
+        let earlier =
+            self.consensus.leaderships.extract_if(.., |_, leadership| leadership.leader == leader);
         if earlier.count() > 0 {
             self.tell(leader, Event::LostLeadership);
         }
@@ -261,26 +271,28 @@ impl World {
         self.consensus.wanted.clear();
         self.consensus.election_at = self.now + ELECTION_TIMEOUT;
         let (term, ends_at) = (self.consensus.term, self.now + ELECTION_TIMEOUT);
-        let (told_voters, told_seats) = Default::default();
-        self.consensus.reigns.insert(term, Reign { leader, ends_at, told_voters, told_seats });
+        let (told_voters, told_configured) = Default::default();
+        self.consensus
+            .leaderships
+            .insert(term, Leadership { leader, ends_at, told_voters, told_configured });
         self.tell(leader, Event::Leading { term, snapshot: self.consensus.log.snapshot() });
     }
 
     /// Ends stale leaderships: slowly if partitioned, and at once on contact with the successor.
-    fn end_reigns(&mut self) {
+    fn end_leaderships(&mut self) {
         let confirmed = self.confirmed_leader();
-        for (term, mut reign) in std::mem::take(&mut self.consensus.reigns) {
-            if Some(reign.leader) == confirmed {
-                reign.ends_at = self.now + self.between(1000..8000);
-            } else if self.process(reign.leader).is_none() {
+        for (term, mut leadership) in std::mem::take(&mut self.consensus.leaderships) {
+            if Some(leadership.leader) == confirmed {
+                leadership.ends_at = self.now + self.between(1000..8000);
+            } else if self.process(leadership.leader).is_none() {
                 continue;
-            } else if self.now >= reign.ends_at
-                || confirmed.is_some_and(|new| self.linked(new.host, reign.leader.host))
+            } else if self.now >= leadership.ends_at
+                || confirmed.is_some_and(|new| self.linked(new.host, leadership.leader.host))
             {
-                self.tell(reign.leader, Event::LostLeadership);
+                self.tell(leadership.leader, Event::LostLeadership);
                 continue;
             }
-            self.consensus.reigns.insert(term, reign);
+            self.consensus.leaderships.insert(term, leadership);
         }
     }
 
@@ -310,7 +322,7 @@ impl World {
             self.consensus.voters.retain(|voter, _| target.contains(voter));
             ready
                 .into_iter()
-                .for_each(|host| self.consensus.seat(host, self.hosts[host.0].address));
+                .for_each(|host| self.consensus.add_voter(host, self.hosts[host.0].address));
             if is_leader_unwanted {
                 self.hand_over(leader);
             }
@@ -320,10 +332,12 @@ impl World {
     /// The wanted voters come into force a little after they are asked for.
     fn reconfigure(&mut self, leader: ProcessId) {
         let answering = |world: &World| {
-            Vec::from_iter(world.consensus.seated().filter(|&it| world.linked(leader.host, it)))
+            Vec::from_iter(
+                world.consensus.voters_with_disks().filter(|&it| world.linked(leader.host, it)),
+            )
         };
         for host in answering(self) {
-            self.consensus.seat(host, self.hosts[host.0].address);
+            self.consensus.add_voter(host, self.hosts[host.0].address);
         }
         if !self.consensus.wanted.is_empty() && self.one_in(3) {
             self.change_voters(leader);
@@ -332,11 +346,12 @@ impl World {
             return;
         }
         let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
-        let seats = self.consensus.seats();
-        let reign = self.consensus.reigns.get_mut(&self.consensus.term).expect("it leads");
-        let told_voters = std::mem::replace(&mut reign.told_voters, voters.clone());
-        if std::mem::replace(&mut reign.told_seats, seats.clone()) != seats {
-            self.tell(leader, Event::ConfiguredVoters(seats));
+        let configured = self.consensus.configured();
+        let leadership =
+            self.consensus.leaderships.get_mut(&self.consensus.term).expect("it leads");
+        let told_voters = std::mem::replace(&mut leadership.told_voters, voters.clone());
+        if std::mem::replace(&mut leadership.told_configured, configured.clone()) != configured {
+            self.tell(leader, Event::ConfiguredVoters(configured));
         }
         if told_voters != voters {
             self.tell(leader, Event::ReadyVoters(voters));
@@ -346,7 +361,8 @@ impl World {
 
 impl fmt::Display for Consensus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let leader = self.reigns.get(&self.term).map(|reign| reign.leader.to_string());
+        let leader =
+            self.leaderships.get(&self.term).map(|leadership| leadership.leader.to_string());
         let voters =
             Vec::from_iter(self.voters.iter().map(|(id, it)| (id.0, it.has_disk, it.address)));
         write!(f, "led by {leader:?}, voters {voters:?}, wanted {:?}", self.wanted)

@@ -40,7 +40,7 @@ impl World {
         let last = ProcessId { host, start: self[host].starts };
         self.oracle.drains.lost_disks.push((self.now, last));
         self[host].disk = disk.unwrap_or_else(|| SimulatedDisk::new(self.rng.u64(..)));
-        self.consensus.unseat(host);
+        self.consensus.lose_disk(host);
     }
 
     /// Deletes the files of the process on `host`, which continues with its open handles.
@@ -51,7 +51,7 @@ impl World {
         self.leave_ghost(host);
         let empty = SimulatedDisk::new(self.rng.u64(..));
         std::mem::replace(&mut self[host].disk, empty).unlink();
-        self.consensus.unseat(host);
+        self.consensus.lose_disk(host);
         let delay = self.between(10..1280);
         self.after(delay, move |world| world.check_folder(id));
     }

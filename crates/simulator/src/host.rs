@@ -360,7 +360,7 @@ impl World {
         Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;
-        self.consensus.unseat(id.host);
+        self.consensus.lose_disk(id.host);
     }
 }
 

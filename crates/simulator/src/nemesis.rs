@@ -102,18 +102,18 @@ impl Nemesis {
 
     /// Injects faults repeatedly for `duration`.
     pub fn rage(&mut self, world: &mut World, duration: Duration) {
-        let (end, longest_gap_ms) = (world.now + duration, 640 << world.rng.u32(..5));
+        let (end, max_gap_ms) = (world.now + duration, 640 << world.rng.u32(..5));
         while world.now < end {
-            let gap = world.between(10..longest_gap_ms);
+            let gap = world.between(10..max_gap_ms);
             world.pass(gap);
             // Waiting for a number of events, not a time, puts most faults in busy periods.
             (0..world.rng.u32(..300)).for_each(|_| world.step());
             let wanted = world.ledger().copies_wanted();
-            let is_limited = !self.damaged.is_empty() || world.oracle.disks.least_wanted < wanted;
+            let is_limited = !self.damaged.is_empty() || world.oracle.disks.min_wanted < wanted;
             let is_over = world.now > self.harmful_until && !world.consensus.has_lost_voter();
             if is_limited && is_over && world.is_repaired() {
                 self.damaged.clear();
-                world.oracle.disks.least_wanted = wanted;
+                world.oracle.disks.min_wanted = wanted;
             }
             let any = world.pick(world.hosts()).expect("some host is left");
             if self.backups.len() < 40 {
@@ -197,7 +197,7 @@ impl Nemesis {
         let before =
             world.hosts().into_iter().filter(|&it| !world[it].leaving).map(|it| world[it].machine);
         let machines: BTreeSet<_> = before.chain(self.damaged.clone()).collect();
-        let is_large = machines.len() >= 5 && world.oracle.disks.least_wanted >= 3;
+        let is_large = machines.len() >= 5 && world.oracle.disks.min_wanted >= 3;
         let is_allowed = if self.is_reckless {
             // Without a log nothing would happen, and there would be nothing to check.
             damaged.len() <= 2 && world.consensus.survives(&victims)

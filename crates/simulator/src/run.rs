@@ -186,9 +186,10 @@ impl World {
     fn has_all_its_voters(&self) -> bool {
         let machines: BTreeSet<_> = self.hosts().into_iter().map(|it| self[it].machine).collect();
         let expected = if machines.len() >= 5 { 5 } else { machines.len().min(3) };
-        let voting: BTreeSet<_> = self.consensus.seated().map(|it| self[it].machine).collect();
+        let voting: BTreeSet<_> =
+            self.consensus.voters_with_disks().map(|it| self[it].machine).collect();
         self.consensus.is_whole()
-            && self.consensus.seated().count() == expected
+            && self.consensus.voters_with_disks().count() == expected
             && voting.len() == expected
     }
 

@@ -182,11 +182,11 @@ impl World {
         }
     }
 
-    pub(crate) fn new_batch(&mut self, sim: &Simulation, most_rows: usize) -> Request {
+    pub(crate) fn new_batch(&mut self, sim: &Simulation, max_rows: usize) -> Request {
         // Only a huge batch makes the planner shard a block. Use one only with a short lifetime.
         let is_brief = sim.definition.model.lifetime.is_some_and(|iterations| iterations <= 3);
-        let is_huge = is_brief && most_rows > 10 && self.one_in(10);
-        let count = if is_huge { 5000 } else { self.rng.usize(1..=most_rows) };
+        let is_huge = is_brief && max_rows > 10 && self.one_in(10);
+        let count = if is_huge { 5000 } else { self.rng.usize(1..=max_rows) };
         let mut rows = model::random_rows(&mut self.rng, &sim.definition.grid, count);
         if self.clients.active && self.one_in(150) {
             rows =

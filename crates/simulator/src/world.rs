@@ -116,7 +116,7 @@ impl World {
     pub fn found(&mut self, machines: impl IntoIterator<Item = usize>) {
         machines.into_iter().for_each(|machine| _ = self.install(machine));
         self.hosts().into_iter().for_each(|host| self.start(host));
-        self.consensus.seat(HostId(0), HostId(0).address());
+        self.consensus.add_voter(HostId(0), HostId(0).address());
         self.every(Duration::from_millis(50), World::tend_consensus);
         self.every(Duration::from_millis(100), World::tend_network);
         self.every(Duration::from_secs(4), World::audit_holders);

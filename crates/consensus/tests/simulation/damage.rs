@@ -26,16 +26,16 @@ fn a_voter_starts_whatever_has_been_done_to_its_file() {
 }
 
 #[test]
-fn bits_that_flip_under_a_running_voter_cost_it_only_its_seat() {
+fn bits_that_flip_under_a_running_voter_cost_it_only_its_voter_id() {
     for seed in 0..8 {
         let mut world = World::new(seed, 3);
         // Large commands evict pages from redb's cache, so that they are read back.
-        world.longest_command = 1_000_000;
+        world.max_command_bytes = 1_000_000;
         world.until("a failed read", |world| {
             world.nodes[1].disk.drive().rot();
             matches!(world.status(1), Some(Status::Failing(_)))
         });
-        world.longest_command = 300;
+        world.max_command_bytes = 300;
         world.heal();
     }
 }

@@ -73,7 +73,7 @@ pub struct Network {
     pub loss: f64,
     /// The fraction of packets that are delayed by up to three seconds.
     pub strays: f64,
-    pub slowest_ms: u64,
+    pub max_delay_ms: u64,
 }
 
 impl Network {
@@ -88,7 +88,7 @@ impl Network {
             held: BTreeSet::new(),
             loss: 0.0,
             strays: 0.0,
-            slowest_ms: 5,
+            max_delay_ms: 5,
         }
     }
 
@@ -107,8 +107,9 @@ impl Network {
         let mut sent = Vec::from_iter(self.outbox.1.try_iter());
         sent.sort_by_key(|packet| (packet.from, packet.to, packet.body.shape()));
         for packet in sent {
-            let slowest_ms = if self.rng.random_bool(self.strays) { 3000 } else { self.slowest_ms };
-            let arrival_ms = now_ms + self.rng.random_range(0..=slowest_ms);
+            let max_delay_ms =
+                if self.rng.random_bool(self.strays) { 3000 } else { self.max_delay_ms };
+            let arrival_ms = now_ms + self.rng.random_range(0..=max_delay_ms);
             self.sent += 1;
             self.used.insert((packet.from, packet.to));
             if !self.rng.random_bool(self.loss) && !self.cut.contains(&(packet.from, packet.to)) {

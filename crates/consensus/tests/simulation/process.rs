@@ -15,17 +15,17 @@ use crate::disk::Disk;
 use crate::network::{Body, Caller, Port};
 
 /// What a leading node knows from its events.
-pub struct Reign {
+pub struct Leadership {
     pub term: u64,
     pub voters: Vec<SocketAddr>,
-    pub seats: Vec<SocketAddr>,
+    pub configured_voters: Vec<SocketAddr>,
     replica: Chain,
     proposed: u64,
 }
 
 pub struct Process {
     pub consensus: Consensus,
-    pub reign: Option<Reign>,
+    pub leadership: Option<Leadership>,
     events: Receiver<Event>,
     port: Port,
     runtime: Runtime,
@@ -40,7 +40,7 @@ impl Process {
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime");
         let started = runtime.block_on(Consensus::start::<Chain>(config, disk, port.clone()));
         let (consensus, events) = started.expect("founding is not interrupted");
-        Self { consensus, reign: None, events, port, runtime }
+        Self { consensus, leadership: None, events, port, runtime }
     }
 
     pub fn run_for(&mut self, ms: u64) {
@@ -72,25 +72,28 @@ impl Process {
     }
 
     pub fn propose(&mut self, padding: usize) {
-        let Some(Reign { term, proposed, .. }) = &mut self.reign else { return };
+        let Some(Leadership { term, proposed, .. }) = &mut self.leadership else { return };
         self.consensus.propose(*term, Proposal { term: *term, number: *proposed }.encode(padding));
         *proposed += 1;
     }
 
     fn hear(&mut self, event: Event) {
-        match (event, &mut self.reign) {
+        match (event, &mut self.leadership) {
             (Event::Leading { term, snapshot, .. }, None) => {
                 let replica = Chain::restore(&snapshot).expect("a snapshot");
                 checker::leading(term, &replica);
-                let (voters, seats) = Default::default();
-                self.reign = Some(Reign { term, voters, seats, replica, proposed: 0 });
+                let (voters, configured_voters) = Default::default();
+                self.leadership =
+                    Some(Leadership { term, voters, configured_voters, replica, proposed: 0 });
             }
-            (Event::Applied { index, command }, Some(reign)) => {
-                reign.replica.apply(index, &command)
+            (Event::Applied { index, command }, Some(leadership)) => {
+                leadership.replica.apply(index, &command)
             }
-            (Event::ReadyVoters(voters), Some(reign)) => reign.voters = voters,
-            (Event::ConfiguredVoters(seats), Some(reign)) => reign.seats = seats,
-            (Event::LostLeadership, Some(_)) => self.reign = None,
+            (Event::ReadyVoters(voters), Some(leadership)) => leadership.voters = voters,
+            (Event::ConfiguredVoters(configured_voters), Some(leadership)) => {
+                leadership.configured_voters = configured_voters
+            }
+            (Event::LostLeadership, Some(_)) => self.leadership = None,
             (Event::LeaderIs(_), _) => {}
             (event, _) => checker::violation(format!("out of place: {event:?}")),
         }

@@ -9,7 +9,7 @@ use crate::world::{NODES, World};
 fn worst_failover_ms(flush_ms: u64, fault: impl Fn(&mut World, usize)) -> u64 {
     let failover_ms = |seed| {
         let mut world = World::new(seed, if seed % 2 == 0 { 3 } else { 5 });
-        world.nodes.iter().for_each(|node| node.disk.drive().slowest_flush_ms = flush_ms);
+        world.nodes.iter().for_each(|node| node.disk.drive().max_flush_ms = flush_ms);
         let calm_ms = world.rng.random_range(500..1500);
         world.run_for(calm_ms);
         let leader = world.leader().expect("a leader");
@@ -59,7 +59,9 @@ fn a_leader_that_can_send_but_not_hear_gives_way() {
 fn a_leader_that_is_cut_off_steps_down() {
     let mut world = World::new(0, 3);
     world.isolate(&[0]);
-    world.until("deposition", |w| w.nodes[0].process.as_ref().is_some_and(|p| p.reign.is_none()));
+    world.until("deposition", |w| {
+        w.nodes[0].process.as_ref().is_some_and(|p| p.leadership.is_none())
+    });
     world.heal();
 }
 
@@ -78,9 +80,9 @@ fn assert_no_election(disturb: impl Fn(&mut World)) {
 #[test]
 fn a_saturated_machine_holds_no_election() {
     assert_no_election(|world| {
-        world.network.slowest_ms = 100;
+        world.network.max_delay_ms = 100;
         for node in &mut world.nodes {
-            node.disk.drive().slowest_flush_ms = 900;
+            node.disk.drive().max_flush_ms = 900;
             node.paused_until_ms = world.now_ms + world.rng.random_range(0..700);
         }
         world.run_for(1000);

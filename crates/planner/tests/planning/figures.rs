@@ -13,7 +13,7 @@ pub struct Figures {
     /// The busiest node's arithmetic over the mean, for its speed.
     pub work: f64,
     /// The least loaded node's work over the mean, for its speed.
-    pub least_work: f64,
+    pub min_work: f64,
     /// The most bytes that a node flushes, over the mean, for its speed.
     pub flushed: f64,
     pub total_work_s: f64,
@@ -93,7 +93,7 @@ impl Figures {
         let count = nodes.len() as f64;
         Figures {
             work: levels(&work, nodes).fold(0.0, f64::max),
-            least_work: levels(&work, nodes).fold(1.0, f64::min),
+            min_work: levels(&work, nodes).fold(1.0, f64::min),
             flushed: levels(&flushed, nodes).fold(0.0, f64::max),
             total_work_s: work.values().sum(),
             halo: 16.0 * halo_cells as f64 / (32.0 * weather.weight * weather.cells.len() as f64),

@@ -53,7 +53,7 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
             // With small shares, a cold node runs two shares, and defragmenting may move two more.
             assert!(shares < if count < 64 { 1.1 } else { 4.2 }, "{shares} shares on {count}");
             let figures = Figures::of(&new, &weather, &nodes);
-            assert!(figures.work < 1.2 && figures.least_work > 0.6, "{count}: {figures:?}");
+            assert!(figures.work < 1.2 && figures.min_work > 0.6, "{count}: {figures:?}");
             old = new;
         }
     }

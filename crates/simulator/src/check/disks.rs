@@ -33,7 +33,7 @@ pub(crate) struct Disks {
     /// Hosts with flipped bits that no scrub or restart has had a chance to find yet.
     rotting: BTreeSet<HostId>,
     /// The lowest number of copies that the ledger has wanted since this field was reset.
-    pub least_wanted: usize,
+    pub min_wanted: usize,
 }
 
 #[derive(Clone, Default)]

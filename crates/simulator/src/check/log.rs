@@ -52,7 +52,7 @@ impl World {
             Promise::Durable.require(was_asked, format_args!("simulation {id} has vanished"));
         }
         self.oracle.members = ledger.members.as_slice().to_vec();
-        self.oracle.disks.least_wanted = self.oracle.disks.least_wanted.min(ledger.copies_wanted());
+        self.oracle.disks.min_wanted = self.oracle.disks.min_wanted.min(ledger.copies_wanted());
         self.consensus.log = log;
         self.mark_ledger();
     }

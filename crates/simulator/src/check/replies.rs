@@ -42,7 +42,7 @@ fn subject(request: &Request) -> (Option<SimId>, Option<Iteration>) {
 
 impl World {
     /// Records the circumstances of a request that is about to be sent.
-    pub(crate) fn witness(&mut self, node: ProcessId, request: &Request) -> Circumstances {
+    pub(crate) fn note_request(&mut self, node: ProcessId, request: &Request) -> Circumstances {
         let oracle = &mut self.oracle;
         match request {
             Request::Observe { id, rows, .. } => _ = oracle.rows.insert(id.clone(), rows.clone()),

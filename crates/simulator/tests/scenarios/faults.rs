@@ -179,11 +179,11 @@ fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
 }
 
 #[test]
-fn a_node_is_found_again_though_the_others_were_drained_before_their_heirs_had_joined() {
+fn a_node_is_found_again_though_the_others_were_drained_before_their_successors_had_joined() {
     each_seed(|seed| replace_all_but_a_paused_node(seed, false));
 }
 
-fn replace_all_but_a_paused_node(seed: u64, awaits_heirs: bool) {
+fn replace_all_but_a_paused_node(seed: u64, awaits_successors: bool) {
     let mut scene = Scene::new(seed, 4, |_| {});
     let mut old = scene.world.hosts();
     let lost = old.remove(
@@ -192,13 +192,13 @@ fn replace_all_but_a_paused_node(seed: u64, awaits_heirs: bool) {
     scene.world.set_paused(lost, true);
     for (host, machine) in old.into_iter().zip(10..) {
         let new = scene.world.add_host(machine);
-        scene.world.until("it has joined", |world| !awaits_heirs || world.is_ready(new));
+        scene.world.until("it has joined", |world| !awaits_successors || world.is_ready(new));
         scene.world.drain(host);
         // With nobody to hand over to, a node stops and keeps its data. It is then started again,
         // and a signal does not outlive its process, so it has to be asked again.
         let mut was_ready = true;
         scene.world.until("it has left", |world| {
-            if !awaits_heirs && !was_ready && world.is_ready(host) {
+            if !awaits_successors && !was_ready && world.is_ready(host) {
                 world.drain(host);
             }
             was_ready = world.is_ready(host);

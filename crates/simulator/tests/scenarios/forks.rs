@@ -23,7 +23,7 @@ fn batches(scene: &mut Scene, sim: SimId) -> Vec<String> {
 }
 
 #[test]
-fn a_fork_shares_its_parents_archive_and_can_take_again_what_it_left_out() {
+fn a_fork_shares_its_parents_batch_table_and_can_take_again_what_it_left_out() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
         let (sim, rows) = (scene.sim, scene.rows(3));

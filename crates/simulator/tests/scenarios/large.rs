@@ -7,7 +7,7 @@ use stratus_simulator::{HostId, World, model};
 use crate::scene::{SECOND, Scene};
 
 #[test]
-fn the_leader_of_many_has_no_blocks_and_neither_has_its_heir() {
+fn the_leader_of_many_has_no_blocks_and_neither_has_its_successor() {
     let mut scene = Scene::new(0, 56, |_| {});
     scene.start_running(1_000_000);
     for _ in 0..2 {

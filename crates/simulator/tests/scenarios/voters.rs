@@ -32,7 +32,7 @@ fn five_machines_survive_two_lost_disks_while_another_is_off() {
 }
 
 #[test]
-fn a_voter_that_is_down_gives_up_its_seat_when_it_is_removed() {
+fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         let host = scene.follower();
@@ -44,7 +44,7 @@ fn a_voter_that_is_down_gives_up_its_seat_when_it_is_removed() {
 }
 
 #[test]
-fn a_voter_drains_while_another_that_is_down_keeps_its_seat() {
+fn a_voter_drains_while_another_that_is_down_stays_a_voter() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 6, |_| {});
         let off = voters(&scene)[1];
@@ -62,13 +62,13 @@ fn a_drain_waits_while_it_would_leave_five_machines_with_fewer_voters() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 6, |_| {});
         scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
-        let seated = voters(&scene);
-        let spare = (0..6).map(HostId).find(|host| !seated.contains(host)).unwrap();
+        let before = voters(&scene);
+        let spare = (0..6).map(HostId).find(|host| !before.contains(host)).unwrap();
         switch_off(&mut scene, spare);
-        let node = scene.member(seated[2]).id;
-        scene.world.drain(seated[2]);
+        let node = scene.member(before[2]).id;
+        scene.world.drain(before[2]);
         scene.world.pass(30 * SECOND);
-        assert_eq!(voters(&scene), seated);
+        assert_eq!(voters(&scene), before);
         scene.world.start(spare);
         scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
         assert_eq!(voters(&scene).len(), 5);
