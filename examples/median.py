@@ -1,4 +1,4 @@
-"""A median shrugs off broken sensors that ruin a mean.
+"""A median tolerates broken sensors that ruin a mean.
 
 A median needs all of a cell's values, not their total, so the transition is `Ordered`. Only the
 observations travel between nodes: each block makes the lists for its own cells, and drops them.

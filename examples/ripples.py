@@ -1,4 +1,4 @@
-"""Raindrops on a pond that wraps round: the wave equation, with each drop as an observation.
+"""Raindrops on a pond that wraps around: the wave equation, with each drop as an observation.
 
 Between drops the state evolves by itself, since each cell's aggregate reads its neighbours.
 """

@@ -1,1 +1,1 @@
-"""Ages a real cluster, and compares what things cost early and late: `python -m ageing --help`."""
+"""Ages a real cluster, and compares its early and late costs: `python -m ageing --help`."""

@@ -41,7 +41,7 @@ BATCH = pa.table({"x": [0.0], "weight": [1.0]})
 
 
 def batch_id(number: int) -> str:
-    """Ids in no order are the most costly to look up."""
+    """A batch's id. Ids are scattered, because that makes lookups most costly."""
     return hashlib.md5(str(number).encode()).hexdigest()
 
 
@@ -63,7 +63,7 @@ class Forecast:
         }
 
     def run(self, iterations: int) -> float:
-        """Gives the time that they took."""
+        """Runs `iterations` more iterations, and returns the time that they took."""
         until, began = self.simulation.committed + iterations, time.monotonic()
         self.simulation.run(until, progress=False)
         return time.monotonic() - began
@@ -92,7 +92,7 @@ class Forecast:
             self._live_forks.pop(0).delete()
 
     def replace_nodes(self, count: int) -> None:
-        """Has at least `count` members join and depart."""
+        """Adds and removes at least `count` members."""
         each = -(-count // PASSING_NODES)
 
         def replace(node: LocalNode) -> None:
@@ -111,7 +111,7 @@ class Forecast:
             list(pool.map(lambda node: node.stop(drain=True), self.passing))
 
     def check(self) -> None:
-        """Every batch has counted once in each of its iterations, and all are listed."""
+        """Checks that every batch is listed, and counted once in each of its iterations."""
         batches = self.cycles * CYCLE_BATCHES
         assert self.simulation.read()["count"][0] == batches * CYCLE_ITERATIONS
         assert [ack.sequence for ack in self.simulation.batches(batches - 1)] == [batches - 1]
@@ -119,7 +119,7 @@ class Forecast:
         assert {*oldest.commits[1].inputs} == {*map(batch_id, range(CYCLE_BATCHES))}
 
     async def _send(self, numbers: Iterable[int]) -> None:
-        """The Python client sends a few hundred batches a second, which would take hours."""
+        """Sends batches over raw HTTP, because the Python client would take hours."""
         sink = pa.BufferOutputStream()
         with pa.ipc.new_stream(sink, BATCH.schema) as writer:
             writer.write_table(BATCH)

@@ -45,7 +45,7 @@ def peak_bytes(node: stratus.local.LocalNode) -> int:
 
 
 def restart(cluster: stratus.LocalCluster) -> dict[str, float]:
-    """The voters start last, so that every other node is waiting for the first leader."""
+    """Restarts all nodes. The voters start last, so the others all wait for the first leader."""
     voters = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
     for node in cluster.nodes:
         node.kill()
@@ -61,7 +61,7 @@ def restart(cluster: stratus.LocalCluster) -> dict[str, float]:
 
 
 def grow_and_restart(folder: str, nodes: int) -> dict[str, float]:
-    """Takes the folder of a closed cluster. Every node has blocks when the power is cut."""
+    """Grows the stopped cluster in `folder` until all nodes have blocks, and restarts it."""
     with start(nodes, folder) as cluster:
         shape = (nodes * CELLS_PER_NODE // WIDTH, WIDTH)
         wide = cluster.simulation("wide", drift, {"t": np.zeros(shape, "f4")})

@@ -1,4 +1,4 @@
-"""What must not grow with a cluster's age."""
+"""Measures the costs that must not grow with a cluster's age."""
 
 import re
 import statistics
@@ -16,13 +16,13 @@ ITERATIONS = 100
 
 
 def memory_mb(nodes: Sequence[LocalNode]) -> list[float]:
-    """`RssAnon` leaves out the program's own pages, which every node shares."""
+    """Each node's private memory (`RssAnon`), which excludes the shared program pages."""
     statuses = [Path(f"/proc/{node.pid}/status").read_text() for node in nodes]
     return [int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) * 1024 / 1e6 for status in statuses]
 
 
 def mean_memory(samples: Sequence[Sequence[float]]) -> dict[str, float]:
-    """One sample would not do: a voter's log grows until each snapshot, and is then freed."""
+    """The mean of several samples, since a voter's log grows and shrinks with snapshots."""
     return {
         "median_node_mb": statistics.mean(map(statistics.median, samples)),
         "largest_node_mb": statistics.mean(map(max, samples)),

@@ -48,7 +48,7 @@ def expect():
 
 @pytest.fixture
 def page():
-    """A page that must end with no script error, having asked nothing of any other host."""
+    """A page that must raise no script error, and send no request to another host."""
     from playwright.sync_api import sync_playwright
 
     found = filter(None, map(shutil.which, ["chromium", "chromium-browser", "google-chrome"]))

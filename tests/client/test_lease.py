@@ -20,7 +20,7 @@ DESCRIPTION = {
 
 
 class Recorder:
-    """A transport that notes what it is asked."""
+    """A transport that records its requests."""
 
     def __init__(self, is_stored=True):
         self.seen = SimpleNamespace(readers=[], reads=[], released=queue.Queue())
@@ -43,7 +43,7 @@ class Recorder:
         return "", bytes(request.answer_bytes)
 
     def next_release(self):
-        """Drops a lease of its own, and gives all that was released up to that one."""
+        """Releases a marker lease, and returns all that was released up to the marker."""
         Lease(self, "/a", "newest")
         released = ""
         while self.seen.readers[-1] not in released:

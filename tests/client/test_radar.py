@@ -1,4 +1,4 @@
-"""Radar files become observations. Py-ART ships the files, and is the independent judge."""
+"""Radar files become observations. Py-ART supplies the files and the expected values."""
 
 import bz2
 
@@ -33,7 +33,7 @@ def test_cfradial_gates_lie_where_pyart_puts_them():
     assert np.array_equal(ours["dbz"], dbz.data[order][kept])
     for axis, metres in {"z": theirs.gate_altitude, "y": theirs.gate_y, "x": theirs.gate_x}.items():
         first = OKLAHOMA.coordinates()[axis][0]
-        # Py-ART works in float32, beside an earth's radius.
+        # Py-ART computes in float32, and adds the earth's radius, so it loses precision.
         assert first + 1000 * ours[axis] == pytest.approx(metres["data"][order][kept], abs=2)
 
 

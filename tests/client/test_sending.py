@@ -1,4 +1,4 @@
-"""What keeps a client's link full."""
+"""How the client keeps its network link busy."""
 
 import threading
 

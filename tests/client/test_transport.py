@@ -20,7 +20,7 @@ def stack():
 
 
 def answering(stack, *statuses):
-    """A server that gives these statuses in turn, and then the last for ever."""
+    """A server that responds with these statuses in turn, and then repeats the last."""
     asked = []
 
     class Handler(BaseHTTPRequestHandler):
@@ -45,7 +45,7 @@ def answering(stack, *statuses):
 
 
 def silent(stack, *, listening):
-    """To a client, a paused node accepts and never reads, and a dead one refuses."""
+    """A server that acts as a paused node (accepts, never reads) or a dead one (refuses)."""
     server = stack.enter_context(socket.socket())
     server.bind(("127.0.0.1", 0))
     if listening:

@@ -14,7 +14,7 @@ AXES = ("z", "y", "x")
 
 @cache
 def nudging(reach=2, lifetime=5):
-    """Each iteration depends on the last, so one wrong bit anywhere reaches the end."""
+    """A model in which each iteration depends on the last, so any wrong bit reaches the end."""
     model = stratus.Model(
         state={"t": "f4"},
         observation={"t": "f4"},
@@ -39,7 +39,7 @@ def nudging(reach=2, lifetime=5):
 
 @cache
 def counting(reach=1, lifetime=4):
-    """Each cell counts the transitions that it has ever been given."""
+    """A model in which each cell counts all the transitions that it has received."""
     model = stratus.Model(
         state={"count": "f8"},
         observation={"t": "f4"},

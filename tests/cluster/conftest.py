@@ -9,7 +9,7 @@ _numbers = itertools.count()
 
 @pytest.fixture(scope="session")
 def cluster():
-    """A healthy cluster that tests share. Those that hurt nodes start their own."""
+    """A healthy cluster that tests share. Tests that inject faults start their own."""
     with stratus.LocalCluster(nodes=4) as shared:
         yield shared
         assert all(node.running for node in shared.nodes)

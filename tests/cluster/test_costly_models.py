@@ -40,7 +40,7 @@ def until(condition):
 
 
 def running_steps(node) -> list[int]:
-    """The ids of the node's step threads that want a processor."""
+    """The ids of the node's step threads that are runnable."""
     found = []
     for stat in Path(f"/proc/{node.pid}/task").glob("*/stat"):
         with contextlib.suppress(OSError):
@@ -126,7 +126,7 @@ def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
         Client(node.url, cluster.token).simulation("other", until=2)
         with contextlib.suppress(ProcessLookupError):
             os.kill(compiler, signal.SIGKILL)
-        # The node lets it go on, so on a slow machine it may have reached its limit first.
+        # The node lets it continue, so on a slow machine it may have hit its limit first.
         assert creating.result().error in [(429, "busy"), (400, "invalid")]
 
 

@@ -1,4 +1,4 @@
-"""A newcomer's mistakes, each of which must be plain and must not cost a timeout."""
+"""Common beginners' mistakes, each of which must give a clear error without a timeout."""
 
 from concurrent.futures import ThreadPoolExecutor
 

@@ -88,7 +88,7 @@ def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
     initial = {field: random.integers(0, 9, shape) for field in model.state}
 
     def crowd(rows):
-        """Across the periodic corner, and somewhere else each time."""
+        """A dense batch across the periodic corner, at a different position each time."""
         place = (random.uniform(-4, 4, 3) + random.normal(0, 3, (rows, 3))) % shape
         columns = dict(zip("zyx", place.clip(0, shape - [1, 0, 0]).T, strict=True))
         return columns | {"value": random.normal(0, 1, rows), "kind": np.arange(rows)}

@@ -18,7 +18,7 @@ CASE = Case((10, 90, 110))
 
 
 def script(cluster):
-    """What a user would write, and run again after any mishap."""
+    """A typical user's script, which is safe to run again after any failure."""
     simulation = cluster.simulation("cycle", nudging(lifetime=50), CASE.initial)
     sent = [observe(simulation, CASE.batch(n, 5000), f"radar-{n}") for n in range(3)]
     simulation.run(until=50)

@@ -36,7 +36,7 @@ def any_cluster(request):
 
 
 def play(simulation, case, arrivals):
-    """Batches that arrive while iterations are in flight get whichever iteration is next."""
+    """Sends batches during a run. Each batch joins whichever iteration starts next."""
     sent, until = [], 0
     for number, (rows, more, wait) in enumerate(arrivals):
         sent.append(observe(simulation, case.batch(number, rows), f"batch-{number}"))

@@ -11,7 +11,7 @@ SECONDS = int(os.environ.get("STRATUS_FUZZ_S", "30"))
 
 @contextlib.contextmanager
 def live_cluster():
-    """Three nodes, none of which may die, and a seed."""
+    """A seed, and a cluster of three nodes, none of which may crash."""
     seed = int(os.environ.get("STRATUS_FUZZ_SEED", random.randrange(1 << 32)))
     print(f"STRATUS_FUZZ_SEED={seed}")
     with stratus.LocalCluster(nodes=3, threads=1, memory="2GiB", disk="2GiB") as cluster:

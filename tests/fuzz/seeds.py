@@ -1,4 +1,4 @@
-"""Inputs for the fuzzers to start from: sound ones, and ones that mean harm."""
+"""Starting inputs for the fuzzers, both valid and hostile."""
 
 import base64
 import io
@@ -57,7 +57,7 @@ def hostile_tables() -> list[bytes]:
 
 
 def hostile_modules(deeds: list[str]) -> list[bytes]:
-    """Each deed in a trigger, and in an aggregate, of a module that is well formed."""
+    """Well-formed modules with each of `deeds` in the trigger, and in the aggregate."""
     from wasmtime import wat2wasm
 
     version = "".join(f"\\{byte:02x}" for byte in struct.pack("<I", abi.VERSION))

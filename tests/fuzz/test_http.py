@@ -110,7 +110,7 @@ class Fuzzer:
         return answer
 
     def garble(self):
-        """Bytes that are hardly HTTP, from a client with no token."""
+        """Sends malformed HTTP, from a client with no token."""
         place = urlsplit(self.random.choice(self.clients).url)
         sound = (
             b"POST /v1/tokens HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"

@@ -1,1 +1,1 @@
-"""The HTTP interface, as clients that know nothing of Stratus meet it."""
+"""The HTTP interface, as used by clients that do not import Stratus."""

@@ -1,4 +1,4 @@
-"""Small tables that would take a careless reader's memory or stack."""
+"""Small tables that would exhaust the memory or stack of an unguarded reader."""
 
 import struct
 from collections.abc import Callable

@@ -1,4 +1,4 @@
-"""Requests that would crash or exhaust a careless server. Each must leave no trace."""
+"""Requests that would crash or exhaust an unguarded server. Each must have no effect."""
 
 import numpy as np
 import pyarrow as pa

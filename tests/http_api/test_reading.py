@@ -1,4 +1,4 @@
-"""Zarr stores, plain windows, and what each answers when it cannot give cells."""
+"""Zarr stores, plain windows, and their responses when cells are unavailable."""
 
 import numpy as np
 import pytest

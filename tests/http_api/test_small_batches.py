@@ -1,4 +1,4 @@
-"""The processes that decode batches: shared within a simulation, never beyond, and soon gone."""
+"""Decoder processes are reused only within one simulation, and exit soon after use."""
 
 import time
 from pathlib import Path

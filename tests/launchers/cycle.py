@@ -61,7 +61,7 @@ def machines(cluster, status):
 
 
 def kill_tree(*pids):
-    """What a machine's processes see of a power cut."""
+    """Kills these processes and their descendants, as a power cut would."""
     roots = [psutil.Process(pid) for pid in pids]
     doomed = roots + [child for root in roots for child in root.children(recursive=True)]
     for act in psutil.Process.suspend, psutil.Process.kill:

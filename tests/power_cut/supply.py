@@ -40,7 +40,7 @@ class Change(NamedTuple):
 
 
 class PowerSupply:
-    """The supply of all the nodes that are passed to `connect` before they start."""
+    """The power supply of all the nodes that are passed to `connect` before they start."""
 
     def __init__(self, folder: Path, random: Random) -> None:
         self._folder, self._random = folder, random
@@ -133,7 +133,7 @@ class PowerSupply:
 
 
 def _parse(journal: bytes) -> Iterator[Change]:
-    """A record that is cut short is left out, because its write had not begun."""
+    """Parses a journal. A truncated record is skipped, because its write had not begun."""
     position = 0
     while position + CHANGE_HEADER.size <= len(journal):
         offset, count, old_length, saved = CHANGE_HEADER.unpack_from(journal, position)

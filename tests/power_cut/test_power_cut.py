@@ -33,7 +33,7 @@ def start_all(cluster: stratus.LocalCluster) -> None:
 
 
 def check_recovery(cluster: stratus.LocalCluster, clients: workload.Clients) -> None:
-    """All that was confirmed is there, and the simulation goes on."""
+    """Checks that all confirmed data is present, and that the simulation continues."""
 
     def have_all_joined() -> bool:
         for node in cluster.nodes:

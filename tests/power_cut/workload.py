@@ -41,7 +41,7 @@ def initial_state() -> dict[str, np.ndarray]:
 
 
 def batch(id: str) -> dict[str, np.ndarray]:
-    """The rows follow from the id, so a batch whose reply was lost can be checked too."""
+    """A batch whose rows derive from its id, so it can be checked even if its reply is lost."""
     random = np.random.default_rng(list(id.encode()))
     y, x, t = random.random((3, random.choice([1, 50, 3000])))
     return {"y": y * (SHAPE[0] - 1), "x": x * (SHAPE[1] - 1), "t": t}

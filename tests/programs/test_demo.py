@@ -1,4 +1,4 @@
-"""The demo is a user's first minute, so it is run whole."""
+"""Runs the whole demo, as a new user would."""
 
 from stratus import demo
 

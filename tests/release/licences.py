@@ -105,7 +105,7 @@ def python_licence(distribution: metadata.Distribution) -> str:
 
 
 def notices(crates: list[dict]) -> str:
-    """The crates' licences, with each distinct text once. A wheel must carry them."""
+    """The crates' licence texts, each distinct text once, for inclusion in the wheel."""
     users: dict[str, list[str]] = {}
     for crate in crates:
         folder = Path(crate["manifest_path"]).parent
