@@ -1,4 +1,5 @@
-//! The run that every cluster must equal: one process, the whole grid, no blocks and no halos.
+//! The run that every cluster must equal: one process, the whole grid, no blocks and no halos. It
+//! always uses the sandbox, so it also checks the fast path that nodes take.
 //!
 //! Standard input has a [`Job`] as one line of JSON, then the packed cells, then each batch's
 //! rows. Standard output gets a [`Report`] line for each iteration, then the packed cells.
@@ -49,7 +50,7 @@ pub fn run() -> anyhow::Result<()> {
     });
     let rows = rows.collect::<anyhow::Result<Vec<_>>>()?;
 
-    let kernel = match stratus_kernel::load(&model) {
+    let kernel = match stratus_kernel::load_sandbox(&model) {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };

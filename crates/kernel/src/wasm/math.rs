@@ -3,14 +3,28 @@
 
 use wasmtime::{AsContextMut, Func};
 
+/// A function of one or two doubles. The former ignores its second argument.
+pub(super) type OnDoubles = fn(f64, f64) -> f64;
+
 macro_rules! offer {
-    ($($name:ident($($argument:ident),+))*) => {
-        /// Their names, as in C.
-        pub(super) const NAMES: &[&str] = &[$(stringify!($name)),*];
+    (
+        unary: $($unary:ident)*;
+        binary: $($binary:ident)*;
+        others: $($name:ident($($argument:ident),+))*
+    ) => {
+        /// The names of all the functions, as in C.
+        pub(super) const NAMES: &[&str] =
+            &[$(stringify!($unary),)* $(stringify!($binary),)* $(stringify!($name)),*];
+
+        /// The functions that a formula can call. They are the first in [`NAMES`].
+        pub(super) const ON_DOUBLES: &[OnDoubles] =
+            &[$(|x, _| libm::$unary(x),)* $(libm::$binary),*];
 
         /// The function called `name`.
         pub(super) fn function(store: impl AsContextMut, name: &str) -> Option<Func> {
             match name {
+                $(stringify!($unary) => Some(Func::wrap(store, libm::$unary)),)*
+                $(stringify!($binary) => Some(Func::wrap(store, libm::$binary)),)*
                 $(stringify!($name) => {
                     Some(Func::wrap(store, |$($argument),+| libm::$name($($argument),+)))
                 })*
@@ -21,11 +35,10 @@ macro_rules! offer {
 }
 
 offer! {
-    acos(x) acosh(x) asin(x) asinh(x) atan(x) atan2(y, x) atanh(x) cbrt(x) cos(x) cosh(x) erf(x)
-    erfc(x) exp(x) exp10(x) exp2(x) expm1(x) fma(x, y, z) fmax(x, y) fmin(x, y) fmod(x, y)
-    hypot(x, y) ldexp(x, n) lgamma(x) log(x) log10(x) log1p(x) log2(x) nextafter(x, y) pow(x, y)
-    round(x) sin(x) sinh(x) sqrt(x) tan(x) tanh(x) tgamma(x)
-
+    unary: acos acosh asin asinh atan atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 lgamma log
+        log10 log1p log2 round sin sinh sqrt tan tanh tgamma;
+    binary: atan2 fmax fmin fmod hypot nextafter pow;
+    others: fma(x, y, z) ldexp(x, n)
     acosf(x) acoshf(x) asinf(x) asinhf(x) atanf(x) atan2f(y, x) atanhf(x) cbrtf(x) cosf(x)
     coshf(x) erff(x) erfcf(x) expf(x) exp10f(x) exp2f(x) expm1f(x) fmaxf(x, y) fminf(x, y)
     fmodf(x, y) hypotf(x, y) ldexpf(x, n) lgammaf(x) logf(x) log10f(x) log1pf(x) log2f(x)

@@ -1,0 +1,134 @@
+//! Moves the fields of packed records to and from columns.
+
+use stratus_grid::{Dtype, Schema};
+
+use super::program::{Column, LANES, addresses};
+use super::simd::{QUAD, Simd};
+use crate::wasm::prefetch::prefetch;
+
+/// Which column each field of a record goes to, or comes from.
+pub(super) struct Layout {
+    pub stride: usize,
+    /// For each run of four float32 fields: its offset, and the four columns.
+    pub quads: Vec<(usize, [usize; QUAD])>,
+    /// For each other field: its offset, its type and its column.
+    pub singles: Vec<(usize, Dtype, usize)>,
+}
+
+impl Layout {
+    /// For records that have `lead_bytes` before their fields.
+    pub fn new(schema: &Schema, lead_bytes: usize, column: impl Fn(usize) -> usize) -> Layout {
+        let mut layout =
+            Layout { stride: lead_bytes + schema.bytes(), quads: vec![], singles: vec![] };
+        let mut fields = schema.offsets().enumerate();
+        while let Some((number, (field, offset))) = fields.next() {
+            let quad = schema.0.get(number..number + QUAD);
+            if quad.is_some_and(|quad| quad.iter().all(|field| field.dtype == Dtype::F4)) {
+                layout
+                    .quads
+                    .push((lead_bytes + offset, std::array::from_fn(|n| column(number + n))));
+                fields.nth(QUAD - 2);
+            } else {
+                layout.singles.push((lead_bytes + offset, field.dtype, column(number)));
+            }
+        }
+        layout
+    }
+
+    /// Loads `N` records from each of `firsts` into one vector of each column, and prefetches
+    /// `lead_bytes` ahead.
+    ///
+    /// # Safety
+    ///
+    /// Each of `firsts` must point to `N` records.
+    #[inline(always)]
+    pub unsafe fn load<const N: usize>(
+        &self,
+        s: impl Simd<N>,
+        firsts: &[*const u8],
+        lead_bytes: usize,
+        columns: &mut [Column],
+    ) {
+        let (firsts, stride) = (&firsts[..firsts.len().min(LANES / N)], self.stride);
+        for (offset, places) in &self.quads {
+            let columns = addresses(columns, places);
+            for (index, first) in firsts.iter().enumerate() {
+                if lead_bytes > 0 {
+                    prefetch(first.wrapping_add(lead_bytes + *offset * N), N * 4 * QUAD);
+                }
+                // SAFETY: each of the records has these fields, and a column has this vector.
+                unsafe {
+                    let fields = s.load_records(first.add(*offset), stride);
+                    for field in 0..QUAD {
+                        s.store(columns[field].add(index * N), fields[field]);
+                    }
+                }
+            }
+        }
+        for &(offset, dtype, column) in &self.singles {
+            for (first, words) in firsts.iter().zip(columns[column].0.as_chunks_mut::<N>().0) {
+                for (lane, word) in words.iter_mut().enumerate() {
+                    // SAFETY: each of the records has this field.
+                    *word = unsafe {
+                        let field = first.add(lane * stride + offset);
+                        match dtype {
+                            Dtype::F4 => f64::from(f32::from_le_bytes(*field.cast())).to_bits(),
+                            Dtype::I4 => u32::from_le_bytes(*field.cast()).into(),
+                            Dtype::F8 | Dtype::I8 => u64::from_le_bytes(*field.cast()),
+                        }
+                    };
+                }
+            }
+        }
+    }
+
+    /// The inverse of `load`, which also rounds to float32. Where records overlap, the last wins.
+    ///
+    /// # Safety
+    ///
+    /// It writes `N` records from each of `firsts`.
+    #[inline(always)]
+    pub unsafe fn store<const N: usize>(
+        &self,
+        s: impl Simd<N>,
+        firsts: &[*mut u8],
+        lead_bytes: usize,
+        columns: &mut [Column],
+    ) {
+        let (firsts, stride) = (&firsts[..firsts.len().min(LANES / N)], self.stride);
+        for (offset, places) in &self.quads {
+            let [a, b, c, d] = addresses(columns, places);
+            for (index, first) in firsts.iter().enumerate() {
+                prefetch(first.wrapping_add(lead_bytes + *offset * N), N * 4 * QUAD);
+                // SAFETY: each of the records has these fields, and a column has this vector.
+                unsafe {
+                    let lane = index * N;
+                    let fields = [
+                        s.load(a.add(lane)),
+                        s.load(b.add(lane)),
+                        s.load(c.add(lane)),
+                        s.load(d.add(lane)),
+                    ];
+                    s.store_records(first.add(*offset), stride, fields);
+                }
+            }
+        }
+        for &(offset, dtype, column) in &self.singles {
+            for (first, words) in firsts.iter().zip(columns[column].0.as_chunks::<N>().0) {
+                for (lane, &word) in words.iter().enumerate() {
+                    // SAFETY: each of the records has this field.
+                    unsafe {
+                        let field = first.add(lane * stride + offset);
+                        match dtype {
+                            Dtype::F4 => {
+                                *field.cast() = (f64::from_bits(word) as f32).to_le_bytes()
+                            }
+                            Dtype::I4 => *field.cast() = (word as u32).to_le_bytes(),
+                            Dtype::F8 | Dtype::I8 => *field.cast() = word.to_le_bytes(),
+                        }
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Vectors of half a cache line, which hold the totals of one cell.
+
+use std::arch::x86_64::*;
+
+use super::{QUAD, Simd};
+use crate::wasm::lane::ROUNDER;
+
+#[derive(Clone, Copy)]
+pub struct Avx2(pub(super) ());
+
+impl Avx2 {
+    pub fn detect() -> Option<Avx2> {
+        (is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")).then_some(Avx2(()))
+    }
+
+    /// Exchanges the two middle pairs of float32.
+    #[inline(always)]
+    fn cross(self, pairs: __m256) -> __m256 {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { _mm256_castpd_ps(_mm256_permute4x64_pd::<0b11_01_10_00>(_mm256_castps_pd(pairs))) }
+    }
+}
+
+impl Simd<4> for Avx2 {
+    type Vector = __m256d;
+    type Quad = Avx2;
+
+    #[inline(always)]
+    fn quad(self) -> Avx2 {
+        self
+    }
+
+    #[inline(always)]
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T {
+        #[inline(never)]
+        #[target_feature(enable = "avx2,fma")]
+        fn enter<T>(work: impl FnOnce() -> T) -> T {
+            work()
+        }
+        // SAFETY: `self` exists only if the processor has the features.
+        unsafe { enter(work) }
+    }
+
+    #[inline(always)]
+    fn splat(self, value: f64) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_set1_pd(value) }
+    }
+
+    #[inline(always)]
+    unsafe fn load(self, words: *const u64) -> __m256d {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe { _mm256_loadu_pd(words.cast()) }
+    }
+
+    #[inline(always)]
+    unsafe fn store(self, words: *mut u64, vector: __m256d) {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe { _mm256_storeu_pd(words.cast(), vector) }
+    }
+
+    #[inline(always)]
+    fn add(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_add_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn subtract(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_sub_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn multiply(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_mul_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn divide(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_div_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn and(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_and_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn or(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_or_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn xor(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_xor_pd(a, b) }
+    }
+
+    #[inline(always)]
+    fn add_product(self, c: __m256d, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_fmadd_pd(a, b, c) }
+    }
+
+    #[inline(always)]
+    fn subtract_product(self, c: __m256d, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_fnmadd_pd(a, b, c) }
+    }
+
+    #[inline(always)]
+    unsafe fn for_each_field(self, words: *const u64) -> __m256d {
+        // SAFETY: the caller guarantees that the memory is valid.
+        self.splat(unsafe { *words.cast() })
+    }
+
+    #[inline(always)]
+    unsafe fn load_narrow(self, bytes: *const u8) -> __m256d {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe { _mm256_cvtps_pd(_mm_loadu_ps(bytes.cast())) }
+    }
+
+    #[inline(always)]
+    unsafe fn load_records(self, first: *const u8, stride: usize) -> [__m256d; QUAD] {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe {
+            let even = _mm256_loadu2_m128(first.add(2 * stride).cast(), first.cast());
+            let odd = _mm256_loadu2_m128(first.add(3 * stride).cast(), first.add(stride).cast());
+            let front = self.cross(_mm256_unpacklo_ps(even, odd));
+            let back = self.cross(_mm256_unpackhi_ps(even, odd));
+            [
+                _mm256_cvtps_pd(_mm256_castps256_ps128(front)),
+                _mm256_cvtps_pd(_mm256_extractf128_ps::<1>(front)),
+                _mm256_cvtps_pd(_mm256_castps256_ps128(back)),
+                _mm256_cvtps_pd(_mm256_extractf128_ps::<1>(back)),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    unsafe fn store_records(self, first: *mut u8, stride: usize, [a, b, c, d]: [__m256d; QUAD]) {
+        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
+        unsafe {
+            let front = self.cross(_mm256_set_m128(_mm256_cvtpd_ps(b), _mm256_cvtpd_ps(a)));
+            let back = self.cross(_mm256_set_m128(_mm256_cvtpd_ps(d), _mm256_cvtpd_ps(c)));
+            let even = _mm256_shuffle_ps::<0b10_00_10_00>(front, back);
+            let odd = _mm256_shuffle_ps::<0b11_01_11_01>(front, back);
+            _mm256_storeu2_m128(first.add(2 * stride).cast(), first.cast(), even);
+            _mm256_storeu2_m128(first.add(3 * stride).cast(), first.add(stride).cast(), odd);
+        }
+    }
+
+    #[inline(always)]
+    fn choose(self, choice: __m256d, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instruction.
+        unsafe { _mm256_blendv_pd(b, a, choice) }
+    }
+
+    #[inline(always)]
+    fn lanes_set(self, vector: __m256d) -> u64 {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let clear = _mm256_cmpeq_epi64(_mm256_castpd_si256(vector), _mm256_setzero_si256());
+            _mm256_movemask_pd(_mm256_castsi256_pd(clear)) as u64 ^ 0b1111
+        }
+    }
+
+    /// Of two equal numbers it keeps the bits that both have, which prefers 0.0 to -0.0.
+    #[inline(always)]
+    fn greater(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe { self.and(_mm256_max_pd(b, a), self.or(b, _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b))) }
+    }
+
+    #[inline(always)]
+    fn greater_halves(self, a: __m256d, b: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            _mm256_castsi256_pd(_mm256_max_epu32(_mm256_castpd_si256(a), _mm256_castpd_si256(b)))
+        }
+    }
+
+    #[inline(always)]
+    fn accumulate(self, totals: __m256d, values: __m256d) -> __m256d {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let rounded = _mm256_castpd_si256(self.add(values, self.splat(ROUNDER)));
+            _mm256_castsi256_pd(_mm256_add_epi64(_mm256_castpd_si256(totals), rounded))
+        }
+    }
+
+    #[inline(always)]
+    fn transpose(self, [a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
+        // SAFETY: `self` exists only if the processor has the instructions.
+        unsafe {
+            let (low_ac, high_ac) =
+                (_mm256_permute2f128_pd::<0x20>(a, c), _mm256_permute2f128_pd::<0x31>(a, c));
+            let (low_bd, high_bd) =
+                (_mm256_permute2f128_pd::<0x20>(b, d), _mm256_permute2f128_pd::<0x31>(b, d));
+            [
+                _mm256_unpacklo_pd(low_ac, low_bd),
+                _mm256_unpackhi_pd(low_ac, low_bd),
+                _mm256_unpacklo_pd(high_ac, high_bd),
+                _mm256_unpackhi_pd(high_ac, high_bd),
+            ]
+        }
+    }
+
+    #[inline(always)]
+    fn fields_apart(self, totals: [__m256d; QUAD]) -> [__m256d; QUAD] {
+        self.transpose(totals)
+    }
+}

@@ -1,0 +1,151 @@
+//! The vector operations of the fast path, for AVX-512, AVX2 and plain Rust. All three give the
+//! same bits.
+
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
+mod portable;
+
+#[cfg(target_arch = "x86_64")]
+pub(super) use {avx2::Avx2, avx512::Avx512};
+
+pub(super) use portable::Portable;
+
+use super::obstacle::{Obstacle, Part};
+
+/// The fields that are folded together. A vector of totals holds them for one cell or two.
+pub(super) const QUAD: usize = 4;
+
+/// An implementation of [`Simd`] that this processor supports.
+#[derive(Clone, Copy)]
+pub(super) enum Instructions {
+    #[cfg(target_arch = "x86_64")]
+    Avx512(Avx512),
+    #[cfg(target_arch = "x86_64")]
+    Avx2(Avx2),
+    Portable,
+}
+
+impl Instructions {
+    /// Every supported implementation with its name, the fastest first.
+    pub fn supported() -> Vec<(&'static str, Instructions)> {
+        let candidates = [
+            #[cfg(target_arch = "x86_64")]
+            Avx512::detect().map(|s| ("avx512", Instructions::Avx512(s))),
+            #[cfg(target_arch = "x86_64")]
+            Avx2::detect().map(|s| ("avx2", Instructions::Avx2(s))),
+            Some(("portable", Instructions::Portable)),
+        ];
+        candidates.into_iter().flatten().collect()
+    }
+
+    /// The fastest, unless `STRATUS_VECTORS` names another. Any other name, such as `none`, turns
+    /// the fast path off.
+    pub fn choose() -> Result<Instructions, Obstacle> {
+        let wanted = std::env::var("STRATUS_VECTORS").ok();
+        let mut supported = Instructions::supported().into_iter();
+        let found = supported.find(|(name, _)| wanted.as_ref().is_none_or(|it| it == name));
+        let obstacle = || Part::Declaration.obstacle("runs with STRATUS_VECTORS set");
+        found.map(|(_, instructions)| instructions).ok_or_else(obstacle)
+    }
+}
+
+/// Evaluates `body` with `s` bound to the implementation that `instructions` holds.
+macro_rules! with_simd {
+    ($instructions:expr, |$s:ident| $body:expr) => {
+        match $instructions {
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx512($s) => $body,
+            #[cfg(target_arch = "x86_64")]
+            Instructions::Avx2($s) => $body,
+            Instructions::Portable => {
+                let $s = simd::Portable;
+                $body
+            }
+        }
+    };
+}
+pub(super) use with_simd;
+
+/// Vectors of `N` lanes. A value of this type proves that the processor has the instructions.
+///
+/// An `unsafe` method requires only that the memory which it reads or writes is valid.
+pub(super) trait Simd<const N: usize>: Copy {
+    type Vector: Copy;
+    /// The implementation with one lane for each field of a quad.
+    type Quad: Simd<QUAD>;
+
+    /// The cells in a vector of a quad's totals. With two, the lanes are `u u v v w w ...`.
+    const CELLS: usize = N / QUAD;
+    /// Whether two fused multiply-adds are quicker than a product and two additions.
+    const BRACKETS: bool = false;
+
+    fn quad(self) -> Self::Quad;
+
+    /// Calls `work` from a function that is compiled with these instructions. `work`, and every
+    /// function that it calls with vectors, must be `#[inline(always)]`.
+    fn enter<T>(self, work: impl FnOnce() -> T) -> T;
+
+    fn splat(self, value: f64) -> Self::Vector;
+
+    /// Reads `N` words.
+    unsafe fn load(self, words: *const u64) -> Self::Vector;
+
+    /// Writes `N` words.
+    unsafe fn store(self, words: *mut u64, vector: Self::Vector);
+
+    /// Reads a word for each of [`CELLS`](Self::CELLS), and repeats them for each field.
+    unsafe fn for_each_field(self, words: *const u64) -> Self::Vector;
+
+    /// Reads `N` float32.
+    unsafe fn load_narrow(self, bytes: *const u8) -> Self::Vector;
+
+    /// Reads four float32 from each of `N` records, and gives a vector for each field.
+    unsafe fn load_records(self, first: *const u8, stride: usize) -> [Self::Vector; QUAD];
+
+    /// Rounds to float32, and writes what `load_records` reads.
+    unsafe fn store_records(self, first: *mut u8, stride: usize, fields: [Self::Vector; QUAD]);
+
+    fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn divide(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// `c + a * b`, rounded once.
+    fn add_product(self, c: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// `c - a * b`, rounded once.
+    fn subtract_product(self, c: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn or(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// `a` where the top bit of `choice` is set, and `b` elsewhere.
+    fn choose(self, choice: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// A bit for each lane that has any bit set.
+    fn lanes_set(self, vector: Self::Vector) -> u64;
+
+    /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a quiet NaN.
+    fn greater(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// In the upper half of each lane, the greater of the two as unsigned integers.
+    fn greater_halves(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
+
+    /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. If
+    /// [`BRACKETS`](Self::BRACKETS) is set, the result is still a float near `ROUNDER`. Otherwise
+    /// the high bits are arbitrary.
+    fn accumulate(self, totals: Self::Vector, values: Self::Vector) -> Self::Vector;
+
+    fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
+
+    /// From the totals of `N` cells, a vector for each field.
+    fn fields_apart(self, totals: [Self::Vector; QUAD]) -> [Self::Vector; QUAD];
+}

@@ -1,0 +1,332 @@
+//! Reads the old state in place, and computes `state.interpolate(obs)` for a column.
+
+use std::array::from_fn;
+use std::cmp::Reverse;
+
+use stratus_grid::{Cell, Cells, Region};
+
+use super::program::{Column, LANES};
+use super::records::Layout;
+use super::simd::{QUAD, Simd};
+use crate::wasm::lane::round_small;
+use crate::wasm::prefetch::prefetch;
+use crate::{Input, Model, Observations};
+
+/// With more than one observation in this many cells, the region and its halo are copied into one
+/// box. That costs less than finding the parts that the observations near the border read.
+const CELLS_WORTH_A_ROW: usize = 6;
+/// A cell of up to this size is copied with one instruction.
+const SMALL_CELL_BYTES: usize = 16;
+
+pub(super) struct OldState<'a> {
+    /// Encloses the region.
+    pub main: Cells,
+    /// Every part of the input, sorted by how much of the region and its halo it holds.
+    parts: Vec<Part<'a>>,
+    cell_bytes: usize,
+    shape: [u32; 3],
+    /// Which axes the user's grid has.
+    axes: [bool; 3],
+    /// Along which axes a cube has two different cells.
+    has_next: [bool; 3],
+    /// The last index along each axis that can be the lower of two cells.
+    last_low: [f64; 3],
+}
+
+struct Part<'a> {
+    region: Region,
+    strides: [usize; 3],
+    bytes: &'a [u8],
+}
+
+/// For each observation, its *cube*: the eight cells that it is interpolated from.
+pub(super) struct Cubes {
+    lows: [Column; 3],
+    corners: Corners,
+    /// Copies of the cubes that span several parts.
+    copies: Vec<u8>,
+    results: Vec<[u64; QUAD]>,
+}
+
+struct Corners {
+    /// The address of the first cell, and the bytes to the next along z and along y.
+    first: Column,
+    next: [Column; 2],
+    /// How far the observation lies from the first, along each axis.
+    fractions: [Column; 3],
+}
+
+impl Cubes {
+    pub fn new(model: &Model) -> Cubes {
+        Cubes {
+            lows: [Column::ZEROS; 3],
+            corners: Corners {
+                first: Column::ZEROS,
+                next: [Column::ZEROS; 2],
+                fractions: [Column::ZEROS; 3],
+            },
+            copies: vec![0; LANES * 8 * model.state.bytes() + SMALL_CELL_BYTES],
+            results: vec![[0; QUAD]; LANES],
+        }
+    }
+}
+
+/// The bytes from one cell to the next along each axis.
+fn strides(cells: &Cells) -> [usize; 3] {
+    let [_, ny, nx] = cells.region().extent().map(|length| length as usize);
+    [ny * nx, nx, 1].map(|count| count * cells.cell_bytes())
+}
+
+impl<'a> OldState<'a> {
+    /// The input must have passed `check_input`.
+    pub fn new(model: &Model, input: &Input<'a>) -> OldState<'a> {
+        let (cell_bytes, shape, halo) =
+            (model.state.bytes(), input.grid.shape(), model.reach.halo());
+        // The part of a halo that wraps round a periodic axis is always read from its own part.
+        let span = Region {
+            low: from_fn(|axis| input.region.low[axis].saturating_sub(halo[axis])),
+            high: from_fn(|axis| (input.region.high[axis] + halo[axis]).min(shape[axis])),
+        };
+        let rows: usize = input.observations.iter().map(Observations::count).sum();
+        let wanted = if rows * CELLS_WORTH_A_ROW > span.volume() { span } else { input.region };
+        let found = input.state.iter().find(|cells| cells.region().encloses(&wanted));
+        let part = |cells: &'a Cells| Part {
+            region: cells.region(),
+            strides: strides(cells),
+            bytes: cells.bytes(),
+        };
+        let mut parts = Vec::from_iter(input.state.iter().map(part));
+        parts.sort_by_key(|part| Reverse(part.region.intersect(&span).map(|both| both.volume())));
+        OldState {
+            main: found
+                .cloned()
+                .unwrap_or_else(|| Cells::assemble(wanted, cell_bytes, input.state)),
+            parts,
+            cell_bytes,
+            axes: model.reach.read.map(|cells| cells > 0),
+            has_next: shape.map(|length| length > 1),
+            shape,
+            last_low: from_fn(|axis| match input.grid.periodic()[axis] {
+                true => f64::INFINITY,
+                false => shape[axis].saturating_sub(2).into(),
+            }),
+        }
+    }
+
+    /// Finds the cube of each of the first `count` positions. Returns `None` if the input lacks a
+    /// cell, which means that an observation is out of the region's reach.
+    #[inline(always)]
+    pub fn locate(&self, positions: [&Column; 3], count: usize, cubes: &mut Cubes) -> Option<()> {
+        let (region, mut offsets, mut outside) = (self.main.region(), [0.0; LANES], [0_u64; LANES]);
+        let strides = strides(&self.main);
+        for axis in 0..3 {
+            let (last, stride) = (self.last_low[axis], strides[axis] as f64);
+            let least = f64::from(region.low[axis]);
+            let most = f64::from(region.high[axis] - 1) - f64::from(u8::from(self.has_next[axis]));
+            for lane in 0..LANES {
+                let (position, floor) =
+                    (positions[axis].float(lane), positions[axis].float(lane).floor());
+                let low = if floor < last { floor } else { last };
+                cubes.lows[axis].0[lane] = low.to_bits();
+                cubes.corners.fractions[axis].0[lane] = (position - low).to_bits();
+                offsets[lane] += (low - least) * stride;
+                outside[lane] |= u64::from(!((least <= low) & (low <= most)));
+            }
+        }
+        let start = self.main.bytes().as_ptr().expose_provenance() as u64;
+        for (first, &offset) in cubes.corners.first.0.iter_mut().zip(&offsets) {
+            *first = start.wrapping_add(round_small(offset) as u64);
+        }
+        for (axis, next) in cubes.corners.next.iter_mut().enumerate() {
+            next.0.fill(if self.has_next[axis] { strides[axis] as u64 } else { 0 });
+        }
+        let mut left = (0..LANES).fold(0, |all, lane| all | outside[lane] << lane);
+        left &= u64::MAX >> (64 - count);
+        if left != 0 { self.locate_elsewhere(left, cubes) } else { Some(()) }
+    }
+
+    /// The bytes from `cell` on, in a part that holds it. The `recent` part is tried first.
+    #[inline(always)]
+    fn find<'b>(&'b self, cell: Cell, recent: &mut &'b Part<'a>) -> Option<&'b [u8]> {
+        if !recent.region.contains(cell) {
+            *recent = self.parts.iter().find(|part| part.region.contains(cell))?;
+        }
+        let Part { region, strides, bytes } = *recent;
+        let offset =
+            (0..3).map(|axis| (cell[axis] - region.low[axis]) as usize * strides[axis]).sum();
+        Some(&bytes[offset..])
+    }
+
+    /// Locates the cubes of `lanes`, which are not wholly in the main part. Their cells are seldom
+    /// in the cache, so all are prefetched before any is copied.
+    #[inline(never)]
+    fn locate_elsewhere(&self, mut lanes: u64, cubes: &mut Cubes) -> Option<()> {
+        let (mut recent, mut scattered) = ([&self.parts[0]; 2], Vec::with_capacity(8 * LANES));
+        let next = self.has_next.map(u32::from);
+        // Only on a periodic axis can an index equal the length.
+        let wrap = |cell: Cell| from_fn(|n| if cell[n] == self.shape[n] { 0 } else { cell[n] });
+        while lanes != 0 {
+            let lane = lanes.trailing_zeros() as usize;
+            lanes &= lanes - 1;
+            let [z, y, x] = wrap(from_fn(|axis| round_small(cubes.lows[axis].float(lane)) as u32));
+            let (mut first, mut strides) =
+                (self.find([z, y, x], &mut recent[0])?.as_ptr(), recent[0].strides);
+            if recent[0].region.contains([z + next[0], y + next[1], x + next[2]]) {
+                for offset in [0, strides[1], strides[0], strides[0] + strides[1]] {
+                    prefetch(first.wrapping_add(offset), 1);
+                }
+            } else {
+                first = cubes.copies.as_ptr().wrapping_add(scattered.len() * self.cell_bytes);
+                strides = [4 * self.cell_bytes, 2 * self.cell_bytes, self.cell_bytes];
+                for n in 0..8 {
+                    let cell =
+                        wrap([z + (n >> 2 & next[0]), y + (n >> 1 & next[1]), x + (n & next[2])]);
+                    let side = usize::from(!recent[0].region.contains(cell));
+                    let found = self.find(cell, &mut recent[side])?;
+                    prefetch(found.as_ptr(), 1);
+                    scattered.push(found);
+                }
+            }
+            cubes.corners.first.0[lane] = first.expose_provenance() as u64;
+            for axis in 0..2 {
+                cubes.corners.next[axis].0[lane] = strides[axis] as u64 * u64::from(next[axis]);
+            }
+        }
+        // A copy of a constant size needs no call. The next copy overwrites any excess bytes.
+        for (number, found) in scattered.into_iter().enumerate() {
+            let copy = &mut cubes.copies[number * self.cell_bytes..];
+            match (found.first_chunk::<SMALL_CELL_BYTES>(), self.cell_bytes) {
+                (Some(cell), ..=SMALL_CELL_BYTES) => copy[..SMALL_CELL_BYTES].copy_from_slice(cell),
+                (_, bytes) => copy[..bytes].copy_from_slice(&found[..bytes]),
+            }
+        }
+        Some(())
+    }
+
+    /// Fills the first `count` lanes of each field's column, and repeats the last in the others.
+    /// The arithmetic is `a + f * (b - a)` along x, then y, then z.
+    ///
+    /// # Safety
+    ///
+    /// This state must have just located `count` cubes, and `fields` must describe its cells.
+    #[inline(always)]
+    pub unsafe fn interpolate<S: Simd<QUAD>>(
+        &self,
+        s: S,
+        cubes: &mut Cubes,
+        count: usize,
+        fields: &Layout,
+        columns: &mut [Column],
+    ) {
+        let (next_x, axes) = (if self.has_next[2] { self.cell_bytes } else { 0 }, self.axes);
+        for &(offset, places) in &fields.quads {
+            let results = &mut cubes.results[..LANES];
+            // SAFETY: the cubes were located, and each of their cells has these fields.
+            unsafe {
+                match axes {
+                    [true, true, _] => cubes.corners.interpolate(
+                        s,
+                        (offset, next_x),
+                        [true; 3],
+                        &mut results[..count],
+                    ),
+                    _ => {
+                        cubes.corners.interpolate(s, (offset, next_x), axes, &mut results[..count])
+                    }
+                }
+            }
+            let last = results[count - 1];
+            results[count..].fill(last);
+            for (index, [a, b, c, d]) in results.as_chunks().0.iter().enumerate() {
+                // SAFETY: each is a whole vector.
+                let rows = unsafe {
+                    [s.load(a.as_ptr()), s.load(b.as_ptr()), s.load(c.as_ptr()), s.load(d.as_ptr())]
+                };
+                let fields = s.transpose(rows);
+                for field in 0..QUAD {
+                    columns[places[field]].set(s, index, fields[field]);
+                }
+            }
+        }
+        for &(offset, dtype, column) in &fields.singles {
+            for lane in 0..count {
+                let first = cubes.corners.first.0[lane] as usize + offset;
+                let (next_z, next_y) = (
+                    cubes.corners.next[0].0[lane] as usize,
+                    cubes.corners.next[1].0[lane] as usize,
+                );
+                let along = |axis: usize, a: f64, b: f64| {
+                    a + cubes.corners.fractions[axis].float(lane) * (b - a)
+                };
+                let read = |at| {
+                    // SAFETY: the cube was located, and each of its cells has this field.
+                    dtype.read(unsafe {
+                        std::slice::from_raw_parts(
+                            std::ptr::with_exposed_provenance(at),
+                            dtype.bytes(),
+                        )
+                    })
+                };
+                let row = |at| along(2, read(at), read(at + next_x));
+                let face =
+                    |at| if self.axes[1] { along(1, row(at), row(at + next_y)) } else { row(at) };
+                let value = if self.axes[0] {
+                    along(0, face(first), face(first + next_z))
+                } else {
+                    face(first)
+                };
+                columns[column].0[lane] = value.to_bits();
+            }
+            let last = columns[column].0[count - 1];
+            columns[column].0[count..].fill(last);
+        }
+    }
+}
+
+impl Corners {
+    /// # Safety
+    ///
+    /// It reads four float32 at `offset` in each cell.
+    #[inline(always)]
+    unsafe fn interpolate<S: Simd<QUAD>>(
+        &self,
+        s: S,
+        (offset, next_x): (usize, usize),
+        axes: [bool; 3],
+        results: &mut [[u64; QUAD]],
+    ) {
+        for (lane, result) in results.iter_mut().enumerate().take(LANES) {
+            let first =
+                std::ptr::with_exposed_provenance::<u8>(self.first.0[lane] as usize + offset);
+            let (next_z, next_y) = (self.next[0].0[lane] as usize, self.next[1].0[lane] as usize);
+            let mut faces = [s.splat(0.0); 2];
+            for (z, face) in faces.iter_mut().enumerate().take(1 + usize::from(axes[0])) {
+                let mut rows = [s.splat(0.0); 2];
+                for (y, row) in rows.iter_mut().enumerate().take(1 + usize::from(axes[1])) {
+                    let first = first.wrapping_add(z * next_z + y * next_y);
+                    // SAFETY: the caller's guarantee.
+                    let (a, b) =
+                        unsafe { (s.load_narrow(first), s.load_narrow(first.add(next_x))) };
+                    *row = between(s, a, b, self.fractions[2].float(lane));
+                }
+                *face = if axes[1] {
+                    between(s, rows[0], rows[1], self.fractions[1].float(lane))
+                } else {
+                    rows[0]
+                };
+            }
+            let values = if axes[0] {
+                between(s, faces[0], faces[1], self.fractions[0].float(lane))
+            } else {
+                faces[0]
+            };
+            // SAFETY: that is a whole vector.
+            unsafe { s.store(result.as_mut_ptr(), values) };
+        }
+    }
+}
+
+#[inline(always)]
+fn between<S: Simd<QUAD>>(s: S, a: S::Vector, b: S::Vector, fraction: f64) -> S::Vector {
+    s.add(a, s.multiply(s.splat(fraction), s.subtract(b, a)))
+}

@@ -1,0 +1,325 @@
+//! Reads a trigger's log, and folds each record.
+//!
+//! A value is checked only by the region that holds its cell. So in every division of the grid,
+//! exactly one block reports a bad value.
+
+use std::array::from_fn;
+use std::sync::Arc;
+
+use stratus_grid::{Origin, Region};
+
+use super::error::{FoldError, malformed};
+use super::footprint::Footprint;
+use super::lanes::Lanes;
+use super::lists::Lists;
+use super::log::{Record, record_words, unpack_offset};
+use crate::wasm::abi::{Word, record};
+use crate::wasm::lane::{LINE_LANES, round};
+use crate::wasm::shard::{Shard, ShardWriter};
+use crate::{Failure, Model};
+
+/// An observation that is being triggered.
+#[derive(Clone, Copy)]
+struct Item {
+    origin: Origin,
+    footprint: usize,
+    /// How many ordered transitions it has emitted, to any region. The count numbers them in the
+    /// same way for every division of the grid.
+    emitted: u64,
+}
+
+enum Store {
+    Combined(Lanes),
+    Ordered(Lists),
+}
+
+pub(in crate::wasm) struct Collector {
+    model: Arc<Model>,
+    /// The cells within reach along each axis.
+    widths: [usize; 3],
+    region: Region,
+    items: Vec<Item>,
+    /// Items that share a nearest cell share a footprint.
+    footprints: Vec<Footprint>,
+    store: Store,
+    /// In quanta, over the observations whose nearest cell is in the region.
+    statistics: Vec<i128>,
+    /// For each lane in a row of a spread: its weight along x, its value, and its transition.
+    row: [Vec<Word>; 3],
+}
+
+impl Collector {
+    pub fn new(model: &Arc<Model>) -> Collector {
+        let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
+        Collector {
+            model: model.clone(),
+            widths,
+            region: Region { low: [0; 3], high: [0; 3] },
+            items: Vec::new(),
+            footprints: Vec::new(),
+            store: match model.ordered {
+                true => Store::Ordered(Lists::new(model)),
+                false => Store::Combined(Lanes::new(model)),
+            },
+            statistics: vec![0; model.statistics.len()],
+            row: from_fn(|_| vec![[0; 8]; widths[2] * model.transition.len() + LINE_LANES]),
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.store {
+            Store::Combined(lanes) => lanes.bytes(),
+            Store::Ordered(lists) => lists.bytes(),
+        }
+    }
+
+    /// Starts a step.
+    pub fn begin(&mut self, region: Region) -> Result<(), Failure> {
+        self.region = region;
+        self.statistics.fill(0);
+        match &mut self.store {
+            Store::Combined(lanes) => lanes.begin(region),
+            Store::Ordered(lists) => {
+                lists.begin(region);
+                Ok(())
+            }
+        }
+    }
+
+    /// Adds observations to the next call of the trigger. The region sees their nearest cell at
+    /// `cell`, which must be within reach of the region.
+    #[inline(always)]
+    pub fn add_items(&mut self, cell: [i64; 3], origins: impl Iterator<Item = Origin>) {
+        let footprint = self.footprints.len();
+        let centre = from_fn(|axis| cell[axis] - i64::from(self.region.low[axis]));
+        self.footprints.push(Footprint::new(centre, self.model.reach.emit, self.region.extent()));
+        // `extend` would not be inlined.
+        for origin in origins {
+            self.items.push(Item { origin, footprint, emitted: 0 });
+        }
+    }
+
+    /// The origin of an item of this call. A module may report any number, so it is clamped.
+    pub fn origin(&self, item: usize) -> Origin {
+        self.items[item.min(self.items.len() - 1)].origin
+    }
+
+    /// Ends a call.
+    pub fn clear_items(&mut self) {
+        self.items.clear();
+        self.footprints.clear();
+    }
+
+    /// Folds a log, which is `None` if the module reported an impossible end for it.
+    pub fn read(&mut self, log: Option<&[u8]>) -> Result<(), Failure> {
+        #[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+        fn read(collector: &mut Collector, log: &[Word]) -> Result<(), Failure> {
+            match &collector.store {
+                Store::Combined(lanes) if lanes.is_plain => collector.read_records::<true>(log),
+                _ => collector.read_records::<false>(log),
+            }
+        }
+        read(self, log.ok_or_else(malformed)?.as_chunks().0)
+    }
+
+    #[inline(always)]
+    fn read_records<const PLAIN: bool>(&mut self, mut log: &[Word]) -> Result<(), Failure> {
+        let sizes = record_words(&self.model);
+        while !log.is_empty() {
+            let next = Record::first(log, &sizes).filter(|next| next.item < self.items.len());
+            let Record { kind, site, item, words, rest } = next.ok_or_else(malformed)?;
+            let folded = match kind {
+                record::POINT => self.add_point::<PLAIN>(item, words[0], &log[2..]),
+                record::SPREAD => self.add_spread::<PLAIN>(item, words),
+                record::BOX => self.add_box::<PLAIN>(item, &words[record::BOX_PADDING_WORDS..]),
+                _ => self.add_statistics(item, words),
+            };
+            folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
+            log = rest;
+        }
+        Ok(())
+    }
+
+    /// `values` starts with the transition's values, and continues to the end of the log.
+    #[inline(always)]
+    fn add_point<const PLAIN: bool>(
+        &mut self,
+        item: usize,
+        offset: Word,
+        values: &[Word],
+    ) -> Result<(), FoldError> {
+        let (offset, fields) = (unpack_offset(offset), self.model.transition.len());
+        if (0..3).any(|axis| offset[axis].abs() > self.model.reach.emit[axis].into()) {
+            return Err(FoldError::Malformed);
+        }
+        match (self.inside(item, offset), &mut self.store) {
+            (None, Store::Combined(_)) => Ok(()),
+            (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
+                lanes.add_row::<PLAIN>(cell, values, fields)
+            }
+            (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, 0, &values[..fields]),
+            (cell, Store::Ordered(lists)) => {
+                let values = values[..fields].iter().map(|&word| f64::from_le_bytes(word));
+                let Item { origin, emitted, .. } = &mut self.items[item];
+                *emitted += 1;
+                cell.map_or(Ok(()), |cell| lists.add(cell, (*origin, *emitted), values))
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_spread<const PLAIN: bool>(
+        &mut self,
+        item: usize,
+        words: &[Word],
+    ) -> Result<(), FoldError> {
+        let (values, weights) = words.split_at(self.model.transition.len());
+        let (along_z, weights) = weights.split_at(self.widths[0]);
+        let (along_y, along_x) = weights.split_at(self.widths[1]);
+        let Item { origin, footprint, emitted } = &mut self.items[item];
+        let Footprint { kept: [planes, rows, cells], first, .. } = &self.footprints[*footprint];
+        let [lane_weights, lane_values, transitions] = &mut self.row;
+        for (x, &weight) in along_x[cells.clone()].iter().enumerate() {
+            for (field, &value) in values.iter().enumerate() {
+                let lane = x * values.len() + field;
+                (lane_weights[lane], lane_values[lane]) = (weight, value);
+            }
+        }
+        let count = cells.len() * values.len();
+        for (z, plane) in (first[0]..).zip(planes.clone()) {
+            for (y, row) in (first[1]..).zip(rows.clone()) {
+                let face = f64::from_le_bytes(along_z[plane]) * f64::from_le_bytes(along_y[row]);
+                let factors = lane_weights.as_chunks().0.iter().zip(lane_values.as_chunks().0);
+                let vectors = &mut transitions.as_chunks_mut().0[..count.div_ceil(LINE_LANES)];
+                for (vector, (weights, values)) in vectors.iter_mut().zip(factors) {
+                    *vector = weigh(face, weights, values);
+                }
+                match &mut self.store {
+                    Store::Combined(lanes) => {
+                        lanes.add_row::<PLAIN>([z, y, first[2]], transitions, count)?;
+                    }
+                    Store::Ordered(lists) => {
+                        let before = (plane * self.widths[1] + row) * self.widths[2] + cells.start;
+                        for (x, cell) in transitions[..count].chunks(values.len()).enumerate() {
+                            let order = (*origin, *emitted + (before + x + 1) as u64);
+                            let values = cell.iter().map(|&word| f64::from_le_bytes(word));
+                            lists.add([z, y, first[2] + x], order, values)?;
+                        }
+                    }
+                }
+            }
+        }
+        *emitted += self.widths.iter().product::<usize>() as u64;
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn add_box<const PLAIN: bool>(&mut self, item: usize, words: &[Word]) -> Result<(), FoldError> {
+        let Item { origin, footprint, emitted } = &mut self.items[item];
+        let (footprint, [depth, height, width]) = (&self.footprints[*footprint], self.widths);
+        let lanes = match &mut self.store {
+            Store::Combined(lanes) => lanes,
+            Store::Ordered(lists) => {
+                let order = (*origin, *emitted + 1);
+                *emitted += (depth * height * width) as u64;
+                return lists.add_box(footprint, order, words);
+            }
+        };
+        let Footprint { kept: [planes, rows, cells], first, .. } = footprint;
+        let fields = self.model.transition.len();
+        for (z, plane) in (first[0]..).zip(planes.clone()) {
+            for (y, row) in (first[1]..).zip(rows.clone()) {
+                let values = &words[((plane * height + row) * width + cells.start) * fields..];
+                lanes.add_row::<PLAIN>([z, y, first[2]], values, cells.len() * fields)?;
+            }
+        }
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn add_statistics(&mut self, item: usize, values: &[Word]) -> Result<(), FoldError> {
+        if self.inside(item, [0; 3]).is_none() {
+            return Ok(());
+        }
+        for (index, (&word, declared)) in values.iter().zip(&self.model.statistics).enumerate() {
+            let value = f64::from_le_bytes(word);
+            let quanta = round(value / declared.quantum).ok_or(FoldError::Statistic(index, value));
+            self.statistics[index] += i128::from(quanta?);
+        }
+        Ok(())
+    }
+
+    /// The cell at `offset` from an item's nearest cell, counted from the region's first cell, if
+    /// it is in the region.
+    #[inline(always)]
+    fn inside(&self, item: usize, offset: [i64; 3]) -> Option<[usize; 3]> {
+        let centre = self.footprints[self.items[item].footprint].centre;
+        // A negative index wraps to a number that is larger than any extent.
+        let cell: [usize; 3] = from_fn(|axis| (centre[axis] + offset[axis]) as usize);
+        (0..3).all(|axis| cell[axis] < self.region.extent()[axis] as usize).then_some(cell)
+    }
+
+    /// Closes plane `z`, to which nothing more will be emitted.
+    pub fn complete(&mut self, z: u32, shards: &[Shard<'_>]) -> Result<(), Failure> {
+        match &mut self.store {
+            Store::Combined(lanes) => {
+                shards.iter().for_each(|shard| lanes.import(z, shard));
+                let Some((cell, field)) = lanes.first_overflow(z) else { return Ok(()) };
+                Err(Failure::certain(format!(
+                    "the total of `{}` at cell {} overflowed. Give that `Sum` a larger quantum",
+                    self.model.transition[field].name,
+                    self.model.source.place(cell)
+                )))
+            }
+            Store::Ordered(lists) => {
+                lists.complete(z);
+                Ok(())
+            }
+        }
+    }
+
+    /// Moves plane `z` into a shard's totals.
+    pub fn export(&mut self, z: u32, writer: &mut ShardWriter) {
+        if let Store::Combined(lanes) = &mut self.store {
+            lanes.export(z, writer);
+        }
+    }
+
+    /// How much space `deliver` needs at `lists`.
+    pub fn list_bytes(&self, patch: &Region) -> usize {
+        match &self.store {
+            Store::Combined(_) => 0,
+            Store::Ordered(lists) => lists.patch_bytes(patch),
+        }
+    }
+
+    /// Moves the totals of a patch of a closed plane into a module's memory.
+    pub fn deliver(&mut self, patch: &Region, memory: &mut [u8], items: usize, lists: usize) {
+        match &mut self.store {
+            Store::Combined(lanes) => lanes.deliver(patch, memory[items..].as_chunks_mut().0),
+            Store::Ordered(kept) => kept.deliver(patch, memory, items, lists),
+        }
+    }
+
+    /// This step's statistics, plus those of `shards`.
+    pub fn statistics(&self, shards: &[Shard<'_>]) -> Vec<i128> {
+        let of_shards = |index| shards.iter().map(|shard| shard.statistic(index)).sum::<i128>();
+        self.statistics.iter().enumerate().map(|(index, own)| own + of_shards(index)).collect()
+    }
+}
+
+/// `(face * weight) * value` in each lane. An absent value stays absent.
+#[inline(always)]
+fn weigh(
+    face: f64,
+    weights: &[Word; LINE_LANES],
+    values: &[Word; LINE_LANES],
+) -> [Word; LINE_LANES] {
+    let mut products = [[0; 8]; LINE_LANES];
+    for n in 0..LINE_LANES {
+        let (weight, value) = (f64::from_le_bytes(weights[n]), f64::from_le_bytes(values[n]));
+        let is_absent = value.to_bits() == record::ABSENT;
+        products[n] = if is_absent { value } else { (face * weight) * value }.to_le_bytes();
+    }
+    products
+}

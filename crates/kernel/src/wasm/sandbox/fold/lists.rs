@@ -1,0 +1,262 @@
+//! The transitions of an ordered model. Each is kept until the sweep closes its plane.
+//!
+//! They are ordered by cell, then by origin, then as emitted. They arrive in *segments* that are
+//! already in order. So closing a plane sorts only the segments, and then distributes their
+//! transitions to the cells with a counting sort.
+
+use std::ops::Range;
+
+use stratus_grid::{Cell, Origin, Region};
+
+use super::error::{FoldError, MAX_TOTALS_BYTES};
+use super::footprint::Footprint;
+use crate::Model;
+use crate::wasm::abi::Word;
+use crate::wasm::prefetch::prefetch;
+
+/// Transitions from one observation to one plane. Between them, no other transition was emitted to
+/// any of their cells, not even by another periodic image of the observation.
+struct Segment {
+    origin: Origin,
+    /// The number of the first transition, among all that the observation emitted.
+    number: u64,
+    start: u32,
+    length: u32,
+}
+
+impl Segment {
+    /// One integer, so that comparing takes no branch.
+    fn order(&self) -> u128 {
+        let origin =
+            self.origin.sequence() * Origin::MAX_ROWS as u64 + u64::from(self.origin.row());
+        u128::from(origin) << 64 | u128::from(self.number)
+    }
+}
+
+#[derive(Default)]
+struct Plane {
+    segments: Vec<Segment>,
+    /// Each transition's cell, counted along the plane.
+    cells: Vec<u32>,
+    values: Vec<Word>,
+}
+
+pub(super) struct Lists {
+    fields: usize,
+    /// The cells within reach along each axis.
+    widths: [usize; 3],
+    region: Region,
+    ring: Vec<Plane>,
+    open_bytes: usize,
+    /// The sorted values of the plane that is being aggregated, and where each cell's transitions
+    /// end.
+    sorted: Vec<Word>,
+    ends: Vec<u32>,
+}
+
+impl Lists {
+    pub fn new(model: &Model) -> Lists {
+        let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
+        Lists {
+            fields: model.transition.len(),
+            widths,
+            region: Region { low: [0; 3], high: [0; 3] },
+            ring: (0..widths[0]).map(|_| Plane::default()).collect(),
+            open_bytes: 0,
+            sorted: Vec::new(),
+            ends: Vec::new(),
+        }
+    }
+
+    fn bytes_of(&self, segments: usize, transitions: usize) -> usize {
+        segments * size_of::<Segment>() + transitions * (4 + 8 * self.fields)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let of_plane = |Plane { segments, cells, values }: &Plane| {
+            segments.capacity() * size_of::<Segment>()
+                + 4 * cells.capacity()
+                + 8 * values.capacity()
+        };
+        self.ring.iter().map(of_plane).sum::<usize>()
+            + 8 * self.sorted.capacity()
+            + 4 * self.ends.capacity()
+    }
+
+    pub fn begin(&mut self, region: Region) {
+        self.region = region;
+    }
+
+    fn index_in_plane(&self, [_, y, x]: Cell) -> u32 {
+        self.region.index_of([self.region.low[0], y, x]) as u32
+    }
+
+    /// Returns plane `z`, after making room in its last segment for `length` transitions from
+    /// `number` on. A box may not join the previous segment, because clipping leaves gaps in its
+    /// numbers.
+    #[inline(always)]
+    fn extend(
+        &mut self,
+        z: u32,
+        (origin, number): (Origin, u64),
+        length: usize,
+        may_join: bool,
+    ) -> Result<&mut Plane, FoldError> {
+        let slot = z as usize % self.ring.len();
+        let last = self.ring[slot].segments.last();
+        let follows = may_join
+            && last.is_some_and(|it| {
+                it.origin == origin && it.number + u64::from(it.length) == number
+            });
+        self.open_bytes += self.bytes_of(usize::from(!follows), length);
+        if self.open_bytes > MAX_TOTALS_BYTES {
+            return Err(FoldError::OutOfMemory);
+        }
+        let (plane, length) = (&mut self.ring[slot], length as u32);
+        match plane.segments.last_mut() {
+            Some(last) if follows => last.length += length,
+            _ => plane.segments.push(Segment {
+                origin,
+                number,
+                start: plane.cells.len() as u32,
+                length,
+            }),
+        }
+        Ok(plane)
+    }
+
+    /// Adds one transition to a cell that is counted from the region's first cell.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        [z, y, x]: [usize; 3],
+        order: (Origin, u64),
+        values: impl Iterator<Item = f64>,
+    ) -> Result<(), FoldError> {
+        let index = (y * self.region.extent()[2] as usize + x) as u32;
+        let plane = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
+        plane.cells.push(index);
+        for (field, value) in values.enumerate() {
+            if !value.is_finite() {
+                return Err(FoldError::Value(field, value));
+            }
+            plane.values.push(value.to_le_bytes());
+        }
+        Ok(())
+    }
+
+    /// Adds the part of a box that lies in the region. Its first cell's transition has `number`.
+    #[inline(always)]
+    pub fn add_box(
+        &mut self,
+        Footprint { kept: [planes, rows, cells], first, .. }: &Footprint,
+        (origin, number): (Origin, u64),
+        values: &[Word],
+    ) -> Result<(), FoldError> {
+        let (fields, [_, height, width]) = (self.fields, self.widths);
+        let region_width = self.region.extent()[2] as usize;
+        for (z, plane) in (self.region.low[0] + first[0] as u32..).zip(planes.clone()) {
+            let corner = (plane * height + rows.start) * width + cells.start;
+            let plane =
+                self.extend(z, (origin, number + corner as u64), rows.len() * cells.len(), false)?;
+            let before = plane.values.len();
+            for y in first[1]..first[1] + rows.len() {
+                let index = (y * region_width + first[2]) as u32;
+                plane.cells.extend(index..index + cells.len() as u32);
+            }
+            // Rows that are whole follow each other, and are copied at once.
+            let (pieces, length) = match cells.len() == width {
+                true => (1, rows.len() * width),
+                false => (rows.len(), cells.len()),
+            };
+            for start in (corner..).step_by(width).take(pieces) {
+                plane.values.extend_from_slice(&values[start * fields..][..length * fields]);
+            }
+            let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
+            if !added.clone().fold(true, |all, value| all & value.is_finite())
+                && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
+            {
+                return Err(FoldError::Value(index % fields, value));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn complete(&mut self, z: u32) {
+        let slot = z as usize % self.ring.len();
+        self.open_bytes -=
+            self.bytes_of(self.ring[slot].segments.len(), self.ring[slot].cells.len());
+        let plane = &mut self.ring[slot];
+        plane.segments.sort_unstable_by_key(Segment::order);
+
+        // Each cell's entry first holds its count, then its start, and after distributing, its end.
+        self.ends.clear();
+        self.ends.resize(self.region.plane(z).volume(), 0);
+        plane.cells.iter().for_each(|&cell| self.ends[cell as usize] += 1);
+        let mut start = 0;
+        for entry in &mut self.ends {
+            start += std::mem::replace(entry, start);
+        }
+        if self.sorted.len() < plane.values.len() {
+            self.sorted.resize(plane.values.len(), [0; 8]);
+        }
+        // A copy of a constant length needs no call.
+        match self.fields {
+            1 => plane.distribute(1, &mut self.ends, &mut self.sorted),
+            2 => plane.distribute(2, &mut self.ends, &mut self.sorted),
+            3 => plane.distribute(3, &mut self.ends, &mut self.sorted),
+            4 => plane.distribute(4, &mut self.ends, &mut self.sorted),
+            fields => plane.distribute(fields, &mut self.ends, &mut self.sorted),
+        }
+        plane.segments.clear();
+        plane.cells.clear();
+        plane.values.clear();
+    }
+
+    /// Where the transitions of each cell of `patch` end, and the range of all their words. A patch
+    /// is whole rows or part of one row, so its cells are consecutive in the plane.
+    fn span(&self, patch: &Region) -> (&[u32], Range<usize>) {
+        let first = self.index_in_plane(patch.low) as usize;
+        let before = &self.ends[..first];
+        let [start, end] = [before, &self.ends[..first + patch.volume()]]
+            .map(|ends| ends.last().map_or(0, |&end| end as usize * self.fields));
+        (&self.ends[first..][..patch.volume()], start..end)
+    }
+
+    pub fn patch_bytes(&self, patch: &Region) -> usize {
+        8 * self.span(patch).1.len()
+    }
+
+    /// Writes the transitions of `patch` at `address`, and where each cell's start at `starts`.
+    pub fn deliver(&self, patch: &Region, memory: &mut [u8], starts: usize, address: usize) {
+        let (ends, words) = self.span(patch);
+        let ends = ends.iter().map(|&end| address + 8 * (end as usize * self.fields - words.start));
+        let table = memory[starts..].as_chunks_mut().0.iter_mut();
+        for (word, address) in table.zip([address].into_iter().chain(ends)) {
+            *word = (address as u64).to_le_bytes();
+        }
+        memory[address..][..8 * words.len()].copy_from_slice(self.sorted[words].as_flattened());
+    }
+}
+
+impl Plane {
+    /// Copies each transition to the next place of its cell, in the order of the segments.
+    #[inline(always)]
+    fn distribute(&self, fields: usize, next: &mut [u32], sorted: &mut [Word]) {
+        for (number, segment) in self.segments.iter().enumerate() {
+            // Sorted by origin, consecutive segments lie far apart in memory.
+            if let Some(later) = self.segments.get(number + 4) {
+                let (start, length) = (later.start as usize, later.length.min(64) as usize);
+                prefetch(self.cells[start..].as_ptr().cast(), 4 * length);
+                prefetch(self.values[start * fields..].as_ptr().cast(), 8 * length * fields);
+            }
+            let (start, length) = (segment.start as usize, segment.length as usize);
+            for (index, &cell) in (start..).zip(&self.cells[start..][..length]) {
+                let place = &mut next[cell as usize];
+                let values = &self.values[index * fields..][..fields];
+                sorted[*place as usize * fields..][..fields].copy_from_slice(values);
+                *place += 1;
+            }
+        }
+    }
+}
