@@ -24,7 +24,7 @@ APT_INSTALL = $(if $(filter 0,$(shell id -u)),,sudo) env DEBIAN_FRONTEND=noninte
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
-.PHONY: quick docs wheel test-wheel licences hooks golden
+.PHONY: quick test-arm docs wheel test-wheel licences hooks golden
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -103,6 +103,12 @@ fuzz: setup
 		--config 'profile.dev.package."*".opt-level=2' \
 		--features libfuzzer --target-dir target/fuzz --target $$(rustc --print host-tuple)
 	STRATUS_FUZZ_S=$(FUZZ_S) $(BIN)/pytest -m fuzz tests/fuzz -n $(TEST_PROCESSES) -rP $(ARGS)
+
+## Run the tests of the kernel, the codec and the grid on 64-bit ARM, under QEMU. On Debian or Ubuntu.
+test-arm: | tools
+	which qemu-aarch64 aarch64-linux-gnu-gcc || \
+		$(APT_INSTALL) qemu-user gcc-aarch64-linux-gnu libc6-dev-arm64-cross
+	tests/arm/run.sh $(ARGS)
 
 ## Build the documentation site into target/site. A broken link fails it.
 docs: dependencies

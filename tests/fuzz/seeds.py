@@ -80,7 +80,7 @@ def for_target(target: str) -> list[bytes]:
     match target:
         case "table":
             return tables()
-        case "module":
+        case "module" | "formulas":
             return [base64.b64decode(model["module"]) for model in models] + hostile_modules(DEEDS)
         case "model":
             bare = {"module": "", "source": {"sites": [], "assignments": []}}

@@ -20,6 +20,7 @@ pub type Target = fn(&[u8]);
 /// Every target, by name.
 pub const TARGETS: &[(&str, Target)] = &[
     ("block", disk::block),
+    ("formulas", kernel::formulas),
     ("frames", wire::frames),
     ("messages", wire::messages),
     ("model", kernel::model),

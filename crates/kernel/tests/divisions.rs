@@ -6,11 +6,14 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratus_grid::{Block, Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
-use stratus_kernel::{Failure, Input, Kernel, Model, Observations, Outcome, load};
+use stratus_kernel::{Failure, Input, Kernel, Model, Observations, Outcome, load, load_sandbox};
 
 struct Specimen {
     model: Model,
+    /// Takes the blocks and the shards, on the fast path where it can.
     kernel: Arc<dyn Kernel>,
+    /// Takes the whole grid.
+    sandbox: Arc<dyn Kernel>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,7 +90,8 @@ impl Specimen {
         let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
         let json = std::fs::read(path).expect("the specimen exists");
         let model: Model = serde_json::from_slice(&json).expect("the specimen is a model");
-        Specimen { kernel: load(&model).expect("the specimen is valid"), model }
+        let [kernel, sandbox] = [load, load_sandbox].map(|load| load(&model).expect("it is valid"));
+        Specimen { kernel, sandbox, model }
     }
 
     fn whole(&self, case: &Case) -> Result<Outcome, Failure> {
@@ -95,7 +99,7 @@ impl Specimen {
         let rows =
             Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
         let (grid, state, observations) = (&case.grid, &[state], &[rows]);
-        self.kernel
+        self.sandbox
             .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
     }
 
@@ -147,6 +151,7 @@ fn sums_spread_over_a_box_do_not_depend_on_the_division() {
 #[test]
 fn every_fold_type_and_reach_is_independent_of_the_division() {
     assert_division_changes_nothing("mixed");
+    assert_division_changes_nothing("tabulated");
 }
 
 #[test]

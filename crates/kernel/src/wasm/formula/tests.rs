@@ -1,27 +1,28 @@
-//! Every form of vectors gives the sandbox's bits, or gives up where the sandbox fails.
+//! The fast path gives the sandbox's bits with every instruction set, and needs the sandbox only
+//! where the model fails.
+
+use std::cell::Cell;
 
 use proptest::prelude::*;
-use stratus_grid::{Dtype, Grid, Origin, RowFormat, Schema};
+use stratus_grid::{Dtype, Grid, Origin, Region, RowFormat, Schema};
 
 use super::*;
-use crate::wasm::engine::engine;
-use crate::wasm::sandbox::Program;
-use crate::wasm::sweep::Workspace;
-use crate::{Observations, compile};
+use crate::{Observations, load, load_formulas, load_sandbox};
+
+const FAST_SPECIMENS: [&str; 8] = [
+    "storm",
+    "storm_in_a_loop",
+    "storm_in_a_helper",
+    "storm_without_outliers",
+    "storm_with_a_max",
+    "wary",
+    "gaussian",
+    "tabulated",
+];
 
 fn specimen(name: &str) -> Arc<Model> {
     let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
     serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
-}
-
-fn every_form() -> Vec<Instructions> {
-    let mut forms = vec![Instructions::Portable];
-    #[cfg(target_arch = "x86_64")]
-    {
-        forms.extend(simd::Avx2::detect().map(Instructions::Avx2));
-        forms.extend(simd::Avx512::detect().map(Instructions::Avx512));
-    }
-    forms
 }
 
 fn pack(schema: &Schema, values: &mut impl Iterator<Item = f64>, out: &mut Vec<u8>) {
@@ -35,7 +36,7 @@ fn pack(schema: &Schema, values: &mut impl Iterator<Item = f64>, out: &mut Vec<u
     }
 }
 
-/// Few bits make many products fall exactly between two quanta.
+/// Numbers with few bits make many products fall exactly between two quanta.
 fn number() -> impl Strategy<Value = f64> {
     prop_oneof![
         -1.0..1.0,
@@ -46,103 +47,164 @@ fn number() -> impl Strategy<Value = f64> {
 
 fn assert_same_as_sandbox(name: &str) {
     let model = specimen(name);
-    // SAFETY: `compile` has just returned it.
-    let module =
-        unsafe { wasmtime::Module::deserialize(engine(), compile(&model.module).unwrap()) };
-    let program = Program { module: module.unwrap(), safepoint: |_, _| Ok(()) };
-    let forms = Vec::from_iter(every_form().into_iter().map(|instructions| Formulas {
-        instructions,
-        ..Formulas::new(&model, program.safepoint).expect("it has formulas")
+    let sandbox = load_sandbox(&model).unwrap();
+    let forms = Vec::from_iter(Instructions::supported().into_iter().map(|(_, instructions)| {
+        Formulas { instructions, ..Formulas::new(&model, |_, _| Ok(())).unwrap() }
     }));
     let along = || prop_oneof![8 => 0.0..1.0, 1 => Just(0.0), 1 => Just(0.5), 1 => Just(1.0)];
     let places = prop::collection::vec(([along(), along(), along()], 1..20_usize), 0..40);
+    // Along each axis: the cells before the region, in it, and after it.
     let cuts = [(0..4_u32, 1..5_u32, 0..4_u32), (0..4, 1..9, 0..4), (0..4, 1..21, 0..4)];
-    proptest!(|(mut cuts in cuts, places in places, numbers in prop::collection::vec(number(), 37))| {
+    let numbers = prop::collection::vec(number(), 37);
+    proptest!(|(mut cuts in cuts, wraps: [bool; 3], places in places, numbers in numbers)| {
         if model.reach.read[0] == 0 {
             cuts[0] = (0, 1, 0);
         }
-        let grid = &Grid::new(cuts.map(|(a, b, c)| a + b + c), [false; 3]).unwrap();
+        let shape = cuts.map(|(a, b, c)| a + b + c);
+        let periodic = [0, 1, 2].map(|n| wraps[n] && shape[n] > model.reach.emit[n].max(1));
+        let grid = &Grid::new(shape, periodic).unwrap();
         let region = Region { low: cuts.map(|it| it.0), high: cuts.map(|it| it.0 + it.1) };
-        let (mut numbers, mut cells, mut rows) = (numbers.iter().copied().cycle(), vec![], vec![]);
+        let (mut numbers, mut cells) = (numbers.iter().copied().cycle(), vec![]);
         (0..grid.whole().volume()).for_each(|_| pack(&model.state, &mut numbers, &mut cells));
         let whole = [Cells::new(grid.whole(), cells)];
         let parts = grid.tiles(grid.whole().volume() / 5 + 1).into_iter().map(|it| grid.region(it));
-        let state = &Vec::from_iter(parts.chain([region]).map(|it| Cells::assemble(it, model.state.bytes(), &whole)));
+        let parts = parts.chain([region]).map(|it| Cells::assemble(it, model.state.bytes(), &whole));
+        let state = &Vec::from_iter(parts);
 
-        let (format, near) = (RowFormat::new(*grid, &model.observation), grid.surroundings(&region, model.reach.emit)[0]);
+        let (format, mut rows) = (RowFormat::new(*grid, &model.observation), vec![]);
+        let near = grid.surroundings(&region, model.reach.emit);
         for place in places.iter().flat_map(|&(place, count)| vec![place; count]) {
-            let position = (0..3).map(|axis| place[axis] * f64::from(grid.shape()[axis] - 1));
+            let position = (0..3).map(|n| place[n] * f64::from(shape[n] - u32::from(!periodic[n])));
             let mut row = Origin::new(0, rows.len() as u32).to_bytes().to_vec();
             pack(&model.observation, &mut position.chain(&mut numbers), &mut row);
-            rows.extend(near.contains(format.nearest(&row[Origin::BYTES..]).unwrap()).then(|| row.into()));
+            let cell = format.nearest(&row[Origin::BYTES..]).unwrap();
+            rows.extend(near.iter().any(|part| part.contains(cell)).then(|| row.into()));
         }
         let (first, second) = rows.split_at(rows.len() / 3);
         let observations = [first, second].map(|rows| Observations::sort(format, rows));
+        let input = |(iteration, runs)| {
+            Input { grid, region, iteration, state, observations: &observations[..runs] }
+        };
+        // The second step reuses the first's fixed totals, and the third must not.
+        let inputs = [(1, 2), (2, 2), (3, 1)].map(input);
+        let expected = inputs.map(|input| sandbox.step(&input, &[]).ok());
+        let totals = sandbox.totals(&inputs[0]).ok();
         for formulas in &forms {
-            let mut bench = formulas.new_bench();
-            // The second step recalls the first's fixed totals, and the third must not.
-            for (iteration, runs) in [(1, 2), (2, 2), (3, 1)] {
-                let input = Input { grid, region, iteration, state, observations: &observations[..runs] };
-                let expected = Workspace::new(&model, &program)?.step(&input, &[], &mut |_, _| ());
-                let found = formulas.step(&mut bench, &input, formulas.span(&input).unwrap(), &mut |_, _| ());
-                prop_assert_eq!(found.ok(), expected.clone().ok());
-                if expected.is_err() {
-                    break;
-                }
-            }
+            let found = inputs.map(|input| formulas.step(&input, &mut |_, _| ()).ok());
+            prop_assert_eq!(&found, &expected);
+            prop_assert_eq!(&formulas.totals(&inputs[0]).ok(), &totals);
         }
     });
 }
 
 #[test]
-fn the_storm_has_the_sandboxs_bits() {
+fn the_storm_has_the_bits_of_the_sandbox() {
     assert_same_as_sandbox("storm");
 }
 
 #[test]
-fn so_has_a_loop_that_is_separable() {
-    assert_same_as_sandbox("storm_in_a_loop");
+fn variants_of_the_storm_have_the_bits_of_the_sandbox() {
+    FAST_SPECIMENS[1..5].iter().for_each(|name| assert_same_as_sandbox(name));
 }
 
 #[test]
-fn so_has_a_model_with_branches_failures_and_every_type() {
+fn branches_failures_and_every_type_have_the_bits_of_the_sandbox() {
     assert_same_as_sandbox("wary");
 }
 
 #[test]
-fn so_has_a_gaussian_on_two_axes() {
+fn a_gaussian_on_two_axes_has_the_bits_of_the_sandbox() {
     assert_same_as_sandbox("gaussian");
 }
 
 #[test]
-fn no_valid_module_makes_planning_panic() {
-    for model in ["storm", "storm_in_a_loop", "wary", "gaussian"].map(specimen) {
+fn extremes_decimal_quanta_and_tables_have_the_bits_of_the_sandbox() {
+    assert_same_as_sandbox("tabulated");
+}
+
+#[test]
+fn a_model_without_formulas_is_told_why() {
+    for (name, part, reason) in [
+        ("ordered", Part::Declaration, "`Ordered`"),
+        ("wide", Part::Declaration, "reach"),
+        ("bell", Part::Trigger, "not a spread"),
+    ] {
+        let obstacle = load_formulas(&specimen(name)).err().unwrap();
+        assert!(obstacle.part == part && obstacle.reason.contains(reason), "{obstacle:?}");
+    }
+}
+
+/// A column of 12 planes, with `count` storm observations of this reflectivity in plane 9.
+fn with_input<T>(model: &Model, dbz: f64, count: usize, work: impl FnOnce(&Input<'_>) -> T) -> T {
+    let grid = &Grid::new([12, 4, 4], [false; 3]).unwrap();
+    let mut row = Origin::new(0, 0).to_bytes().to_vec();
+    pack(&model.observation, &mut [9.0, 1.0, 1.0, 0.0, 0.0, 1.0, 1.0, dbz].into_iter(), &mut row);
+    let format = RowFormat::new(*grid, &model.observation);
+    let observations = &[Observations::sort(format, &[row.repeat(count).into()])];
+    let state = &[Cells::new(grid.whole(), vec![0; 12 * 16 * model.state.bytes()])];
+    work(&Input { grid, region: grid.whole(), iteration: 1, state, observations })
+}
+
+#[test]
+fn no_valid_module_makes_the_fast_path_panic() {
+    for model in FAST_SPECIMENS.map(specimen) {
         let changes = prop::collection::vec((0..model.module.len(), any::<u8>()), 1..3);
-        proptest!(ProptestConfig::with_cases(2000), |(changes in changes)| {
+        proptest!(ProptestConfig::with_cases(600), |(changes in changes)| {
             let mut module = model.module.to_vec();
             changes.into_iter().for_each(|(at, byte)| module[at] = byte);
-            if crate::wasm::check_module(&module).is_ok() {
-                Plan::new(&Model { module: module.into(), ..Model::clone(&model) });
+            let mutant = Model { module: module.into(), ..Model::clone(&model) };
+            if let Ok(kernel) = load_formulas(&mutant) {
+                _ = with_input(&model, 1.0, 3, |input| kernel.step(input, &[]));
             }
         });
     }
 }
 
 #[test]
-fn a_step_that_is_given_up_half_way_shows_each_plane_once() {
-    let (model, grid) = (specimen("storm"), &Grid::new([12, 4, 4], [false; 3]).unwrap());
-    let mut row = Origin::new(0, 0).to_bytes().to_vec();
-    // Its reflectivity is too large for the columns' totals, but not for the sandbox's.
-    pack(&model.observation, &mut [9.0, 1.0, 1.0, 0.0, 0.0, 1.0, 1.0, 1e9].into_iter(), &mut row);
-    let observations =
-        &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row.into()])];
-    let state = &[Cells::new(grid.whole(), vec![0; 12 * 16 * 16])];
-    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
+fn a_step_that_moves_to_the_sandbox_gives_the_sink_each_plane_once() {
+    let model = specimen("storm");
+    // This reflectivity is too large for the ring, but not for the sandbox's totals.
+    with_input(&model, 1e9, 1, |input| {
+        let stop = Formulas::new(&model, |_, _| Ok(())).unwrap().step(input, &mut |_, _| ());
+        assert!(matches!(stop, Err(Stop::NeedsSandbox(cells)) if cells.len() == 7 * 16 * 16));
+        let mut shown = Vec::new();
+        let outcome = load(&model).unwrap().step_in_parts(input, &[], &mut |it, _| shown.push(it));
+        assert_eq!(shown, Vec::from_iter((0..12).map(|z| input.region.plane(z))));
+        assert_eq!(outcome, load_sandbox(&model).unwrap().step(input, &[]));
+    });
+}
 
-    let (formulas, mut shown) = (Formulas::new(&model, |_, _| Ok(())).unwrap(), Vec::new());
-    let stop = formulas.step(&mut formulas.new_bench(), &input, grid.whole(), &mut |_, _| ());
-    assert!(matches!(stop, Err(Stop::GivenUp(7))));
-    let kernel = crate::load(&model).unwrap();
-    kernel.step_in_parts(&input, &[], &mut |part, _| shown.push(part)).unwrap();
-    assert_eq!(shown, Vec::from_iter((0..12).map(|z| grid.whole().plane(z))));
+#[test]
+fn a_step_reaches_a_safepoint_for_every_column_and_can_be_cancelled_at_each() {
+    thread_local!(static CALLS_LEFT: Cell<usize> = const { Cell::new(0) });
+    let safepoint: Safepoint = |_, bytes| {
+        assert!(bytes > 0, "a step reports its memory");
+        let left = CALLS_LEFT.get().checked_sub(1).ok_or(Failure::uncertain("was cancelled"))?;
+        CALLS_LEFT.set(left);
+        Ok(())
+    };
+    let model = specimen("storm");
+    let formulas = Formulas::new(&model, safepoint).unwrap();
+    with_input(&model, 1.0, 10 * program::LANES, |input| {
+        let expected = load_sandbox(&model).unwrap().step(input, &[]).unwrap();
+        // One call for each of 10 columns of observations, and for each of 12 planes.
+        for calls in 0..10 + 12 {
+            CALLS_LEFT.set(calls);
+            assert!(matches!(formulas.step(input, &mut |_, _| ()), Err(Stop::Cancelled(_))));
+            // A cancelled step leaves nothing behind for the next.
+            CALLS_LEFT.set(usize::MAX);
+            assert_eq!(formulas.step(input, &mut |_, _| ()).unwrap(), expected);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "does not cover")]
+fn a_gap_in_the_halo_stops_the_node() {
+    let model = specimen("storm");
+    with_input(&model, 1.0, 0, |input| {
+        let region = input.region.plane(5);
+        let state = &[Cells::assemble(region, 16, input.state)];
+        _ = load_formulas(&model).unwrap().step(&Input { region, state, ..*input }, &[]);
+    });
 }
