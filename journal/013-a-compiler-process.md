@@ -1,6 +1,6 @@
 # 13. Numba as a front end, in a process of its own
 
-Status: current
+Status: replaced by 231
 
 **Problem.** Resuming a simulation compares compiled models, so one model must always give the same
 bytes. And Numba must hand over LLVM that has not been optimised for this machine's 64-bit pointers,

@@ -1,6 +1,6 @@
 # 100. The compiler accepts a subset of Numba
 
-Status: current
+Status: replaced by 231
 
 **Problem.** Numba compiles much more Python than it compiles faithfully. About 25 ordinary
 constructs gave another answer than Python, with no error: `s = [0, 0]; s[0] += 0.75` gave 0, so did

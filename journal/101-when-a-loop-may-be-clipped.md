@@ -1,6 +1,6 @@
 # 101. A loop is clipped only if its turns touch nothing that can change
 
-Status: current
+Status: replaced by 232
 
 **Problem.** A block skips the turns of a `nearby` loop whose cells belong to other blocks
 ([14](014-the-plain-loop.md)). That was allowed if no turn *assigned* a variable that outlives it, and

@@ -72,7 +72,7 @@ __all__ = [
     "synthetic",
 ]
 
-# Numba, Arrow and xarray take seconds to import, and `stratus status` needs none of them.
+# NumPy, Arrow and xarray take seconds to import, and `stratus status` needs none of them.
 _HOMES = {
     "client.cluster": ["Cluster", "connect"],
     "client.history": ["Ack"],

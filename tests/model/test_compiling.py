@@ -1,5 +1,6 @@
 """Resuming a simulation compares compiled models, so the same model must give the same bytes."""
 
+import hashlib
 import linecache
 import subprocess
 import sys
@@ -38,26 +39,35 @@ def define(text, name):
     return names
 
 
-def test_the_bytes_do_not_depend_on_file_line_process_or_cache(tmp_path, monkeypatch):
-    here = define("# A comment.\n" + SCRIPT.replace("\n\n", "\n\n\n"), "<cell 1>")
-    expected = here["hashlib"].sha256(here["model"].compile(1).module).hexdigest()
-    monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
-    monkeypatch.setenv("NUMBA_OPT", "1")
-    script = SCRIPT + "print(hashlib.sha256(model.compile(1).module).hexdigest())"
-    done = subprocess.run([sys.executable, "-"], input=script, capture_output=True, text=True)
+def test_the_bytes_do_not_depend_on_files_lines_or_names():
+    changed = "# A comment.\n" + SCRIPT.replace("\n\n", "\n\n\n").replace("RATE", "GAIN")
+    changed = changed.replace("emit(i, t=", "emit(\n i,\n t=")
+    models = [define(text, f"<cell {len(text)}>")["model"] for text in (SCRIPT, changed)]
+    assert models[0].compile(1) == models[1].compile(1)
+
+
+@pytest.mark.parametrize("name", ["storm", "storm_in_ranges", "mixed", "carrying", "ordered"])
+def test_compiling_again_gives_the_same_model(name):
+    first = specimens.SPECIMENS[name].compile()
+    compiled._MODULES.clear()
+    again = specimens.SPECIMENS[name].compile()
+    assert (again, again.key) == (first, first.key)
+
+
+@pytest.mark.parametrize("way", ["-c", "-", "-i"])
+def test_a_function_needs_no_source(way):
+    """Python keeps none for `python -c`, for standard input, or at the prompt."""
+    script = SCRIPT + "\nprint(hashlib.sha256(model.compile(1).module).hexdigest())\n"
+    command = [sys.executable, way, *[script] * (way == "-c")]
+    done = subprocess.run(command, input=script, capture_output=True, text=True)
+    expected = hashlib.sha256(define(SCRIPT, "<cell 3>")["model"].compile(1).module).hexdigest()
     assert done.stdout.strip() == expected, done.stderr
 
 
-@pytest.mark.parametrize("name", ["storm", "mixed", "carrying"])
-def test_compiling_again_gives_the_same_model(name, tmp_path, monkeypatch):
-    first = specimens.SPECIMENS[name].compile()
-    monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
-    compiled._answer.cache_clear()
-    assert specimens.SPECIMENS[name].compile() == first
-
-    compiled._answer.cache_clear()
-    monkeypatch.setattr(compiled, "run_compiler", None)
-    assert specimens.SPECIMENS[name].compile() == first, "the third time it is in the cache"
+def test_a_module_of_the_user_may_have_the_name_of_a_standard_one():
+    names = {"__name__": "wave"}
+    exec(SCRIPT, names)
+    assert names["model"].compile(1).module
 
 
 def test_a_notebook_can_change_a_constant_and_is_shown_its_own_line():

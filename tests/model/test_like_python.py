@@ -1,9 +1,9 @@
-"""Constructs that Numba by itself gets wrong. Each gives Python's answer, or fails as it runs."""
+"""Constructs that a compiler easily gets wrong. Each gives Python's answer, or fails as it runs."""
 
 import enum
-import functools
 import math
 from types import SimpleNamespace
+from typing import NamedTuple
 
 import numpy as np
 import pytest
@@ -155,6 +155,110 @@ def asks_any_and_all(x, n):
     return any([v > 1 for v in (x, 0.5)]) + 2 * all((x, 1.0 * n))  # noqa: C419
 
 
+class Pair(NamedTuple):
+    a: float
+    b: float = 2.0
+
+
+def put(values, value):
+    values.append(value)
+
+
+def shifted(x, shift=3.0, *, gain=2.0):
+    return x * gain + shift
+
+
+@agrees
+def stores_a_float_among_integers(x, n):
+    sums = [0, 0]
+    sums[0] += x
+    return sums[0]
+
+
+@agrees
+def looks_for_a_float_among_integers(x, n):
+    values = [0, n]
+    return x in values
+
+
+@agrees
+def appends_a_float_in_a_helper(x, n):
+    values = [0]
+    put(values, x)
+    return values[1]
+
+
+@agrees
+def writes_through_ravel(x, n):
+    a = np.arange(4.0)
+    a[0:4:1].ravel()[0] = x
+    return a[0]
+
+
+@agrees
+def clips_integers_to_floats(x, n):
+    return np.clip(np.arange(3), 0.5, 1.5)[n]
+
+
+@agrees
+def takes_a_diagonal(x, n):
+    return np.diag(np.eye(3))[n]
+
+
+@agrees
+def makes_an_iterator(x, n):
+    return next(iter((x, 1.0)))
+
+
+@agrees
+def multiplies_a_single(x, n):
+    return SINGLES[n] * x
+
+
+@agrees
+def inverts_a_boolean(x, n):
+    return ~(x > 0)
+
+
+@agrees
+def rounds_to_digits(x, n):
+    return round(x, 2)
+
+
+@agrees
+def sorts_in_place_by_a_key(x, n):
+    values = [x, 1.0]
+    values.sort(key=lambda v: -v)
+    return values[0]
+
+
+@agrees
+def compares_an_enum_with_an_integer(x, n):
+    return n == Kind.RAIN
+
+
+@agrees
+def leaves_a_namedtuple_its_default(x, n):
+    return Pair(x).b
+
+
+@agrees
+def changes_a_variable_in_a_closure(x, n):
+    count = x
+
+    def step():
+        nonlocal count
+        count += 1
+        return count
+
+    return count + step() * step() + count
+
+
+@agrees
+def has_a_keyword_only_default(x, n):
+    return shifted(x, 1.0)
+
+
 @fails("UnboundLocalError")
 def reads_an_unassigned_variable(x, n):
     if n < 2:
@@ -213,8 +317,8 @@ def shifts_backwards(x, n):
 
 
 @fails("NaN")
-def takes_the_median_of_a_nan(x, n):
-    return np.median(np.array([math.nan, x, 1.0]))  # !
+def sorts_a_nan(x, n):
+    return sorted([math.nan, x, 1.0])[0]  # !
 
 
 @fails("IndexError")
@@ -232,31 +336,27 @@ def indexes_badly_in_a_lambda(x, n):
     return sorted([0, n], key=lambda p: np.zeros(2)[p])[0]  # !
 
 
-@fails("refused")
+@fails("do not match")
 def adds_a_longer_array_in_place(x, n):
     a = np.zeros(2)
     a += np.ones(n + 1)  # !
     return a[0]
 
 
-@functools.cache
-def model_of(*functions):
-    """Compiling takes seconds, so functions share a model, in which a field chooses one."""
-    names = {function.__name__: function for function in functions}
-    branches = [
-        f"    if cell.choice == {number}: cell.t = {name}(cell.t, cell.n)"
-        for number, name in enumerate(names)
-    ]
-    exec("\n".join(["def aggregate(cell, total):", *branches]), names)
-    model = Model({"t": "f8", "n": "i8", "choice": "i8"})
-    model.aggregate(names["aggregate"])
+def model_of(function):
+    model = Model({"t": "f8", "n": "i8"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = function(cell.t, cell.n)
+
     return model
 
 
-def run(function, among, inputs, compiled=True):
+def run(function, inputs, compiled=True):
     t, n = zip(*inputs, strict=True)
-    initial = {"t": np.array(t), "n": np.array(n), "choice": among.index(function)}
-    return stratus.reference(model_of(*among), initial, compiled=compiled)["t"].values.tolist()
+    initial = {"t": np.array(t), "n": np.array(n)}
+    return stratus.reference(model_of(function), initial, compiled=compiled)["t"].values.tolist()
 
 
 @pytest.fixture(autouse=True)
@@ -265,18 +365,18 @@ def _no_cross_check(monkeypatch):
     monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
 
 
-def test_these_give_pythons_answer():
-    for function in AGREE:
-        found, expected = (run(function, AGREE, INPUTS, compiled) for compiled in (True, False))
-        assert repr(found) == repr(expected), function.__name__
+@pytest.mark.parametrize("function", AGREE)
+def test_it_gives_pythons_answer(function):
+    found, expected = (run(function, INPUTS, compiled) for compiled in (True, False))
+    assert repr(found) == repr(expected)
 
 
-def test_these_fail_at_their_line():
-    for function, saying in FAIL.items():
-        with pytest.raises(ModelError, match="iteration 1") as caught:
-            run(function, list(FAIL), INPUTS[-1:])
-        assert_cites(str(caught.value), function)
-        assert saying in str(caught.value)
+@pytest.mark.parametrize("function", FAIL)
+def test_it_fails_at_its_line(function):
+    with pytest.raises(ModelError, match="iteration 1") as caught:
+        run(function, INPUTS[-1:])
+    assert_cites(str(caught.value), function)
+    assert FAIL[function] in str(caught.value)
 
 
 def cone(distance, radius=2.5):

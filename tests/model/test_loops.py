@@ -170,15 +170,15 @@ def push_unless(emit, cell, skip=None):
         emit(cell, a=1)
 
 
-def in_a_helper_that_stays(obs, state, emit):
+def in_a_helper_with_a_default(obs, state, emit):
     for cell in nearby(obs):
-        push_unless(emit, cell)  # ! itself
+        push_unless(emit, cell)
 
 
 FAST = [commuted, without_one_axis, clipped_ranges, filtered_ranges, in_helpers]
-FAST += [from_tables, weighed_in_a_helper, in_a_helper_with_a_branch]
+FAST += [from_tables, weighed_in_a_helper, in_a_helper_with_a_branch, in_a_helper_with_a_default]
 SLOW = [grouped_otherwise, scaled_twice, either_of_two_filters, triangle, twice_to_a_cell]
-SLOW += [counting, leaving_early, in_a_helper_that_stays]
+SLOW += [counting, leaving_early]
 
 
 @pytest.mark.parametrize("trigger", FAST + SLOW)
@@ -213,8 +213,26 @@ def test_a_warning_names_a_long_reach_or_ordered_fields_as_the_cause():
     ordered = Model({"t": "f8"}, {"t": "f4"}, {"a": Ordered()}, reach=1)
     ordered.trigger(in_a_helper_with_a_branch)
     ordered.aggregate(lambda cell, total: None)
-    with pytest.warns(SpeedWarning, match="every turn reaches"):
+    with pytest.warns(SpeedWarning, match="every iteration reaches"):
         ordered.compile()
+
+
+def test_a_spread_with_a_long_reach_has_no_more_code_than_a_short_one():
+    def trigger(obs, state, emit):
+        emit.spread(obs, lambda distance: 1 / (1 + distance), a=obs.t)
+
+    short, long = (model_of(trigger, reach=reach) for reach in (2, 64))
+    assert len(long.compile().module) < 1.5 * len(short.compile().module)
+    assert_same_as_python(model_of(trigger, reach=(1, 2, 20)), (2, 3, 50), [False, False, True])
+
+
+def test_a_window_with_an_effect_is_refused():
+    def trigger(obs, state, emit):
+        calls = []
+        emit.spread(obs, lambda distance: calls.append(distance) or len(calls), a=1)
+
+    with pytest.raises(ModelError, match="a window must only compute"):
+        model_of(trigger).compile()
 
 
 def run_at_origin(trigger):

@@ -218,22 +218,8 @@ def assigns_by_key(cell, total):
     cell["t"] = total.t  # !
 
 
-def keeps_a_dict(obs, state, emit):
-    weights = {1: 0.5, 2: 0.25}  # !
-    emit(0, t=weights[int(obs.t)])
-
-
 def emits_a_dict(obs, state, emit):
     emit(0, {"t": obs.t})  # !
-
-
-def unpacks_a_dict(obs, state, emit):
-    emit(0, **{"t": obs.t})  # !
-
-
-def numbers_the_cells(obs, state, emit):
-    for number, i in enumerate(nearby(obs)):  # !
-        emit(i, t=number)
 
 
 def unpacks_too_many(obs, state, emit):
@@ -258,10 +244,7 @@ def unpacks_too_many(obs, state, emit):
         (looks_up_a_field, "as in `obs.t`"),
         (looks_up_a_field_of_the_state, "an attribute of a cell"),
         (assigns_by_key, "as in `cell.t`"),
-        (keeps_a_dict, "no dicts"),
         (emits_a_dict, "as a keyword"),
-        (unpacks_a_dict, "as a keyword"),
-        (numbers_the_cells, "what a `for` loops over"),
         (unpacks_too_many, "one index for each of the grid's"),
     ],
 )
@@ -276,8 +259,8 @@ def gambles(cell, total):
     cell.t = random.random()
 
 
-def uses_a_list(cell, total):
-    cell.t = LIST[0]
+def changes_a_list(cell, total):
+    LIST.append(cell.t)
 
 
 def catches(cell, total):
@@ -300,7 +283,7 @@ def counts_calls(cell, total):
     ("function", "saying"),
     [
         (gambles, "random numbers"),
-        (uses_a_list, "Make it a tuple"),
+        (changes_a_list, "readonly"),
         (catches, "`try`"),
         (returns_its_answer, "assign it to the cell"),
         (counts_calls, "change a global"),
@@ -348,9 +331,8 @@ def test_the_reference_refuses_the_batches_that_a_cluster_would(batch, saying):
         stratus.reference(model, {"t": np.zeros(9)}, [(1, batch)])
 
 
-@pytest.mark.parametrize("table", [[1.0], np.ma.masked_values([1.0, 2.0], 2.0)])
-def test_a_table_that_cannot_be_compiled_in_is_cited_where_it_is_used(table):
-    model = stratus.Model({"t": "f8"})
+def test_a_table_that_cannot_be_compiled_in_is_cited_where_it_is_used():
+    model, table = stratus.Model({"t": "f8"}), np.ma.masked_values([1.0, 2.0], 2.0)
 
     @model.aggregate
     def aggregate(cell, total):

@@ -1,6 +1,5 @@
 """Models whose compiled code once gave another answer than plain Python, with no error."""
 
-import contextlib
 import enum
 import math
 from collections import namedtuple
@@ -99,21 +98,20 @@ def assert_agrees(function):
     assert stratus.reference(model, {"t": [15.0]}).equals(plain)
 
 
-@pytest.mark.parametrize("function", [some_defaults, negative_infinity_to_a_half])
+@pytest.mark.parametrize(
+    "function",
+    [
+        *(some_defaults, default_evaluated_once, shadowed_by_a_comprehension),
+        *(own_order, flag_cleared, list_reversed, permutation, negative_infinity_to_a_half),
+    ],
+)
 def test_it_gives_pythons_answer(function):
     assert_agrees(function)
 
 
-@pytest.mark.parametrize(
-    "function",
-    [
-        *(default_evaluated_once, shadowed_by_a_comprehension, converting_constructor),
-        *(own_order, flag_cleared, list_reversed, permutation),
-    ],
-)
-def test_it_gives_pythons_answer_or_is_refused(function):
-    with contextlib.suppress(ModelError):
-        assert_agrees(function)
+def test_a_namedtuple_with_its_own_constructor_is_refused():
+    with pytest.raises(ModelError, match="its own `__new__`"):
+        assert_agrees(converting_constructor)
 
 
 def test_a_variable_keeps_its_value_after_a_loop_at_the_last_column():

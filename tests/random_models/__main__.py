@@ -59,7 +59,7 @@ def main() -> bool:
         return True
     if arguments.every_python:
         return _run_under_every_python(arguments)
-    # Thousands of models that are never used again do not belong in the user's cache.
+    # The cross-check's records of thousands of models do not belong in the user's cache.
     with tempfile.TemporaryDirectory() as cache, stratus.LocalCluster(4, threads=1) as cluster:
         os.environ["STRATUS_CACHE"] = cache
         if arguments.script:

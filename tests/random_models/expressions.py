@@ -27,6 +27,9 @@ FLOATS = [
     *("coarse(math.exp(-$p))", "coarse(math.exp($s / 8))", "coarse(math.log($p))"),
     *("coarse(math.sin($s))", "coarse(math.cos($s))", "coarse(math.tanh($f))"),
     *("coarse(math.hypot($s, $s))", "coarse(math.atan2($p, $p))", "coarse(math.log10($p))"),
+    *("coarse(math.hypot($s, $s, $s))", "coarse(math.dist(($s, $n), ($s, $s)))", "round($s, 2)"),
+    *("coarse(math.log($p, 3))", "math.prod(($s, $s, $n))", "float(np.clip($f, -1, $p))"),
+    *("coarse(np.mean([$s, $s, $n]))", "float(np.polyval(LIST, $s)) / 64", "LIST[$n]"),
     *("TABLE[$n]", "TABLE[-1 - $n]", "MATRIX[$n, $n]", "STENCIL[$i % 9]", "SETTINGS.gain"),
     *("state.parameters.gain", "state.parameters.profile[$x % 7]"),
     *("state[$near].$field", "state[$near].$field", "state.interpolate($between).$field"),
@@ -43,7 +46,13 @@ INTEGERS = [
 BOOLEANS = [
     *("($f < $f)", "($f >= $f)", "($f > 0)", "($i == $i)", "($i != $n)", "($i <= $f)"),
     *("($f < $f <= $f)", "(not $b)", "($b and $b)", "($b or $b)", "($b != $b)"),
-    *("($n in (0, 3))", "math.isfinite($f)", "($i % 2 == 0)"),
+    *(
+        "($n in (0, 3))",
+        "($i in [1, $n])",
+        "(($n, $n) in OFFSETS)",
+        "math.isfinite($f)",
+        "($i % 2 == 0)",
+    ),
 ]
 
 #: Windows for `emit.spread`.

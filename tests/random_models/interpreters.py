@@ -1,4 +1,4 @@
-"""Finds the supported versions of Python. Each compiles to different bytecode."""
+"""Finds the supported versions of Python. Each has its own bytecode."""
 
 import os
 import shutil
@@ -39,7 +39,8 @@ def _environment(interpreter: Path, folder: Path) -> Path:
     if not python.exists():
         subprocess.run([_uv(), "venv", "--quiet", "--python", interpreter, folder], check=True)
     install = [_uv(), "pip", "install", "--quiet", "--python", python, "-r", "pyproject.toml"]
-    subprocess.run([*install, "--constraints", "constraints.txt"], cwd=ROOT, check=True)
+    # One of the doubtful statements uses Numba.
+    subprocess.run([*install, "numba", "--constraints", "constraints.txt"], cwd=ROOT, check=True)
     return python
 
 

@@ -1,7 +1,8 @@
 """Statements, as templates. `writer` explains the holes.
 
-An ordinary statement must compile, and give Python's answer. A doubtful one is where Numba differs
-from Python, or where Python raises: it may instead give a `ModelError` that cites one of its lines.
+An ordinary statement must compile, and give Python's answer. A doubtful statement is one that
+the compiler may refuse, or in which Python may raise. It may instead give a `ModelError` that cites
+one of its lines.
 """
 
 from typing import NamedTuple
@@ -15,12 +16,12 @@ class Template(NamedTuple):
     module: str = ""
     #: What the place must offer: "trigger" (outside any loop), "aggregate", "ordered" or "records".
     needs: str = ""
-    #: How often it is drawn. Arrays take seconds to compile, so they are drawn less.
+    #: How often it is drawn.
     weight: float = 1
 
 
-def _array(name: str, code: str) -> Template:
-    return Template(name, code, weight=0.25)
+def _rare(name: str, code: str, module: str = "", needs: str = "") -> Template:
+    return Template(name, code, module, needs, weight=0.25)
 
 
 _POSITIVE_OR_NONE = "def f_(x):\n    if x > 0:\n        return x\n    return None"
@@ -88,14 +89,162 @@ ORDINARY = [
     ),
     Template("None", "a_ = f_($F)\nout_ = 1.0 if a_ is None else a_", _POSITIVE_OR_NONE),
     Template("updates", "out_ = $I\nout_ //= 2\nout_ *= $F\nout_ -= $I\nout_ %= 3"),
-    _array("array", "a_ = np.zeros(4)\na_[$N] = $F\na_[1:3] += $F\nout_ = a_[$N] + a_[-2]"),
-    _array("matrix", "a_ = np.ones(($N + 1, 3))\na_[0, 1] = $I\nout_ = a_.sum()"),
-    _array(
+    _rare("array", "a_ = np.zeros(4)\na_[$N] = $F\na_[1:3] += $F\nout_ = a_[$N] + a_[-2]"),
+    _rare("matrix", "a_ = np.ones(($N + 1, 3))\na_[0, 1] = $I\nout_ = a_.sum()"),
+    _rare(
         "transpose", "a_ = np.array([[1.0, 2.0], [3.0, 1.0 * $F]])\nout_ = (a_ * 2 + a_.T)[1, 0]"
     ),
-    _array("view", "a_ = TABLE.copy()\nb_ = a_[::2]\nb_[1] = $F\nout_ = a_[2] + a_.max()"),
-    _array("sort", "a_ = np.array([0.5, 1.0 * $F, 1.0 * $F])\nout_ = np.sort(a_)[1] + a_.argmin()"),
-    _array("median", "out_ = np.median(np.array([0.5, 1.0 * $F, 1.0 * $F, -1.0]))"),
+    _rare("view", "a_ = TABLE.copy()\nb_ = a_[::2]\nb_[1] = $F\nout_ = a_[2] + a_.max()"),
+    _rare("sort", "a_ = np.array([0.5, 1.0 * $F, 1.0 * $F])\nout_ = np.sort(a_)[1] + a_.argmin()"),
+    _rare("median", "out_ = np.median(np.array([0.5, 1.0 * $F, 1.0 * $F, -1.0]))"),
+    Template("sum of a generator", "out_ = coarse(sum($F * n for n in range($N + 1) if n != 1))"),
+    Template(
+        "any and all", "out_ = 1.0 * any(v > $F for v in STENCIL) - all(v > $F for v in LIST)"
+    ),
+    Template(
+        "best of a generator",
+        "out_ = max(v * $F for v in LIST) + min((n for n in range($N)), default=$F)",
+    ),
+    Template("key", "out_ = min($F, $F, key=abs) + max(OFFSETS, key=lambda at: at[0] * $F)[1]"),
+    Template("first of a generator", "out_ = next((v for v in STENCIL if v > $F), 0.25)"),
+    Template(
+        "generator function",
+        "out_ = 0.5\nfor a_ in f_($F, $N):\n    if a_ > 3:\n        break\n    $block\n"
+        "    out_ += a_",
+        "def f_(x, count):\n    yield x\n    while count > 0:\n"
+        "        x, count = x / 2 + 1, count - 1\n"
+        "        if x > 2:\n            continue\n        yield x",
+    ),
+    Template(
+        "constant list", "out_ = $F\nfor a_, b_ in OFFSETS:\n    out_ = out_ / 2 + a_ * LIST[b_]"
+    ),
+    Template("constant dict", "out_ = ERRORS.get($I % 5, $F) * NAMED['gain'] + ($I in ERRORS)"),
+    Template(
+        "dict",
+        "a_ = {}\nfor n_ in range($N + 2):\n    a_[n_ % 3] = a_.get(n_ % 3, 0) + $F\n"
+        "out_ = a_[1] + len(a_)",
+        weight=0.5,
+    ),
+    Template(
+        "growing list",
+        "a_ = []\nfor n_ in range($N + 1):\n    if $B or not a_:\n        a_.append((n_, $F))\n"
+        "out_ = a_[-1][0] + max(a_)[1] + len(a_)",
+    ),
+    Template(
+        "aliased list",
+        "a_ = [$F, $F]\nb_ = a_ if $B else [0.5, 1]\nb_[0] += 1\nout_ = a_[0] - b_[1]",
+        weight=0.5,
+    ),
+    Template(
+        "list from the last iteration",
+        "a_ = [$F]\nfor n_ in range($N + 1):\n    b_ = [a_[0] / 2 + n_]\n    if n_ == 2:\n"
+        "        break\n"
+        "    a_ = b_\nout_ = a_[0] - b_[0] / 3",
+        weight=0.5,
+    ),
+    Template(
+        "None until set",
+        "a_ = None\nfor n_ in range($N + 1):\n    a_ = $F if a_ is None else a_ / 2 + n_\n"
+        "out_ = a_",
+    ),
+    Template(
+        "starred",
+        "a_, *b_ = $F, $F, $I\nout_ = f_(*b_, a_, **{'gain': $F})",
+        "def f_(*values, gain):\n    return values[0] * gain - values[-1]",
+        weight=0.5,
+    ),
+    Template(
+        "nonlocal",
+        "a_ = $F\ndef f_(x, old=a_):\n    nonlocal a_\n    a_ = a_ / 2 + x\n    return a_ - old\n"
+        "out_ = a_ + f_($F)\nfor n_ in range($N):\n    out_ += f_(n_) / 4",
+    ),
+    Template(
+        "shadowed closure",
+        "n_ = $N\nf_ = lambda v: v - n_\nout_ = [f_(n_) for n_ in range(4)][$N] + n_",
+        weight=0.5,
+    ),
+    Template("chosen function", "out_ = (soft if $B else abs)($F)", weight=0.5),
+    Template(
+        "method", "out_ = AIR.density($F) + Air($F).density($F) + Air(scale=$F).twice", weight=0.5
+    ),
+    Template(
+        "match",
+        "match ($N, $B):\n    case (0, _):\n        out_ = $F\n    case (1 | 2, a_) if a_:\n"
+        "        out_ = $F\n    case _:\n        out_ = 0.5",
+        weight=0.5,
+    ),
+    Template(
+        "product",
+        "out_ = 0\nfor a_, b_ in itertools.product(range($N), (1, 0.5)):\n"
+        "    out_ = out_ / 2 + a_ * b_",
+        weight=0.5,
+    ),
+    Template(
+        "map and reversed",
+        "out_ = $F\nfor a_ in map(soft, reversed(LIST)):\n    out_ = out_ / 2 + a_",
+        weight=0.5,
+    ),
+    Template(
+        "sorted by a key",
+        "out_ = sorted([($F, n) for n in range($N + 1)], key=lambda p: -p[0])[0][1]",
+        weight=0.5,
+    ),
+    _rare(
+        "list slices",
+        "a_ = [$F, 2.0, $F, 4.0]\na_[::-1] = a_\na_[1:$N] = [0.5]\nout_ = a_[0] + a_[-1] + len(a_)",
+    ),
+    _rare(
+        "product of arrays",
+        "a_ = np.array([$F, $F, 1, $I])\n"
+        "out_ = coarse(np.dot(a_, a_) / 64 + (MATRIX @ a_)[$N] / 8)",
+    ),
+    _rare("mask", "a_ = TABLE * $F\na_[a_ > 0.5] = 0.25\nout_ = a_[$N] + len(a_[a_ < 0])"),
+    _rare(
+        "array in a loop",
+        "a_ = np.array([$F, 1.0])\nfor n_ in range($N):\n    a_ = a_[::-1] / 2 + n_\nout_ = a_[0]",
+    ),
+    Template("name of a field", "out_ = getattr(state[$near], '$field')", weight=0.5),
+    Template(
+        "sum over nearby",
+        "out_ = coarse(sum(state[$cell].t / 64 for $cell in nearby(obs)))",
+        needs="trigger",
+    ),
+    _rare("list of zeros", "a_ = [0, 0]\na_[0] += $F\nout_ = a_[0]"),
+    _rare("append to integers", "a_ = [1]\na_.append($F)\nout_ = a_[1]"),
+    _rare("array of integers", "a_ = np.arange(3)\na_[1] = $F\nout_ = int(a_[1])"),
+    _rare("long shift", "out_ = 1000 >> (63 + $N)"),
+    _rare("inverted boolean", "out_ = ~($F > 0)"),
+    _rare("sum of booleans", "out_ = 1 * ((TABLE[$N] > 0) + (TABLE[$N] > -9))"),
+    _rare("float of float32", "out_ = float(SINGLES[$N]) * float(SINGLES[1])"),
+    _rare("math of float32", "out_ = math.sqrt(SINGLES[$N])"),
+    _rare("unsigned table", "out_ = (int(LAND[0]) - int(LAND[$N])) / 16"),
+    _rare("narrow table", "out_ = float(LAND[$N] * LAND[3]) / 16"),
+    _rare("round to digits", "out_ = round(2.675 + $N, 2)"),
+    _rare("minimum of NaN", "out_ = 1.0 * math.isnan(min(math.nan, $F))"),
+    _rare("median of NaN", "out_ = 1.0 * math.isnan(np.median(np.array([math.nan, 0.5, 1.0])))"),
+    _rare(
+        "stable sort",
+        "a_ = [1.0 * n for n in range(30)]\na_.sort(key=lambda v: v % 2)\nout_ = a_[$N]",
+    ),
+    _rare(
+        "write through an alias",
+        "a_ = [0.5 * n for n in range(3)]\nb_ = np.zeros((2, 3))\nfor row_ in b_:\n"
+        "    row_[1] = a_[2]\nout_ = b_.sum()",
+    ),
+    _rare(
+        "order in an array expression",
+        "a_ = np.array([1.0, 2.0])\nout_ = (a_ * 2 + f_(a_))[0]",
+        "def f_(a):\n    a[0] += 1\n    return a[0]",
+    ),
+    _rare("overlapping slices", "a_ = TABLE.copy()\na_[1:] += a_[:-1]\nout_ = a_[$N]"),
+    _rare(
+        "keyword-only default",
+        "out_ = f_($F, 1.0)",
+        "def f_(x, shift=3.0, *, gain=2.0):\n    return x * gain + shift",
+    ),
+    _rare("enum", "out_ = 1.0 * ($N == Kind_.RAIN)", "class Kind_(enum.Enum):\n    RAIN = 1"),
+    _rare("list of nearby", "out_ = len(list(nearby(obs))) / 8", needs="trigger"),
+    _rare("last cell", "out_ = state.interpolate($centre).t", needs="aggregate"),
     Template("at the observation", "out_ = state.interpolate(obs).$field", needs="trigger"),
     Template(
         "gather",
@@ -111,7 +260,7 @@ ORDINARY = [
     Template("early write", "cell.t = $F\nout_ = cell.t / 3", needs="aggregate"),
 ]
 
-#: The ways to emit. Loops over `nearby` are compiled in several ways, and blocks skip some turns.
+#: The ways to emit. Loops over `nearby` are compiled in several ways, and blocks skip iterations.
 EMITS = [
     Template("loop", "for $cell in nearby(obs):\n    $turn", weight=4),
     Template("long loop", "for $cell in nearby(obs):\n    $long_turn", weight=2),
@@ -154,15 +303,25 @@ EMITS = [
     Template("separable", "$factors\nfor $cell in nearby(obs):\n    $weighted", weight=2),
     Template("separable ranges", "$factors\n$ranges\n    $weighted", weight=2),
     Template("filtered ranges", "$factors\n$ranges\n    if (i + $I) % 3:\n        $weighted"),
+    Template("numbered", "for n_, at_ in enumerate(nearby(obs)):\n    emit(at_, a=n_ * $F)"),
+    Template(
+        "from a generator", "for at_ in (at for at in nearby(obs) if $B):\n    emit(at_, $values)"
+    ),
+    Template(
+        "small array",
+        "for $cell in nearby(obs):\n    a_ = np.array([i - obs.x, $F]) * 2\n"
+        "    emit($cell, a=a_[0] * a_[1])",
+    ),
+    Template(
+        "separable, used afterwards",
+        "$factors\nfor $cell in nearby(obs):\n    $weighted\nemit($centre, a=wi)",
+    ),
     Template("nearest cell", "emit($centre, $values)"),
     Template("spread", "emit.spread(obs, window_, $values)", "window_ = $window", weight=3),
     Template("statistics", "emit.statistics(count=1, value=$F)", weight=2),
 ]
 
 DOUBTFUL = [
-    Template("list of zeros", "a_ = [0, 0]\na_[0] += $F\nout_ = a_[0]"),
-    Template("append to integers", "a_ = [1]\na_.append($F)\nout_ = a_[1]"),
-    Template("array of integers", "a_ = np.arange(3)\na_[1] = $F\nout_ = a_[1]"),
     Template("negative power", "out_ = 2 ** -$N"),
     Template("power of a negative", "out_ = coarse(abs($F ** 0.5))"),
     Template("integer of NaN", "out_ = int($F * math.inf * 0) % 5"),
@@ -173,44 +332,17 @@ DOUBTFUL = [
     Template("index", "out_ = TABLE[$I // 3]"),
     Template("list index", "out_ = [1.0, 2.0, 3.0][$N]"),
     Template("tuple index", "out_ = STENCIL[$I // 2]"),
+    Template("missing key", "out_ = ERRORS[$N]"),
+    Template("best of nothing", "out_ = max(n for n in range($N))"),
+    Template("generator used twice", "a_ = (n for n in range(3))\nout_ = sum(a_) + sum(a_)"),
+    Template("written constant list", "LIST.append($F)\nLIST.pop()\nout_ = 0.5"),
     Template("flat index", "out_ = np.zeros(2).flat[$N + 1]"),
     Template("unassigned", "if $B:\n    a_ = 2.0\nout_ = a_ + 1"),
     Template("empty loop", "for n_ in range($N):\n    pass\nout_ = n_ + 1"),
     Template("raise", "out_ = $F\nif out_ > 1:\n    raise ValueError('too large')"),
-    Template("long shift", "out_ = 1000 >> (63 + $N)"),
     Template("negative shift", "out_ = 8 << ($N - 1)"),
-    Template("inverted boolean", "out_ = ~($F > 0)"),
-    Template("sum of booleans", "out_ = (TABLE[$N] > 0) + (TABLE[$N] > -9)"),
-    Template("float of float32", "out_ = float(SINGLES[$N]) * float(SINGLES[1])"),
-    Template("math of float32", "out_ = math.sqrt(SINGLES[$N])"),
     Template("float32 times float", "out_ = float(SINGLES[$N] * $F)"),
-    Template("unsigned table", "out_ = int(LAND[0]) - int(LAND[$N])"),
-    Template("narrow table", "out_ = float(LAND[$N] * LAND[3])"),
-    Template("round to digits", "out_ = round(2.675 + $N, 2)"),
     Template("minus integer zero", "out_ = 1.0 * (math.atan2(-max($F, 0), -1.0) > 0)"),
-    Template("minimum of NaN", "out_ = 1.0 * math.isnan(min(math.nan, $F))"),
-    Template("median of NaN", "out_ = 1.0 * math.isnan(np.median(np.array([math.nan, 0.5, 1.0])))"),
-    Template(
-        "stable sort",
-        "a_ = [1.0 * n for n in range(30)]\na_.sort(key=lambda v: v % 2)\nout_ = a_[$N]",
-    ),
-    Template(
-        "write through an alias",
-        "a_ = [0.5 * n for n in range(3)]\nb_ = np.zeros((2, 3))\nfor row_ in b_:\n"
-        "    row_[1] = a_[2]\nout_ = b_.sum()",
-    ),
-    Template(
-        "order in an array expression",
-        "a_ = np.array([1.0, 2.0])\nout_ = (a_ * 2 + f_(a_))[0]",
-        "def f_(a):\n    a[0] += 1\n    return a[0]",
-    ),
-    Template("overlapping slices", "a_ = TABLE.copy()\na_[1:] += a_[:-1]\nout_ = a_[$N]"),
-    Template(
-        "keyword-only default",
-        "out_ = f_($F, 1.0)",
-        "def f_(x, shift=3.0, *, gain=2.0):\n    return x * gain + shift",
-    ),
-    Template("enum", "out_ = 1.0 * ($N == Kind_.RAIN)", "class Kind_(enum.Enum):\n    RAIN = 1"),
     Template(
         "njit signature",
         "out_ = f_($F)",
@@ -241,8 +373,6 @@ DOUBTFUL = [
         "for $cell in a_:\n    emit($cell, a=1)\nout_ = 0.5",
         needs="trigger",
     ),
-    Template("list of nearby", "out_ = len(list(nearby(obs))) / 8", needs="trigger"),
-    Template("last cell", "out_ = state.interpolate($centre).t", needs="aggregate"),
     Template(
         "field called size", "out_ = 0.5\nfor r_ in total:\n    out_ = r_.size", needs="ordered"
     ),

@@ -33,7 +33,7 @@ def test_every_template_is_drawn_and_makes_valid_python(monkeypatch):
         return expand(writer, template, *rest)
 
     monkeypatch.setattr(Writer, "expand", recording)
-    scripts = [write(seed) for seed in range(200)]
+    scripts = [write(seed) for seed in range(400)]
     scripts += [write(0, template.name) for template in statements.DOUBTFUL]
     for script in scripts:
         compile(script, "script", "exec")
@@ -53,7 +53,7 @@ def test_a_cluster_that_misses_an_observation_does_not_pass(cluster, monkeypatch
 
 @pytest.mark.parametrize("cited", [None, "cell.t = soft(", MAY_FAIL])
 def test_a_compiler_that_refuses_everything_does_not_pass(cited, cluster, monkeypatch):
-    script = write(0, "list of zeros")
+    script = write(0, "flat index")
 
     def refuse(model, ndim):
         file = model.aggregate_function.__code__.co_filename

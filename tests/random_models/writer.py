@@ -11,8 +11,8 @@ A template is Python with holes:
 - `$factors`: assigns a value for each field. `$weighted`: emits them to `$cell`, times a weight for
   each axis. `$ranges`: the headers of nested loops over `$cell`.
 
-A name that ends in `_` gets a number. Every statement's `out_` reaches the state, so an error
-anywhere shows.
+A name that ends in `_` gets a number. Every statement's `out_` reaches the state, so an error in
+any statement changes the result.
 """
 
 import itertools
@@ -33,8 +33,10 @@ HEAD = '''\
 """Random model {seed}."""
 
 import enum
+import itertools
 import math
 from collections import namedtuple
+from dataclasses import dataclass
 from types import SimpleNamespace
 
 import numpy as np
@@ -48,7 +50,27 @@ SINGLES = np.array([0.1, 0.7, 3.3, 2.0], "f4")
 LAND = np.array([3, 5, 0, 200], "u1")
 STENCIL = (1.0, 2.0, 1.0, 2.0, 4.0, 2.0, 1.0, 2.0, 0.1)
 SETTINGS = SimpleNamespace(gain=1.7)
+LIST = [0.5, -1.25, 2.0, 0.1]
+OFFSETS = [(-1, 0), (1, 0), (0, -1), (0, 1), (2, 3)]
+ERRORS = {{0: 1.0, 1: 2.5, 3: 0.5}}
+NAMED = {{"gain": 0.75, "unused": None}}
 Pair = namedtuple("Pair", "low high")
+
+
+@dataclass(frozen=True)
+class Air:
+    scale: float
+    base: float = 1.25
+
+    def density(self, z):
+        return self.base - z * self.scale / 16
+
+    @property
+    def twice(self):
+        return 2 * self.scale
+
+
+AIR = Air(0.5)
 
 
 def soft(x):

@@ -16,7 +16,7 @@ from stratus.crosscheck.trial import Box, Trial, within
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
 from stratus.model import plain
-from stratus.model.layout import ROW_BITS, record_dtype
+from stratus.model.resolved import ROW_BITS, record_dtype
 from stratus.model.site import Site
 
 #: The last bit of a `math` function may differ, and later arithmetic can magnify that. So two

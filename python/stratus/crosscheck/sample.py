@@ -35,9 +35,9 @@ class Sample:
     ) -> None:
         self.model, self.grid, self.compiled, self._read = model, grid, compiled, read
         self.random = np.random.default_rng(0)
-        layout, ndim, lifetime = compiled.layout, len(grid.shape), model.lifetime or math.inf
-        self.reach = np.array(layout.emit[-ndim:])
-        self._halo = np.maximum(np.add(layout.emit, layout.read), layout.neighbours)[-ndim:]
+        resolved, ndim, lifetime = compiled.resolved, len(grid.shape), model.lifetime or math.inf
+        self.reach = np.array(resolved.emit[-ndim:])
+        self._halo = np.maximum(np.add(resolved.emit, resolved.read), resolved.neighbours)[-ndim:]
 
         batches = [(first, rows) for first, rows in batches if committed + 1 - first < lifetime]
         #: The next iteration that has observations, if any has.

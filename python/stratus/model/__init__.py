@@ -3,6 +3,6 @@
 from stratus.model.compiled import CompiledModel
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Ordered, Sum
-from stratus.model.surroundings import nearby
+from stratus.model.nearby import nearby
 
 __all__ = ["CompiledModel", "Max", "Min", "Model", "Ordered", "Sum", "nearby"]

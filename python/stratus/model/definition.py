@@ -12,13 +12,12 @@ import numpy as np
 
 from stratus.errors import ModelError
 from stratus.grid import AXES
-from stratus.model.capture import capture, plain_function
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
 from stratus.model.folds import Fold, Ordered, Sum
-from stratus.model.layout import Layout, Margin
+from stratus.model.resolved import Margin, ResolvedModel
 
 DTYPES = ("f4", "f8", "i4", "i8")
-MOST_REACH = 128
+MAX_REACH = 128
 
 Function = TypeVar("Function", bound=Callable[..., Any])
 Reach = int | Sequence[int]
@@ -100,7 +99,7 @@ class Model:
         changed.parameters = SimpleNamespace(**(vars(self.parameters) | values))
         return changed
 
-    def layout(self, ndim: int = 3) -> Layout:
+    def resolve(self, ndim: int = 3) -> ResolvedModel:
         """The declaration, for a grid of `ndim` dimensions. Raises if the model is incomplete."""
         if ndim not in (1, 2, 3):
             raise ModelError(f"A grid has 1, 2 or 3 dimensions, not {ndim}.")
@@ -110,7 +109,7 @@ class Model:
             raise ModelError("The model has no trigger. Decorate one with @model.trigger.")
         emit = _margin("reach", self.reach, ndim)
         read = [max(cells, 1) for cells in emit[-ndim:]] if self.read is None else self.read
-        return Layout(
+        return ResolvedModel(
             ndim,
             self.state,
             self.observation,
@@ -122,16 +121,16 @@ class Model:
         )
 
     def compile(self, ndim: int = 3) -> CompiledModel:
-        """Compiles the model for a grid of `ndim` dimensions, or finds it in the cache.
+        """Compiles the model for a grid of `ndim` dimensions.
 
         Whatever the functions take from outside, such as constants, tables and helper functions,
         is frozen as it is now.
         """
-        return compile_model(self.layout(ndim), self.lifetime, **self._code())
+        return compile_model(self.resolve(ndim), self.lifetime, **self._code())
 
     def cache_key(self, ndim: int = 3) -> str:
         """The `key` that `compile` would give now. It changes with anything that the code uses."""
-        return cache_key(capture(self.layout(ndim), **self._code()))
+        return cache_key(self.resolve(ndim), **self._code())
 
     def _code(self) -> dict[str, Any]:
         return {
@@ -194,8 +193,8 @@ def _attributes(given: Mapping[str, Any], state: Mapping[str, str]) -> dict[str,
 def _reach(what: str, given: Any) -> int | tuple[int, ...]:
     several = isinstance(given, tuple | list)
     for cells in given if several else [given]:
-        if not (isinstance(cells, Integral) and 0 <= int(cells) <= MOST_REACH):
-            raise ModelError(f"{what} must be whole cells from 0 to {MOST_REACH}, not {given!r}.")
+        if not (isinstance(cells, Integral) and 0 <= int(cells) <= MAX_REACH):
+            raise ModelError(f"{what} must be whole cells from 0 to {MAX_REACH}, not {given!r}.")
     return tuple(map(int, given)) if several else int(given)
 
 
@@ -207,7 +206,8 @@ def _margin(what: str, reach: Reach, ndim: int) -> Margin:
 
 
 def _function(function: Any, form: str, counts: tuple[int, ...]) -> Callable[..., Any]:
-    function = plain_function(function)
+    # Numba keeps the plain function in `py_func`.
+    function = getattr(function, "py_func", function)
     if not inspect.isfunction(function) or function.__code__.co_argcount not in counts:
         raise ModelError(f"{function!r} must be a function of the form {form}.")
     return function

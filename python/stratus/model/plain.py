@@ -18,7 +18,7 @@ from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
 from stratus.model.definition import Model
 from stratus.model.folds import Max, Min, Sum
-from stratus.model.layout import ROW_BITS
+from stratus.model.resolved import ROW_BITS
 
 Index = tuple[int, ...]
 #: Each batch's first iteration, and its packed rows.
@@ -104,7 +104,7 @@ class _Emit:
             self._step.receive(self._near.wrap(cell), values)
 
     def spread(self, obs: Any, *windows: Callable[[float], float], **values: float) -> None:
-        if self._step.layout.ordered:
+        if self._step.resolved.ordered:
             # The zero of a field that is left out is weighted too, so it may be -0.0.
             values = dict.fromkeys(self._step.model.transition, 0.0) | values
         for cell in self._near.cells():
@@ -122,7 +122,7 @@ class Step:
 
     def __init__(self, model: Model, grid: Grid, cells: Any, iteration: int) -> None:
         self.model, self.grid, self.cells = model, grid, cells
-        self.layout, self.iteration = self.model.layout(cells.ndim), iteration
+        self.resolved, self.iteration = self.model.resolve(cells.ndim), iteration
         self.received: dict[Index, list[dict[str, Any]]] = defaultdict(list)
         self.statistics = dict.fromkeys(self.model.statistics, 0)
 
@@ -130,8 +130,8 @@ class Step:
         obs = SimpleNamespace(**_as_python(row))
         obs._position = tuple(float(getattr(obs, axis)) for axis in AXES[-self.cells.ndim :])
         centre = tuple(math.floor(p + 0.5) for p in obs._position)
-        obs._surroundings = _Surroundings(self.grid, centre, self.layout.emit)
-        state = _State(self, _Surroundings(self.grid, centre, self.layout.read))
+        obs._surroundings = _Surroundings(self.grid, centre, self.resolved.emit)
+        state = _State(self, _Surroundings(self.grid, centre, self.resolved.read))
         sequence, number = divmod(obs._origin, 1 << ROW_BITS)
         with self._blaming(f"the trigger of the observation in row {number} of batch {sequence}"):
             if self.model.trigger_function:
@@ -143,7 +143,7 @@ class Step:
     def aggregate(self, index: Index, new: Any) -> None:
         place = dict(zip(AXES, (0, 0, *index)[-3:], strict=True))
         cell = _Cell(**_as_python(self.cells[index]), **place, iteration=self.iteration)
-        state = _State(self, _Surroundings(self.grid, index, self.layout.neighbours))
+        state = _State(self, _Surroundings(self.grid, index, self.resolved.neighbours))
         function: Any = self.model.aggregate_function
         where = ", ".join(f"{axis}={place[axis]}" for axis in AXES[-len(index) :])
         with self._blaming(f"the aggregate of cell ({where})"):
@@ -154,7 +154,7 @@ class Step:
 
     def total(self, index: Index) -> Any:
         received, folds = self.received[index], self.model.transition
-        if self.layout.ordered:
+        if self.resolved.ordered:
             records = [tuple(values.get(name, 0) for name in folds) for values in received]
             return np.array(records, [(name, "f8") for name in folds]).view(np.recarray)
         total = SimpleNamespace()

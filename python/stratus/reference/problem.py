@@ -17,7 +17,7 @@ from stratus.client.state import as_coordinates
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.model.definition import Model
-from stratus.model.layout import ROW_BITS, record_dtype
+from stratus.model.resolved import ROW_BITS, record_dtype
 
 #: How far rounding to the model's type may move a position, in cells. Nodes have the same limit.
 MAX_POSITION_ERROR = 1 / 16

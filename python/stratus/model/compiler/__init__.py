@@ -1,14 +1,15 @@
-"""Python to WebAssembly, by way of Numba and LLVM.
+"""Compiles a model's Python to WebAssembly.
 
-This package runs only as `python -m stratus.model.compiler`: importing its modules, other than
-`abi`, changes Numba for the whole process.
+The front end is an abstract interpreter. It runs the functions' bytecode on symbolic values,
+inlines every call, computes whatever is constant, and generates instructions for the rest.
 
-    harness    makes Numba give unoptimised LLVM and nothing else
-    frontend   leaves out Numba's unsound passes, and adds `unbound` and `subset`
-    subset     accepts only the types, operators and calls (`allowed`) that act as Python's do
-    views      types `obs`, `state`, `emit`, `cell` and `total`
-    lowering   turns their uses, and every `raise`, into code, with help from `scope` and `loops`
-    guards     adds run-time tests where a value, not a type, would make Python differ
-    entries    wraps the two functions in the loops that a node calls (`abi`)
-    backend    optimises for WebAssembly, and writes the module
+    translate                  the entry point; `entries` has the loops that a node calls (`abi`)
+    bytecode, interpreter      decode one function, and run it
+    flow, merging, values      variables, branches and loops; the types of values where paths meet
+    calls, recursion, objects  calls and attributes; `registry` maps Python's functions to ours
+    operators, iteration       dispatch by type to `arithmetic`, `lists`, `arrays` and `elementwise`
+    functions, library         Python's, `math`'s and NumPy's functions
+    views, scope               `obs`, `state`, `emit`, `cell` and `total`
+    nearby_loops, spreads      faster forms of loops that emit, as `loop_analysis` allows
+    ir, assembly, backend      the instructions, their text for LLVM, and LLVM itself
 """

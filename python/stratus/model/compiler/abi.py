@@ -8,7 +8,7 @@ VERSION_SECTION = b"stratus"
 
 
 class Slot(IntEnum):
-    """The frame's 64-bit words. One that names a cell is the first of three."""
+    """The frame's 64-bit words. A slot that names a cell is the first of three."""
 
     PROGRESS = 0
     ITERATION = 1
@@ -46,22 +46,18 @@ class Fault(IntEnum):
     READ_TOO_FAR = 2
 
 
-#: Stands for a field that was left out, where zero would not do.
+#: The bits of a `Min` or `Max` field that was left out. A sum uses zero.
 ABSENT = 0x7FF8_5354_5241_5455
 
-#: On each side of a box's values.
+#: Unused words on each side of a box's values.
 BOX_PADDING_WORDS = 7
-#: For all the boxes that one loop has open.
-MOST_BOXES_BYTES = 1 << 20
+#: The limit for all the boxes that one loop fills.
+MAX_BOXES_BYTES = 1 << 20
+
+#: The host's stack is 256 KiB. Half is for the exported function, and half for recursion.
+MAX_FRAME_BYTES = 120 << 10
+
+MAX_MODULE_BYTES = 8 << 20
 
 #: An item starts with the y and x at which the region sees its nearest cell.
 ITEM_HEADER_BYTES = 8
-
-_MATH = (
-    "acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 fmax fmin "
-    "fmod hypot ldexp lgamma log log10 log1p log2 nextafter pow round sin sinh sqrt tan tanh tgamma"
-)
-
-#: The functions that a module may import.
-OFFERED = {"fail", "flush", "interpolate", "fma"}
-OFFERED |= {name + end for name in _MATH.split() for end in ("", "f")}

@@ -2,15 +2,12 @@
 
 import math
 from collections.abc import Iterator
-from typing import Any
 
-from numba import types
-from numba.core import analysis, ir
-
-from stratus.model.compiler.abi import MOST_BOXES_BYTES
+from stratus.model.compiler.abi import MAX_BOXES_BYTES
 from stratus.model.compiler.boxes import record_bytes
-from stratus.model.compiler.views import Views
-from stratus.model.layout import Layout
+from stratus.model.compiler.ir import Function, instructions
+from stratus.model.resolved import ResolvedModel
+from stratus.model.site import Site
 
 #: With fewer cells within reach, the form of a loop makes little difference.
 MIN_CELLS = 25
@@ -21,41 +18,22 @@ REGROUP = (
 )
 _SINGLY = "These transitions are added one at a time, which is two to five times slower. "
 NOT_PLAIN = _SINGLY + (
-    "Emit only to the turn's own cell, not from an inner loop, and use no `break` or `return`."
+    "Emit only to the iteration's own cell, not from an inner loop, and use no `break` or `return`."
 )
-ORDERED = " With `Ordered` fields, have one `emit` that every turn reaches."
+ORDERED = " With `Ordered` fields, have one `emit` that every iteration reaches."
 TOO_LARGE = _SINGLY + "Use a shorter reach, fewer fields, or `emit.spread`."
 NOT_NEARBY = _SINGLY + "Loop over `nearby(obs)`, or use `emit.spread`."
-IN_HELPER = _SINGLY + "Call `emit` in the loop itself, or use `emit.spread`."
 
 
-def slow_emits(
-    blocks: dict[int, ir.Block], typemap: Any, views: Views, fast: list[ir.Expr]
-) -> Iterator[tuple[ir.Loc, str]]:
-    """The calls that emit to many cells one by one, each with advice. `fast` are those that are
-    logged as boxes or spreads."""
-    layout, graph = views.layout, analysis.compute_cfg_from_blocks(blocks)
-    if math.prod(2 * cells + 1 for cells in layout.emit) < MIN_CELLS:
+def slow_emits(model: ResolvedModel, functions: list[Function]) -> Iterator[tuple[Site, str]]:
+    """The emits that send transitions to many cells one at a time, each with advice."""
+    if math.prod(2 * cells + 1 for cells in model.emit) < MIN_CELLS:
         return
-    for label, block in blocks.items():
-        headers = [blocks[loop.header] for loop in graph.in_loops(label)]
-        steps = [step for header in headers for step in header.find_exprs("iternext")]
-        in_nearby = any(typemap[step.value.name] == views.cells for step in steps)
-        if not in_nearby and len(headers) < max(layout.ndim, 2):
-            continue
-        for call in block.find_exprs("call"):
-            callee, *given = [typemap[var.name] for var in [call.func, *call.list_vars()]]
-            if isinstance(callee, types.Dispatcher) and views.emit in given:
-                yield call.loc, IN_HELPER
-            elif callee != views.emit or any(call is other for other in fast):
-                continue
-            elif not in_nearby:
-                yield call.loc, NOT_NEARBY
-            else:
-                yield call.loc, _advise_on_nearby(layout)
-
-
-def _advise_on_nearby(layout: Layout) -> str:
-    if record_bytes(layout) > MOST_BOXES_BYTES:
-        return TOO_LARGE
-    return NOT_PLAIN + ORDERED * layout.ordered
+    for function in functions:
+        for emit in (it.detail for it in instructions(function.blocks) if it.op == "emit"):
+            loops = [loop.over for loop in emit.loops if loop.over]
+            if "nearby" in loops:
+                too_large = record_bytes(model) > MAX_BOXES_BYTES
+                yield emit.line, TOO_LARGE if too_large else NOT_PLAIN + ORDERED * model.ordered
+            elif len(loops) >= max(model.ndim, 2):
+                yield emit.line, NOT_NEARBY

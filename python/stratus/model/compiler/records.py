@@ -2,37 +2,34 @@
 
 from dataclasses import dataclass
 
-from llvmlite import ir
-from numba.core import cgutils
-
-from stratus.model.compiler.values import F32, F64, I32, I64, Value
+from stratus.model.compiler.ir import F32, F64, I32, I64, Value, vector_of
 
 STORED = {"f4": F32, "f8": F64, "i4": I32, "i8": I64}
 #: How many fields of each type can share an instruction.
 WIDTHS = {"f4": (4, 2, 1), "f8": (2, 1), "i4": (1,), "i8": (1,)}
 
 
-def wide(dtype: str) -> ir.Type:
+def wide(dtype: str) -> str:
     """The type in which a field's arithmetic is done."""
     return F64 if dtype.startswith("f") else I64
 
 
 @dataclass(frozen=True)
-class Run:
-    """Consecutive fields of one type."""
+class FloatGroup:
+    """Consecutive float fields that are loaded and stored together, or any single field."""
 
     names: list[str]
     dtype: str
     offset: int
 
     def load(self, record: Value) -> list[Value]:
-        """Widened, in pairs; or one number, if that is all there is."""
+        """The fields, widened, as vectors of two. A single field is a plain number."""
         width = len(self.names)
         if width == 1:
             return [record.load(STORED[self.dtype], self.offset).to(wide(self.dtype))]
-        stored = record.load(ir.VectorType(STORED[self.dtype], width), self.offset)
+        stored = record.load(vector_of(STORED[self.dtype], width), self.offset)
         pairs = [stored.shuffle(stored, [lane, lane + 1]) for lane in range(0, width, 2)]
-        return [pair.to(ir.VectorType(F64, 2)) for pair in pairs]
+        return [pair.to(vector_of(F64, 2)) for pair in pairs]
 
     def store(self, record: Value, values: list[Value]) -> None:
         """Rounds widened values to the fields' type."""
@@ -46,13 +43,10 @@ class Run:
 
 def _narrow(pair: Value) -> Value:
     """Two float32 and two zeros. `late.ll` says why this is a call."""
-    kind = ir.FunctionType(ir.VectorType(F32, 4), [pair.raw.type])
-    function = cgutils.get_or_insert_function(pair.builder.module, kind, "narrow_pair")
-    function.attributes.add("readnone")
-    return pair.wrap(pair.builder.call(function, [pair.raw]))
+    return pair.builder.call("narrow_pair", pair, result=vector_of(F32, 4))
 
 
-def runs(fields: dict[str, str]) -> list[Run]:
+def groups(fields: dict[str, str]) -> list[FloatGroup]:
     """A record's fields, in order."""
     names, found, offset = list(fields), [], 0
     while names:
@@ -60,6 +54,6 @@ def runs(fields: dict[str, str]) -> list[Run]:
         width = next(
             n for n in WIDTHS[dtype] if [fields[name] for name in names[:n]] == [dtype] * n
         )
-        found.append(Run(names[:width], dtype, offset))
+        found.append(FloatGroup(names[:width], dtype, offset))
         names, offset = names[width:], offset + width * int(dtype[1])
     return found

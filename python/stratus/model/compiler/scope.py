@@ -1,52 +1,51 @@
-"""The variables of one call from the host, and the operations that a model does on them.
+"""The variables of one call from the host, and the reads and emits that a model does with them.
 
-They live in one structure on the stack. Once everything is inlined LLVM keeps them in registers.
+The variables are in one structure on the stack, which LLVM turns into registers.
 """
 
-from collections.abc import Sequence
+import copy
+import functools
+import operator
 from typing import Any
-
-from llvmlite import ir
-from numba.core import cgutils
 
 from stratus.grid import AXES
 from stratus.model.compiler.abi import ABSENT, Fault, Record, Slot
-from stratus.model.compiler.records import runs, wide
-from stratus.model.compiler.values import F64, I8, I32, I64, Value, call
+from stratus.model.compiler.flow import Flow
+from stratus.model.compiler.ir import F64, I32, I64, POINTER, VOID, Value
+from stratus.model.compiler.records import groups, wide
 from stratus.model.folds import Max, Min
-from stratus.model.layout import Layout, Margin, record_dtype
+from stratus.model.resolved import Margin, ResolvedModel, record_dtype
 
 
 class Scope:
-    """`centre` is the current cell, or the current observation's nearest. The model counts cells
-    from there without wrapping; adding `shift` gives the index at which the region sees them."""
+    """`centre` is the current cell, or the cell nearest to the current observation. The model's
+    indices do not wrap round. Adding `shift` to one gives the index within the host's region."""
 
-    def __init__(self, layout: Layout, builder: ir.IRBuilder, pointer: Any = None) -> None:
-        self.layout, self.builder = layout, builder
-        kinds: dict[str, ir.Type] = dict.fromkeys(["frame", "item", "log"], I64)
-        kinds |= {f"{name}.{axis}": I64 for name in ("centre", "shift") for axis in range(3)}
-        kinds |= {f"obs.{name}": wide(dtype) for name, dtype in layout.observation.items()}
-        kinds |= {f"cell.{name}": wide(dtype) for name, dtype in layout.state.items()}
-        kinds |= {f"interpolated.{run.names[0]}": I64 for run in runs(layout.state)}
-        kinds |= {f"total.{name}": F64 for name in layout.transition}
-        self.numbers = {name: number for number, name in enumerate(kinds)}
-        structure = ir.LiteralStructType(list(kinds.values()))
-        if pointer is None:
-            pointer = cgutils.alloca_once(builder, structure)
-        self.variables = builder.bitcast(pointer, structure.as_pointer())
-        self.pointer = builder.bitcast(pointer, I8.as_pointer())
+    def __init__(self, model: ResolvedModel, builder: Flow) -> None:
+        self.model, self.builder = model, builder
+        types: dict[str, str] = dict.fromkeys(["frame", "item", "log"], I64)
+        types |= {f"{name}.{axis}": I64 for name in ("centre", "shift") for axis in range(3)}
+        types |= {f"obs.{name}": wide(dtype) for name, dtype in model.observation.items()}
+        types |= {f"cell.{name}": wide(dtype) for name, dtype in model.state.items()}
+        types |= {f"interpolated.{group.names[0]}": I64 for group in groups(model.state)}
+        types |= {f"total.{name}": F64 for name in model.transition}
+        self._fields = {name: (type, 8 * n) for n, (name, type) in enumerate(types.items())}
+        self.pointer = builder.slot(8 * len(types))
 
-    def _place(self, name: str) -> Any:
-        return cgutils.gep_inbounds(self.builder, self.variables, 0, self.numbers[name])
+    def at(self, pointer: Value) -> "Scope":
+        """The same variables, in a function that is given their address."""
+        other = copy.copy(self)
+        other.pointer = pointer
+        return other
 
     def __getitem__(self, name: str) -> Value:
-        return self.value(self.builder.load(self._place(name)))
+        return self.pointer.load(*self._fields[name])
 
     def __setitem__(self, name: str, value: Value) -> None:
-        self.builder.store(value.raw, self._place(name))
+        self.pointer.store(value, self._fields[name][1])
 
-    def value(self, raw: Any) -> Value:
-        return Value(self.builder, raw)
+    def word(self, number: int) -> Value:
+        return self.builder.value(number, I64)
 
     def frame(self, slot: int) -> Value:
         return self["frame"].load(I64, 8 * slot)
@@ -55,14 +54,14 @@ class Scope:
         return self[f"obs.{AXES[axis]}"].to(F64)
 
     def distances(self, axis: int) -> list[Value]:
-        """From the observation to each index within reach, two at a time where it can."""
-        position, reach = self.position(axis), self.layout.emit[axis]
+        """The distance from the observation to each index within reach. Two share a vector."""
+        position, reach = self.position(axis), self.model.emit[axis]
         centre = (position + 0.5).floor()
 
         def to_side(offsets: range) -> list[Value]:
             found = []
             for pair in (offsets[n : n + 2] for n in range(0, reach, 2)):
-                steps = Value.vector([self.value(F64(float(offset))) for offset in pair])
+                steps = Value.vector([self.builder.value(offset, F64) for offset in pair])
                 here, middle = (Value.vector([it] * len(pair)) for it in (position, centre))
                 found += (middle + steps - here if pair[0] > 0 else here - (middle + steps)).lanes()
             return found
@@ -74,73 +73,69 @@ class Scope:
         ]
 
     def edges(self, axis: int) -> tuple[Value, Value]:
-        """The first and last index along an axis. A periodic axis has none to speak of."""
+        """The first and last index along an axis. On a periodic axis they are out of reach."""
         return self.frame(Slot.FIRST_INDEX + axis), self.frame(Slot.LAST_INDEX + axis)
 
-    def fail(self, fault: Fault, site: int, offsets: Sequence[Value] = ()) -> None:
-        padded = [self.value(0)] * (3 - len(offsets)) + list(offsets)
-        call(self.builder, "fail", self.value(I32(int(fault))), self.value(I32(site)), *padded)
-
-    def _require_within(self, offsets: list[Value], reach: Margin, fault: Fault, site: int) -> None:
-        near = self.value(cgutils.true_bit)
-        for axis, offset in zip(self.layout.axes, offsets, strict=True):
-            near &= offset.within(reach[axis])
-        with self.builder.if_then(self.builder.not_(near.raw), likely=False):
-            self.fail(fault, site, [offset.to(I64) for offset in offsets])
+    def _require_within(
+        self, offsets: list[Value], reach: Margin, fault: Fault, site: Value
+    ) -> None:
+        tests = [it.within(reach[axis]) for axis, it in zip(self.model.axes, offsets, strict=True)]
+        failure = self.builder.failure(fault, site, [offset.to(I64) for offset in offsets])
+        self.builder.check(functools.reduce(operator.and_, tests), failure)
 
     def _offsets(self, place: list[Value]) -> list[Value]:
-        centre = [self[f"centre.{axis}"] for axis in self.layout.axes]
-        return [p - c.to(p.raw.type) for p, c in zip(place, centre, strict=True)]
+        centre = [self[f"centre.{axis}"] for axis in self.model.axes]
+        return [p - c.to(p.type) for p, c in zip(place, centre, strict=True)]
 
     def address_part(self, axis: int, index: Value) -> Value:
         """What an index along one axis adds to a cell's address in the window."""
         if axis == 0:
             table = self["frame"] + (index - self["centre.0"] + Slot.PLANES) * 8
             return table.load(I64)
-        cell_bytes = record_dtype(self.layout.state).itemsize
+        cell_bytes = record_dtype(self.model.state).itemsize
         stride = self.frame(Slot.WINDOW_ROW_BYTES) if axis == 1 else cell_bytes
         return (index + self[f"shift.{axis}"]) * stride
 
     def plane(self) -> Value:
         """The address part of the axes that a grid of fewer dimensions lacks."""
-        return self.frame(Slot.PLANES) if self.layout.ndim < 3 else self.value(0)
+        return self.frame(Slot.PLANES) if self.model.ndim < 3 else self.word(0)
 
     def load_record(self, address: Value, fields: dict[str, str]) -> dict[str, Value]:
         """Each field of a packed record, widened."""
         values: list[Value] = []
-        for run in runs(fields):
-            for pair in run.load(address):
+        for group in groups(fields):
+            for pair in group.load(address):
                 values += pair.lanes()
         return dict(zip(fields, values, strict=True))
 
-    def read(self, index: list[Value], reach: Margin, site: int) -> list[Value]:
+    def read(self, index: list[Value], reach: Margin, site: Value) -> list[Value]:
         """`state[index]`. Beyond an edge, the edge's own cell stands in."""
         self._require_within(self._offsets(index), reach, Fault.READ_TOO_FAR, site)
         address = self.plane()
-        for axis, along in zip(self.layout.axes, index, strict=True):
+        for axis, along in zip(self.model.axes, index, strict=True):
             first, last = self.edges(axis)
             address += self.address_part(axis, along.at_least(first).at_most(last))
-        return list(self.load_record(address, self.layout.state).values())
+        return list(self.load_record(address, self.model.state).values())
 
     def interpolate_items(self) -> None:
         """Has the host interpolate the state at every item of this call."""
-        for run in runs(self.layout.state):
-            fields = list(self.layout.state).index(run.names[0]), len(run.names)
-            numbers = [self.value(I32(number)) for number in fields]
-            results = call(self.builder, "interpolate", *numbers, result=I32)
-            self[f"interpolated.{run.names[0]}"] = results.to(I64)
+        for group in groups(self.model.state):
+            fields = list(self.model.state).index(group.names[0]), len(group.names)
+            numbers = [self.builder.value(number, I32) for number in fields]
+            results = self.builder.call("interpolate", *numbers, result=I32)
+            self[f"interpolated.{group.names[0]}"] = results.to(I64)
 
     def interpolate_at_observation(self) -> list[Value]:
         values: list[Value] = []
-        for run in runs(self.layout.state):
-            results = self[f"interpolated.{run.names[0]}"] + self["item"] * (8 * len(run.names))
-            values += self.load_record(results, dict.fromkeys(run.names, "f8")).values()
+        for group in groups(self.model.state):
+            results = self[f"interpolated.{group.names[0]}"] + self["item"] * (8 * len(group.names))
+            values += self.load_record(results, dict.fromkeys(group.names, "f8")).values()
         return values
 
-    def interpolate_at(self, place: list[Value], reach: Margin, site: int) -> list[Value]:
+    def interpolate_at(self, place: list[Value], reach: Margin, site: Value) -> list[Value]:
         self._require_within(self._offsets(place), reach, Fault.READ_TOO_FAR, site)
         brackets = []
-        for axis, position in zip(self.layout.axes, place, strict=True):
+        for axis, position in zip(self.model.axes, place, strict=True):
             (first, last), centre = self.edges(axis), self[f"centre.{axis}"]
             first = first.at_least(centre - reach[axis])
             position = position.at_least(first.to(F64)).at_most(last.to(F64))
@@ -151,13 +146,13 @@ class Scope:
     def _interpolate(self, brackets: list[tuple[Value, Value, Value]]) -> list[Value]:
         """`a + f * (b - a)` along x, then y, then z, on two fields at a time where it can."""
         corners, fractions = [self.plane()], []
-        for axis, (position, low, high) in zip(self.layout.axes, brackets, strict=True):
+        for axis, (position, low, high) in zip(self.model.axes, brackets, strict=True):
             parts = [self.address_part(axis, low), self.address_part(axis, high)]
             corners = [corner + part for corner in corners for part in parts]
             fractions.append(position - low.to(F64))
         results = []
-        for run in runs(self.layout.state):
-            for column in zip(*(run.load(corner) for corner in corners), strict=True):
+        for group in groups(self.model.state):
+            for column in zip(*(group.load(corner) for corner in corners), strict=True):
                 values = [value.to(F64) if value.is_integer else value for value in column]
                 for fraction in reversed(fractions):
                     f = Value.vector([fraction] * values[0].width)
@@ -166,43 +161,68 @@ class Scope:
                 results += values[0].lanes()
         return results
 
-    def emit_offsets(self, index: list[Value], site: int) -> list[Value]:
-        """Where a cell lies from the centre. Fails if that is too far to emit to."""
+    def emit_offsets(self, index: list[Value], site: Value) -> list[Value]:
+        """Where a cell lies from the centre. The model fails if that is too far to emit to."""
         offsets = self._offsets(index)
-        self._require_within(offsets, self.layout.emit, Fault.EMITTED_TOO_FAR, site)
+        self._require_within(offsets, self.model.emit, Fault.EMITTED_TOO_FAR, site)
         return offsets
 
-    def emit(self, index: list[Value], values: dict[str, Value], site: int) -> None:
-        offsets, packed = self.emit_offsets(index, site), self.value(0)
-        for axis, offset in zip(self.layout.axes, offsets, strict=True):
-            packed |= (offset & 0xFFFF) << (16 * axis)
-        self._append(Record.POINT, site, [packed, *self.transition(values)])
+    def define_emit(self) -> None:
+        """Adds the function that logs one transition. As a single call, an emit is easy to find."""
+        ndim, fields = self.model.ndim, len(self.model.transition)
+        types = [POINTER, I32, *[I64] * (ndim + fields)]
+        with self.builder.define("emit", types, VOID, "alwaysinline") as function:
+            pointer, site, *words = function.parameters
+            scope, packed = self.at(pointer), self.word(0)
+            for axis, it in zip(
+                self.model.axes, scope.emit_offsets(words[:ndim], site), strict=True
+            ):
+                packed |= (it & 0xFFFF) << (16 * axis)
+            scope.append(Record.POINT, site, [packed, *words[ndim:]])
+            self.builder.end("ret void")
 
-    def spread(self, weights: list[Value], values: dict[str, Value], site: int) -> None:
-        missing_axes = [self.value(F64(1.0))] * (3 - self.layout.ndim)
-        self._append(Record.SPREAD, site, [*self.transition(values), *missing_axes, *weights])
+    def emit(self, index: list[Value], values: dict[str, Value], site: Value) -> Value:
+        words = [it.cast("bitcast", I64) for it in self.transition(values)]
+        return self.builder.call("emit", self.pointer, site, *index, *words, op="emit")
 
-    def count(self, values: dict[str, Value], site: int) -> None:
-        words = [values.get(name, self.value(0)) for name in self.layout.statistics]
-        self._append(Record.STATISTICS, site, words)
+    def count(self, values: dict[str, Value], site: Value) -> None:
+        words = [values.get(name, self.word(0)) for name in self.model.statistics]
+        self.append(Record.STATISTICS, site, words)
 
     def transition(self, values: dict[str, Value]) -> list[Value]:
         return [
-            values.get(name, self.value(ABSENT if isinstance(fold, Min | Max) else 0))
-            for name, fold in self.layout.transition.items()
+            values.get(name, self.word(ABSENT if isinstance(fold, Min | Max) else 0))
+            for name, fold in self.model.transition.items()
         ]
 
-    def header(self, kind: Record, site: int) -> Value:
-        return (self["item"] << 32) | (kind | site << 8)
+    def write_values(self, values: dict[str, Value]) -> None:
+        """Writes the values of the spread that is being made at the log's end."""
+        for number, value in enumerate(self.transition(values), 1):
+            self["log"].store(value, 8 * number)
 
-    def _append(self, kind: Record, site: int, words: list[Value]) -> None:
+    def weight_address(self, axis: int, offset: Any) -> Value:
+        """Where that spread's weight goes, for an index at some offset from the centre."""
+        before = 1 + len(self.model.transition) + sum(2 * it + 1 for it in self.model.emit[:axis])
+        return self["log"].offset(8 * (before + self.model.emit[axis] + offset))
+
+    def finish_spread(self, site: Value) -> None:
+        self["log"].store(self.header(Record.SPREAD, site))
+        for axis in range(3 - self.model.ndim):
+            self.weight_address(axis, 0).store(self.builder.value(1, F64))
+        weights = sum(2 * reach + 1 for reach in self.model.emit)
+        self.extend_log(8 * (1 + len(self.model.transition) + weights))
+
+    def header(self, kind: Record, site: Value) -> Value:
+        return (self["item"] << 32) | (site.to(I64) << 8 | kind)
+
+    def append(self, kind: Record, site: Value, words: list[Value]) -> None:
         for number, word in enumerate([self.header(kind, site), *words]):
             self["log"].store(word, 8 * number)
         self.extend_log(8 * (1 + len(words)))
 
     def extend_log(self, record_bytes: int) -> None:
-        """Takes in records that have been written at the log's end."""
+        """Moves the log's end past records that have been written there."""
         end = self["log"] = self["log"] + record_bytes
-        with self.builder.if_then((end > self.frame(Slot.LOG_LIMIT)).raw, likely=False):
-            call(self.builder, "flush", end.to(I32))
+        with self.builder.if_then(end > self.frame(Slot.LOG_LIMIT), "unlikely"):
+            self.builder.call("flush", end.to(I32), op="flush")
             self["log"] = self.frame(Slot.OUTPUT)

@@ -1,165 +1,219 @@
-"""Code for the loops that `separable` finds. Each runs just enough turns to meet every weight, and
-then logs one spread."""
+"""Code for separable loops. Each runs only enough iterations to find every weight, writes the
+weights at the end of the log, and logs one spread."""
 
+import functools
+import operator
+from collections.abc import Callable
 from typing import Any
 
-from llvmlite import ir as llvm
-from numba.core import cgutils, ir
+from stratus.model.compiler.flow import Loop
+from stratus.model.compiler.ir import BOOL, F64, I64, Value
+from stratus.model.compiler.loop_analysis import Factors, LoopAnalysis
+from stratus.model.folds import Sum
 
-from stratus.model.compiler.scope import Scope
-from stratus.model.compiler.separable import Factor, Separable
-from stratus.model.compiler.values import F64, I64, Value
-
-BOOLEAN = llvm.IntType(1)
-MAX_UNROLLED_TURNS = 33
+#: With at most this many weights, the loops that compute them are unrolled.
+MAX_UNROLLED_WEIGHTS = 33
 
 
-def _unroll_fully(module: llvm.Module) -> Any:
-    """LLVM requires a loop's metadata to start with a reference to itself."""
-    hint = module.add_metadata(["llvm.loop.unroll.full"])
-    node = module.add_metadata([hint])
-    node.operands = (node, hint)
-    return node
+def count_weights(flow: Any) -> int:
+    return sum(2 * flow.model.emit[axis] + 1 for axis in flow.model.axes)
 
 
-class _Variable:
-    """A number on the stack, which starts as zero."""
+def suits(flow: Any, analysis: LoopAnalysis) -> bool:
+    """Whether a loop's only effect is one separable emit."""
+    if len(analysis.effects) != 1:
+        return False
+    (emit,) = analysis.emits
+    analysis.trace(emit.block)
+    if not analysis.decisions_have_one_axis():
+        return False
+    if analysis.factorise(emit.values):
+        return True
+    if analysis.could_be_regrouped(emit.values):
+        flow.regroupable.append(emit.line)
+    return False
 
-    def __init__(self, builder: llvm.IRBuilder, kind: llvm.Type) -> None:
-        self.builder, self.place = builder, cgutils.alloca_once(builder, kind)
+
+def _factorise_here(flow: Any, start: int, indices: dict[Value, int], values: Any) -> Factors:
+    """The factors of an emit that is being generated, in a body that began at block `start`."""
+    analysis = LoopAnalysis(flow.function.blocks[start:], indices)
+    analysis.trace(flow.block)
+    factors = analysis.factorise(values)
+    assert factors, "the body is the one that was analysed"
+    return factors
+
+
+def _write_values(flow: Any, factors: Factors) -> None:
+    one = flow.value(1, F64)
+    flow.scope.write_values({k: one if v is None else v for k, v in factors.values.items()})
+
+
+def along_each_axis(flow: Any, place: int, body: Callable[[list[Value]], None]) -> list[Loop]:
+    """A loop over `nearby`, as one loop along each edge from its first cell.
+
+    The order is x, y, z, so that errors come in the order of the whole loop. Beyond the grid an
+    iteration repeats the cell at the edge, for a weight that the host ignores.
+    """
+    scope, reach, sites, loops = flow.scope, flow.model.emit, [], []
+
+    def index_at(axis: int, offset: Any) -> Value:
+        first, last = scope.edges(axis)
+        return (scope[f"centre.{axis}"] + offset).at_least(first).at_most(last)
+
+    def along(moving: int) -> Loop:
+        def visit(loop: Loop) -> None:
+            offset = loop.counter - reach[moving]
+            indices = {
+                index_at(a, offset if a == moving else -reach[a]): a for a in flow.model.axes
+            }
+            flow.start_block(flow.block)
+            start = len(flow.function.blocks) - 1
+
+            def keep(_index: list[Value], values: dict[str, Value]) -> None:
+                factors = _factorise_here(flow, start, indices, values)
+                weight = flow.value(factors.weights.get(moving, 1), F64)
+                scope.weight_address(moving, offset).store(weight)
+                if moving == 2:
+                    _write_values(flow, factors)
+                sites.append(flow.site())
+
+            with flow.emitting_by(keep):
+                body(list(indices))
+
+        count = 2 * reach[moving] + 1
+        return flow.repeat(
+            flow.place("spread", place, moving), lambda it: it.counter < count, visit
+        )
+
+    for axis in reversed(flow.model.axes):
+        loops.append(loop := along(axis))
+        if loop.back_edge and count_weights(flow) <= MAX_UNROLLED_WEIGHTS:
+            loop.back_edge.hint = "unroll"
+    scope.finish_spread(sites[-1])
+    return loops
+
+
+def loop_over_range(flow: Any, place: int, count: Any, visit: Callable[[Loop], None]) -> None:
+    """A loop over a range. With the loops inside it, it may be a spread."""
+    bound = flow.value(count, I64)
+    if flow.range_spread and place in flow.range_spread.axes:
+        flow.range_spread.loop(place, bound, visit)
+        return
+    since, point = flow.clock(), flow.checkpoint()
+    loop = flow.repeat(place, lambda it: it.counter < bound, visit)
+    if axes := _separable_ranges(flow, loop):
+        flow.roll_back(point)
+        _RangeSpread(flow, axes, place, since).generate(bound, visit)
+
+
+def _separable_ranges(flow: Any, outer: Loop) -> dict[int, int] | None:
+    """If a nest of loops over ranges is a spread, the axis for the place of each loop."""
+    # A cell that the ranges leave out gets a weight of zero, which only a sum ignores.
+    only_sums = all(isinstance(fold, Sum) for fold in flow.model.transition.values())
+    if not only_sums or outer.place in flow.hints.complete:
+        return None
+    blocks = flow.function.blocks[outer.start : -1]
+    emits = LoopAnalysis(blocks, {}).emits
+    nest = emits[0].loops[-flow.model.ndim :] if len(emits) == 1 else ()
+    if len(nest) != flow.model.ndim or nest[0] is not outer:
+        return None
+    if any(loop.over != "range" or loop.carries or loop.exits_early for loop in nest):
+        return None
+    by_loop = LoopAnalysis(blocks, {loop.counter: number for number, loop in enumerate(nest)})
+    by_loop.trace(emits[0].block)
+    order = [_counted_by(by_loop, nest, index) for index in emits[0].index]
+    if set(order) != set(nest):
+        return None
+    axes = dict(zip(order, flow.model.axes, strict=True))
+    analysis = LoopAnalysis(blocks, {loop.counter: axes[loop] for loop in nest})
+    return {loop.place: axes[loop] for loop in nest} if suits(flow, analysis) else None
+
+
+def _counted_by(analysis: LoopAnalysis, nest: tuple[Loop, ...], index: Value) -> Any:
+    """The loop of whose index this is a shifted copy, so that no two iterations share a value."""
+    if len(analysis.axes(index)) != 1:
+        return None
+    loop = nest[min(analysis.axes(index))]
+    while index is not loop.index and index.op in ("add", "sub"):
+        varying = [side for side in index.operands if analysis.axes(side)]
+        if len(varying) != 1:
+            return None
+        index = varying[0]
+    return loop if index is loop.index else None
+
+
+class _Flag:
+    """A boolean on the stack, which starts as false."""
+
+    def __init__(self, flow: Any) -> None:
+        self.flow, self.pointer = flow, flow.slot(1)
+        self.set(False)
 
     def get(self) -> Value:
-        return Value(self.builder, self.builder.load(self.place))
+        return self.pointer.load(BOOL)
 
     def set(self, value: Any) -> None:
-        self.builder.store(self.get().like(value), self.place)
+        self.pointer.store(self.flow.value(value, BOOL))
 
 
-class Spread:
-    """The factors that a loop's turns have met."""
+class _RangeSpread:
+    """A separable nest of loops over ranges.
 
-    def __init__(self, found: Separable, site: int) -> None:
-        self.found, self.site = found, site
-        self.factors: list[Factor] = [*found.weights.values(), *filter(None, found.values.values())]
+    Once an inner loop has run to its end and has emitted, its weights are known. Each later run of
+    that loop stops after its first emit.
+    """
 
-    def allocate(self, builder: llvm.IRBuilder, reach: dict[int, int]) -> None:
-        """`reach` is for each of the grid's axes."""
-        self.builder, self.reach = builder, reach
-        #: The latest value of each factor.
-        self.latest = {factor.name: _Variable(builder, F64) for factor in self.factors}
-        widths = {axis: 2 * cells + 1 for axis, cells in reach.items()}
-        self.tables = {
-            axis: cgutils.alloca_once(builder, llvm.ArrayType(F64, width))
-            for axis, width in widths.items()
-        }
+    def __init__(self, flow: Any, axes: dict[int, int], outermost: int, since: int) -> None:
+        self.flow, self.axes, self.outermost, self.since = flow, axes, outermost, since
+        self.emitted, self.known, self.on_grid = (
+            {axis: _Flag(flow) for axis in flow.model.axes} for _ in range(3)
+        )
+        self.site: Value | None = None
+        #: They are on the stack until the end, so that LLVM can keep them in registers.
+        self.weights = {axis: flow.slot(self._table_bytes(axis)) for axis in flow.model.axes}
 
-    def _latest(self, factor: Factor | None) -> Value:
-        return self.latest[factor.name].get() if factor else Value(self.builder, F64(1.0))
+    def _table_bytes(self, axis: int) -> int:
+        return 8 * (2 * self.flow.model.emit[axis] + 1)
 
-    def _place(self, axis: int, offset: Value) -> Any:
-        index = (offset + self.reach[axis]).raw
-        return self.builder.gep(self.tables[axis], [I64(0), index], inbounds=True)
+    def generate(self, bound: Value, visit: Callable[[Loop], None]) -> None:
+        flow, scope = self.flow, self.flow.scope
+        for axis, table in self.weights.items():
+            flow.clear(table, self._table_bytes(axis))
+        try:
+            flow.range_spread = self
+            with flow.emitting_by(self._emit):
+                self.loop(self.outermost, bound, visit)
+        finally:
+            flow.range_spread = None
+        # A value that reaches no cell is not an error, even if it is not finite.
+        with flow.if_then(functools.reduce(operator.and_, map(_Flag.get, self.on_grid.values()))):
+            for axis, table in self.weights.items():
+                start = scope.weight_address(axis, -flow.model.emit[axis])
+                for offset in range(0, self._table_bytes(axis), 8):
+                    start.store(table.load(F64, offset), offset)
+            scope.finish_spread(self.site)
 
-    def keep_weight(self, axis: int, offset: Value) -> None:
-        weight = self._latest(self.found.weights.get(axis))
-        self.builder.store(weight.raw, self._place(axis, offset))
+    def loop(self, place: int, bound: Value, visit: Callable[[Loop], None]) -> None:
+        emitted, known = self.emitted[self.axes[place]], self.known[self.axes[place]]
+        emitted.set(False)
 
-    def log(self, scope: Scope) -> None:
-        weights = [
-            scope.value(self.builder.load(self._place(axis, scope.value(offset))))
-            for axis, cells in self.reach.items()
-            for offset in range(-cells, cells + 1)
-        ]
-        values = {field: self._latest(factor) for field, factor in self.found.values.items()}
-        scope.spread(weights, values, self.site)
+        def more(loop: Loop) -> Value:
+            return (loop.counter < bound) & ~(known.get() & emitted.get())
 
+        loop = self.flow.repeat(place, more, visit)
+        known.set(known.get() | emitted.get())
+        self.flow.forget(loop, self.outermost, self.since)
 
-class NearbySpread:
-    """A loop over `nearby` that takes only the turns along the three edges from its first cell:
-    along x, then y, then z, so that errors come in the order of the whole loop. The count is
-    constant, so LLVM unrolls it and keeps one window of each turn."""
-
-    def __init__(self, iterator: ir.Var, body: set[int], spread: Spread) -> None:
-        self.iterator, self.body, self.spread = iterator, body, spread
-
-    def prepare(self, builder: llvm.IRBuilder, axes: range, header: llvm.Block) -> None:
-        self.turn, self.firsts, self.count = _Variable(builder, I64), {}, 0
-        for axis in reversed(axes):
-            self.firsts[axis] = self.count
-            self.count += 2 * self.spread.reach[axis] + 1
-        self.header, self.latch = header, builder.append_basic_block("spread.next")
-        with builder.goto_block(self.latch):
-            for axis in axes:
-                with builder.if_then(self._offset(axis).within(self.spread.reach[axis]).raw):
-                    self.spread.keep_weight(axis, self._offset(axis))
-            self.turn.set(self.turn.get() + 1)
-            back = builder.branch(header)
-        if self.count <= MAX_UNROLLED_TURNS:
-            back.set_metadata("llvm.loop", _unroll_fully(builder.module))
-
-    def _offset(self, axis: int) -> Value:
-        """It is within reach during the turns along this axis."""
-        return self.turn.get() - (self.firsts[axis] + self.spread.reach[axis])
-
-    def enter(self, scope: Scope) -> None:
-        self.turn.set(0)
-        scope.builder.branch(self.header)
-
-    def advance(self, scope: Scope) -> tuple[list[Value], Value]:
-        """The next cell, and whether there is one. Beyond an edge it repeats the edge's cell, for
-        a weight that the host ignores."""
-        more, cell = self.turn.get() < self.count, []
-        with scope.builder.if_then((~more).raw):
-            self.spread.log(scope)
-        for axis, reach in self.spread.reach.items():
-            offset, (first, last) = self._offset(axis), scope.edges(axis)
-            index = scope[f"centre.{axis}"] + offset.where(offset.within(reach), -reach)
-            cell.append(index.at_least(first).at_most(last))
-        return cell, more
-
-
-class RangeSpread:
-    """A nest of loops over ranges. Once an inner loop has run to its end and emitted, its weights
-    are known, and each later run of it stops at its first emit."""
-
-    def __init__(self, spread: Spread) -> None:
-        self.spread, self.headers = spread, spread.found.headers
-
-    def prepare(self, builder: llvm.IRBuilder) -> None:
-        self.emitted = {header: _Variable(builder, BOOLEAN) for header in self.headers}
-        self.known = {header: _Variable(builder, BOOLEAN) for header in self.headers[1:]}
-        self.on_grid = {axis: _Variable(builder, BOOLEAN) for axis in self.spread.reach}
-
-    def emit(self, scope: Scope, index: list[Value]) -> None:
-        offsets = scope.emit_offsets(index, self.spread.site)
-        for axis, along, offset in zip(scope.layout.axes, index, offsets, strict=True):
+    def _emit(self, index: list[Value], values: dict[str, Value]) -> None:
+        flow, scope, self.site = self.flow, self.flow.scope, self.flow.site()
+        nest = flow.loops[-len(self.axes) :]
+        indices = {loop.counter: self.axes[loop.place] for loop in nest}
+        factors = _factorise_here(flow, nest[0].start, indices, values)
+        offsets = dict(zip(flow.model.axes, scope.emit_offsets(index, self.site), strict=True))
+        _write_values(flow, factors)
+        for axis, along in zip(flow.model.axes, index, strict=True):
+            weight = flow.value(factors.weights.get(axis, 1), F64)
+            self.weights[axis].store(weight, 8 * (offsets[axis] + flow.model.emit[axis]))
             first, last = scope.edges(axis)
             self.on_grid[axis].set(self.on_grid[axis].get() | (along >= first) & (along <= last))
-            self.spread.keep_weight(axis, offset)
-        for flag in self.emitted.values():
-            flag.set(True)
-
-    def advance(self, scope: Scope, header: int, more: Value) -> Value:
-        """Whether the loop at `header` takes another turn, if its range has `more`."""
-        emitted, known = self.emitted[header], self.known.get(header)
-        if known:
-            more &= ~(known.get() & emitted.get())
-        with scope.builder.if_then((~more).raw):
-            if known:
-                known.set(known.get() | emitted.get())
-            else:
-                self._close(scope)
-            emitted.set(False)
-        return more
-
-    def _close(self, scope: Scope) -> None:
-        """A value that reaches no cell is not judged, even if it is not finite."""
-        reached = self.emitted[self.headers[0]].get()
-        for flag in self.on_grid.values():
-            reached &= flag.get()
-        with scope.builder.if_then(reached.raw):
-            self.spread.log(scope)
-        for flag in [*self.known.values(), *self.on_grid.values()]:
-            flag.set(False)
-        for table in self.spread.tables.values():
-            scope.builder.store(table.allocated_type(None), table)
+            self.emitted[axis].set(True)

@@ -1,148 +1,288 @@
-"""LLVM values with Python's operators, so that generated code reads like what it does."""
+"""What a variable of the user's code can hold while the code is being compiled.
 
-from collections.abc import Callable
-from typing import Any
+- A constant is the Python object itself: a number, a function, a module, a table and so on.
+- A Python `bool`, `int` or `float` that is known only at run time is an `ir.Value`.
+- A tuple is a real tuple, whose items are any of these.
+- Everything else is an instance of a class in this file, or a view from `views`.
+"""
 
-from llvmlite import ir
-from numba.core import cgutils
+import enum
+import types
+from dataclasses import dataclass, field
+from typing import Any, ClassVar
 
-I8, I32, I64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
-F32, F64, VOID = ir.FloatType(), ir.DoubleType(), ir.VoidType()
+import numpy as np
 
+from stratus.model.compiler.ir import BOOL, F64, I64, POINTER, Value
 
-def _arithmetic(on_integers: str, on_floats: str = "") -> Callable[["Value", Any], "Value"]:
-    def apply(self: "Value", other: Any) -> "Value":
-        operation = getattr(self.builder, on_integers if self.is_integer else on_floats)
-        return self.wrap(operation(self.raw, self.like(other)))
-
-    return apply
-
-
-def _comparison(symbol: str) -> Callable[["Value", Any], "Value"]:
-    def apply(self: "Value", other: Any) -> "Value":
-        compare = self.builder.icmp_signed if self.is_integer else self.builder.fcmp_ordered
-        return self.wrap(compare(symbol, self.raw, self.like(other)))
-
-    return apply
+#: The content of a variable that has not been assigned.
+UNBOUND: Any = type("Unbound", (), {})()
 
 
-class Value:
-    """An integer, a float or a vector of floats. An address is a 64-bit integer."""
+class Symbolic:
+    """A value that stands for an object which exists only at run time."""
 
-    def __init__(self, builder: ir.IRBuilder, raw: Any) -> None:
-        self.builder = builder
-        self.raw = I64(int(raw)) if isinstance(raw, int) else raw
+    #: What `type` would give in Python.
+    python_type: Any = object
 
-    __add__ = _arithmetic("add", "fadd")
-    __sub__ = _arithmetic("sub", "fsub")
-    __mul__ = _arithmetic("mul", "fmul")
-    __and__ = _arithmetic("and_")
-    __or__ = _arithmetic("or_")
-    __lshift__ = _arithmetic("shl")
-    __floordiv__ = _arithmetic("sdiv")
-    __lt__ = _comparison("<")
-    __le__ = _comparison("<=")
-    __gt__ = _comparison(">")
-    __ge__ = _comparison(">=")
 
-    def __invert__(self) -> "Value":
-        return self.wrap(self.builder.not_(self.raw))
+class Origin(enum.Enum):
+    """Python's numbers and NumPy's differ, for example when they are divided by zero."""
 
-    @property
-    def is_integer(self) -> bool:
-        return isinstance(self.raw.type, ir.IntType)
+    PYTHON = enum.auto()
+    NUMPY = enum.auto()
+    #: It depends on the path taken. An operation for which the origin matters is refused.
+    EITHER = enum.auto()
+
+
+@dataclass(frozen=True)
+class NumberType:
+    """Every integer is held in 64 bits and every float in a float64, whatever its `dtype`."""
+
+    #: As NumPy spells it, such as "b1", "i8" or "f4"; or "p" for a pointer.
+    dtype: str
+    origin: Origin = Origin.PYTHON
+    #: This float is an integer on some paths in Python, as `max(x, 0)` is.
+    may_be_integer: bool = False
+    #: So it may be -0.0 where Python has 0, as `-max(x, 0)` may.
+    doubtful_zero: bool = False
 
     @property
-    def width(self) -> int:
-        return getattr(self.raw.type, "count", 1)
+    def ir_type(self) -> str:
+        return {"b": BOOL, "f": F64, "p": POINTER}.get(self.dtype[0], I64)
 
-    @staticmethod
-    def vector(lanes: list["Value"]) -> "Value":
-        """Several numbers as a vector. One stays as it is."""
-        if len(lanes) == 1:
-            return lanes[0]
-        builder, raw = lanes[0].builder, ir.VectorType(lanes[0].raw.type, len(lanes))(None)
-        for number, lane in enumerate(lanes):
-            raw = builder.insert_element(raw, lane.raw, I32(number))
-        return Value(builder, raw)
-
-    def lanes(self) -> list["Value"]:
-        if self.width == 1:
-            return [self]
-        return [
-            self.wrap(self.builder.extract_element(self.raw, I32(n))) for n in range(self.width)
-        ]
-
-    def shuffle(self, other: "Value", lanes: list[int]) -> "Value":
-        """Some lanes of this vector followed by `other`."""
-        mask = ir.VectorType(I32, len(lanes))(lanes)
-        return self.wrap(self.builder.shuffle_vector(self.raw, other.raw, mask))
-
-    def wrap(self, raw: Any) -> "Value":
-        return Value(self.builder, raw)
-
-    def like(self, other: Any) -> Any:
-        """`other` as an LLVM value, of this value's type if it is a Python number."""
-        return other.raw if isinstance(other, Value) else self.raw.type(other + 0)
-
-    def where(self, condition: "Value", otherwise: Any) -> "Value":
-        return self.wrap(self.builder.select(condition.raw, self.raw, self.like(otherwise)))
-
-    def at_least(self, bound: Any) -> "Value":
-        return self.where(self >= bound, bound)
-
-    def at_most(self, bound: Any) -> "Value":
-        return self.where(self <= bound, bound)
-
-    def within(self, reach: int) -> "Value":
-        """Whether it lies from `-reach` to `reach`. A NaN does not."""
-        return (self >= -reach) & (self <= reach)
-
-    def abs(self) -> "Value":
-        return self._intrinsic("llvm.fabs")
-
-    def floor(self) -> "Value":
-        return self._intrinsic("llvm.floor")
-
-    def power(self, exponent: "Value") -> "Value":
-        return self._intrinsic("llvm.pow", exponent)
-
-    def _intrinsic(self, name: str, *others: "Value") -> "Value":
-        function = self.builder.module.declare_intrinsic(name, [F64])
-        return self.wrap(self.builder.call(function, [it.raw for it in (self, *others)]))
-
-    def to(self, kind: ir.Type) -> "Value":
-        """Converted to another type of number."""
-        builder, source = self.builder, self.raw.type
-        if isinstance(kind, ir.IntType):
-            if self.is_integer:
-                convert = builder.sext if kind.width > source.width else builder.trunc
-            else:
-                convert = builder.fptosi
-        elif self.is_integer:
-            convert = builder.sitofp
-        else:
-            convert = builder.fptrunc if getattr(kind, "element", kind) == F32 else builder.fpext
-        return self.wrap(convert(self.raw, kind))
-
-    def _pointer(self, kind: ir.Type, offset: int) -> Any:
-        start = self.builder.inttoptr(self.to(I32).raw, I8.as_pointer())
-        # Only an offset that is known not to wrap becomes part of a load or a store.
-        place = self.builder.gep(start, [I32(offset)], inbounds=True)
-        return self.builder.bitcast(place, kind.as_pointer())
-
-    def load(self, kind: ir.Type, offset: int = 0) -> "Value":
-        """What is at this address. It does not change while the module runs."""
-        loaded = self.builder.load(self._pointer(kind, offset), align=4)
-        loaded.set_metadata("invariant.load", self.builder.module.add_metadata([]))
-        return self.wrap(loaded)
-
-    def store(self, value: "Value", offset: int = 0) -> None:
-        self.builder.store(value.raw, self._pointer(value.raw.type, offset), align=4)
+    @property
+    def is_narrow(self) -> bool:
+        return self.dtype not in ("b1", "i8", "f8")
 
 
-def call(builder: ir.IRBuilder, name: str, *arguments: Value, result: ir.Type = VOID) -> Value:
-    """Calls a function of the host or of the runtime."""
-    kind = ir.FunctionType(result, [argument.raw.type for argument in arguments])
-    function = cgutils.get_or_insert_function(builder.module, kind, name)
-    return Value(builder, builder.call(function, [argument.raw for argument in arguments]))
+PYTHON_TYPES = {
+    BOOL: NumberType("b1"),
+    I64: NumberType("i8"),
+    F64: NumberType("f8"),
+    POINTER: NumberType("p"),
+}
+NUMPY_DTYPES = ("b1", "i1", "i2", "i4", "i8", "u1", "u2", "u4", "u8", "f4", "f8")
+
+
+@dataclass(eq=False)
+class Scalar(Symbolic):
+    """A number whose type says more than its `ir.Value` does."""
+
+    value: Value
+    type: NumberType
+
+
+def number_type(value: Any) -> NumberType | None:
+    """The type of a real number, whether constant or not. Anything else has none."""
+    if isinstance(value, Value):
+        return PYTHON_TYPES[value.type]
+    if isinstance(value, Scalar):
+        return value.type
+    if isinstance(value, np.generic):
+        dtype = value.dtype.str[1:]
+        return NumberType(dtype, Origin.NUMPY) if dtype in NUMPY_DTYPES else None
+    if isinstance(value, int):
+        # `~` means something else for a flag, so it is refused as for a number of unknown origin.
+        flag = isinstance(value, enum.Flag)
+        return (
+            NumberType("i8", Origin.EITHER)
+            if flag
+            else PYTHON_TYPES[BOOL if type(value) is bool else I64]
+        )
+    return PYTHON_TYPES[F64] if isinstance(value, float) else None
+
+
+def typed(value: Value, type: NumberType) -> Any:
+    """A number of some type."""
+    return value if type == PYTHON_TYPES[value.type] else Scalar(value, type)
+
+
+@dataclass(eq=False)
+class Variable:
+    """A local variable, a closure's cell, or the contents of a virtual list.
+
+    `key` is the same each time that the code is interpreted, so hints can refer to the variable.
+    """
+
+    key: Any
+
+
+class Compound(Symbolic):
+    """An immutable value with parts. Two can be merged if their first `FIXED` fields are equal."""
+
+    FIXED: ClassVar[int]
+
+
+@dataclass(eq=False)
+class Array(Compound):
+    """A NumPy array. Each length and stride is an integer or an `ir.Value`."""
+
+    FIXED = 4
+    python_type = np.ndarray
+    dtype: np.dtype
+    ndim: int
+    writable: bool
+    #: NumPy may hold it in another order than C's, since it is or comes from a transpose.
+    permuted: bool
+    pointer: Value
+    shape: tuple[Any, ...]
+    #: In bytes.
+    strides: tuple[Any, ...]
+
+
+@dataclass(eq=False)
+class Record(Compound):
+    """One item of an array that has fields."""
+
+    FIXED = 1
+    python_type = np.record
+    dtype: np.dtype
+    pointer: Value
+
+
+@dataclass(eq=False)
+class Instance(Compound):
+    """A dataclass that was made at run time. Its fields can only be read."""
+
+    FIXED = 2
+    cls: type
+    names: tuple[str, ...]
+    values: tuple[Any, ...]
+
+
+@dataclass(eq=False)
+class Method(Compound):
+    """A function, and the object that is its first argument."""
+
+    FIXED = 0
+    python_type = types.MethodType
+    function: Any
+    subject: Any
+
+
+@dataclass(eq=False)
+class ItemType:
+    """The type of the items of the heap lists that are made at one place in the code.
+
+    Lists that one variable can hold must agree, so these form a union-find structure.
+    """
+
+    #: The clock when it was first used.
+    since: int
+    type: Any = None
+    #: Whether code relies on `type`.
+    is_used: bool = False
+    merged_into: "ItemType | None" = None
+
+    def root(self) -> "ItemType":
+        return self if self.merged_into is None else self.merged_into.root()
+
+
+@dataclass(eq=False)
+class HeapList(Compound):
+    """A list in the arena, or a tuple whose length is known only at run time."""
+
+    FIXED = 1
+    python_type: type = field()
+    items: ItemType
+    pointer: Value
+
+
+class ConstantList(tuple):
+    """A list from outside the model, which can only be read."""
+
+
+@dataclass(eq=False)
+class Stateful(Symbolic):
+    """An object whose state is in the compiler's variables, and which takes no memory.
+
+    It stands for one execution of the code that made it, so it cannot be stored in memory, nor be
+    kept from one iteration of a loop to the next.
+    """
+
+    #: The clock when it was made.
+    since: int
+    state: Variable
+
+
+@dataclass(eq=False)
+class VirtualList(Stateful):
+    """A list whose length is known. `state` holds a tuple of its items."""
+
+    python_type = list
+    place: int
+
+
+@dataclass(eq=False)
+class Closure(Stateful):
+    """A function that the model defines. `state` holds its positional and keyword defaults."""
+
+    python_type = types.FunctionType
+    code: types.CodeType
+    globals: dict[str, Any]
+    cells: tuple[Any, ...] = ()
+
+
+@dataclass(eq=False)
+class Generator(Stateful):
+    """`state` holds its function's arguments until a loop uses it, and `None` after that."""
+
+    python_type = types.GeneratorType
+    function: Any
+
+
+@dataclass(eq=False)
+class Choice(Symbolic):
+    """One of several values that have no common type, such as a number and `None`."""
+
+    tag: Value
+    options: tuple[Any, ...]
+
+
+@dataclass(eq=False)
+class Message(Symbolic):
+    """A string that has run-time parts, or an exception. It is of use only to `raise`."""
+
+    text: str
+    python_type: type = field(default=str)
+
+
+def python_type(value: Any) -> Any:
+    """What `type(value)` would be in Python."""
+    if isinstance(value, Value | Scalar):
+        type_: Any = number_type(value)
+        if type_.origin is Origin.NUMPY:
+            return np.dtype(type_.dtype).type
+        return {"b": bool, "f": float}.get(type_.dtype[0], int)
+    if isinstance(value, Instance):
+        return getattr(value.cls, "stands_for", value.cls)
+    if isinstance(value, Symbolic):
+        return value.python_type
+    return list if isinstance(value, ConstantList) else type(value)
+
+
+def describe(value: Any) -> str:
+    """What a value is, for an error message."""
+    if value is None:
+        return "None"
+    if isinstance(value, Choice):
+        return " or ".join(map(describe, value.options))
+    if isinstance(value, Symbolic) and hasattr(value, "label"):
+        return f"`{value.label}`"
+    if isinstance(value, Scalar) and value.type.may_be_integer:
+        return "a float on some paths"
+    name = "array" if isinstance(value, Array | np.ndarray) else python_type(value).__name__
+    return f"{'an' if name[0] in 'aeioAEIO' else 'a'} {name}"
+
+
+def is_constant(value: Any) -> bool:
+    if isinstance(value, tuple):
+        return not isinstance(value, ConstantList) and all(map(is_constant, value))
+    if isinstance(value, slice):
+        return is_constant((value.start, value.stop, value.step))
+    return not isinstance(value, Value | Symbolic)
+
+
+def field_names(cls: Any) -> tuple[str, ...]:
+    return tuple(name for name in cls.__dataclass_fields__ if name != "FIXED")

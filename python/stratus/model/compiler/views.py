@@ -1,218 +1,205 @@
-"""Numba types for the objects that a model's functions are given.
+"""The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
-At run time each is only a pointer to the current `Scope`. Its type says what it shows of that.
-"""
-
-import operator
-from collections import namedtuple
 from typing import Any
 
-import numpy as np
-from numba import from_dtype, types
-from numba.core.errors import TypingError
-from numba.core.imputils import lower_constant
-from numba.core.typing import templates
-from numba.extending import models, register_model
-
 from stratus.grid import AXES
-from stratus.model.compiler.unit import Unit
+from stratus.model.compiler import lists
+from stratus.model.compiler.abi import Slot
+from stratus.model.compiler.arithmetic import as_float, as_index
+from stratus.model.compiler.errors import UserCodeError
+from stratus.model.compiler.ir import F64, I64, Value
+from stratus.model.compiler.loop_analysis import LoopAnalysis
+from stratus.model.compiler.nearby_loops import Nearby
+from stratus.model.compiler.objects import StateCell, View
+from stratus.model.compiler.registry import Intrinsic, intrinsic
+from stratus.model.compiler.spreads import MAX_UNROLLED_WEIGHTS, count_weights
+from stratus.model.compiler.values import (
+    Array,
+    Choice,
+    Instance,
+    describe,
+    number_type,
+    python_type,
+)
+from stratus.model.nearby import nearby
+from stratus.model.resolved import Margin, ResolvedModel
 
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
-ONLY_FOR = "`nearby(obs)` can only be what a `for` loops over, with nothing wrapped round it."
 
 
-class Mistake(TypingError):
-    """An error in the user's code, already put in the user's terms."""
+class Fields(View):
+    """`obs` or `total`, whose attributes are variables of the scope."""
 
-    def __init__(self, advice: str, loc: Any = None) -> None:
-        super().__init__(f"<<{advice}>>", loc=loc)
+    def __init__(self, label: str, names: Any) -> None:
+        self.label, self._names = label, list(names)
 
+    def names(self) -> list[str]:
+        return self._names
 
-def compile_for(dispatcher: Any, *kinds: types.Type) -> Any:
-    """Numba's result for a function whose remaining parameters take their defaults."""
-    _, _, kinds, _ = dispatcher.get_call_template(kinds, {})
-    return dispatcher.overloads[tuple(kinds)]
-
-
-def widened(dtype: str) -> types.Type:
-    """The type in which a field's arithmetic is done."""
-    return types.float64 if dtype.startswith("f") else types.int64
+    def get(self, flow: Any, name: str) -> Any:
+        return flow.scope[f"{self.label}.{name}"]
 
 
-class View(types.Type):
-    """An object with fixed attributes."""
-
-    def __init__(self, name: str, attributes: dict[str, types.Type]) -> None:
-        super().__init__(f"stratus.{name}")
-        self.label = name.rpartition(":")[2]
-        self.attributes = attributes
+def _is_observation(value: Any) -> bool:
+    return isinstance(value, Fields) and value.label == "obs"
 
 
-class Method(View, types.Callable):
-    """A view that can be called. `check` gives the type of the result."""
+class Cell(Fields):
+    def __init__(self, model: ResolvedModel) -> None:
+        super().__init__("cell", [*model.state, *AXES, "iteration"])
 
-    def __init__(self, name: str, check: Any, **attributes: types.Type) -> None:
-        super().__init__(name, attributes)
-        self.check = check
+    def get(self, flow: Any, name: str) -> Any:
+        if name == "iteration":
+            return flow.scope.frame(Slot.ITERATION)
+        return flow.scope[f"centre.{AXES.index(name)}" if name in AXES else f"cell.{name}"]
 
-    def get_call_type(self, context: Any, args: Any, kws: Any) -> Any:
-        return templates.signature(self.check(list(args), dict(kws)), *args)
-
-    def get_call_signatures(self) -> Any:
-        return (), False
-
-    def get_impl_key(self, sig: Any) -> Any:
-        return self
-
-
-class Nearby(types.SimpleIteratorType):
-    """The result of `nearby(obs)`."""
-
-
-for _kind in (View, Method, Nearby):
-    register_model(_kind)(models.OpaqueModel)
+    def set(self, flow: Any, name: str, value: Any) -> None:
+        if name not in flow.model.state:
+            if name not in self.names():
+                raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
+            super().set(flow, name, value)
+        is_float = flow.model.state[name].startswith("f")
+        stored = as_float(flow, value) if is_float else flow.value(as_index(flow, value), I64)
+        flow.scope[f"cell.{name}"] = stored
+        flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 
 
-@lower_constant(Method)
-def _no_scope(context: Any, *_: Any) -> Any:
-    """`nearby` is a global, and takes its scope from its argument."""
-    return context.get_dummy_value()
+def _place(flow: Any, what: str, given: Any, whole: bool) -> list[Value]:
+    """One number for each axis, from separate arguments or from one sequence."""
+    ndim = flow.model.ndim
+    if len(given) == 1 and isinstance(given[0], Choice):
+        return list(flow.cases(given[0], lambda it: tuple(_place(flow, what, [it], whole))))
+    if len(given) == 1 and (lists.is_sequence(given[0]) or isinstance(given[0], Array)):
+        given = lists.known_items(flow, flow.invoke(tuple, given[0])) or given
+    if any(python_type(it) is dict for it in given):
+        raise UserCodeError(KEYWORDS)
+    types = [number_type(it) for it in given if not isinstance(it, Choice)]
+    if len(given) != ndim or any(it is None or (whole and it.dtype[0] == "f") for it in types):
+        wanted = f"{ndim} {'integer' if whole else 'number'}{'s' * (ndim > 1)}"
+        got = ", ".join(map(describe, given))
+        flow.refuse(f"{what} takes {wanted} on a grid of {ndim} dimensions, not ({got}).", *given)
+    return [flow.value(as_index(flow, it), I64) if whole else as_float(flow, it) for it in given]
 
 
-class Views:
-    """The types for one model."""
+class State(View):
+    """`reach` is how far this function may read."""
 
-    def __init__(self, unit: Unit) -> None:
-        layout = self.layout = unit.layout
-        state = {name: widened(dtype) for name, dtype in layout.state.items()}
-        fields = namedtuple("state", state)  # type: ignore[misc]
-        fields._is_cell = True  # type: ignore[attr-defined]
-        self.stored = types.BaseTuple.from_types(list(state.values()), fields)
-        self.interpolated = types.BaseTuple.from_types([types.float64] * len(state), fields)
-        index = types.int64 if layout.ndim == 1 else types.UniTuple(types.int64, layout.ndim)
-        self.cells = Nearby("stratus.cells", index)
-        self.nearby = Method("nearby", self._nearby)
+    label = "state"
 
-        self.obs = View("obs", {k: widened(v) for k, v in layout.observation.items()})
-        self.cell = View("cell", state | dict.fromkeys([*AXES, "iteration"], types.int64))
-        self.total: types.Type = View("total", dict.fromkeys(layout.transition, types.float64))
-        if layout.ordered:
-            transition = np.dtype([(name, "f8") for name in layout.transition], align=True)
-            self.total = types.Array(from_dtype(transition), 1, "C")
-        self.emit = Method(
-            "emit",
-            self._emit,
-            spread=Method("emit.spread", self._spread),
-            statistics=Method("emit.statistics", self._statistics),
-        )
-        self.trigger_state, self.aggregate_state = (
-            View(
-                f"{function}:state",
-                {
-                    "interpolate": Method(f"{function}:interpolate", self._interpolate),
-                    "iteration": types.int64,
-                    "shape": types.UniTuple(types.int64, layout.ndim),
-                    "parameters": types.Module(unit.parameters),
-                },
-            )
-            for function in ("trigger", "aggregate")
-        )
+    def __init__(self, reach: Margin) -> None:
+        self.reach = reach
+        #: How far the code does read, which decides the width of a halo.
+        self.read: Margin = (0, 0, 0)
 
-    def check_place(self, what: str, given: list[Any], whole: bool) -> None:
-        """A place is one number for each axis, as arguments or as one tuple."""
-        if len(given) == 1 and isinstance(given[0], types.BaseTuple):
-            given = list(given[0])
-        kinds = types.Integer if whole else (types.Integer, types.Float)
-        ndim = self.layout.ndim
-        if len(given) != ndim or not all(isinstance(kind, kinds) for kind in given):
-            wanted = f"{ndim} {'integer' if whole else 'number'}{'s' * (ndim > 1)}"
-            got = ", ".join(str(types.unliteral(kind)) for kind in given)
-            raise Mistake(f"{what} takes {wanted} on a grid of {ndim} dimensions, not ({got}).")
+    def names(self) -> list[str]:
+        return ["interpolate", "iteration", "shape", "parameters"]
 
-    def refuse_name_as_index(self, subject: Any, index: Any) -> None:
-        """Tables and Datasets take `["t"]`, so users try it here."""
-        if not isinstance(index, types.StringLiteral | types.UnicodeType):
-            return
-        if subject in (self.trigger_state, self.aggregate_state, self.stored, self.interpolated):
-            raise Mistake("a field is an attribute of a cell, as in `state[k, j, i].t`.")
-        if isinstance(subject, View):
-            raise Mistake(f"a field is an attribute, as in `{subject.label}.t`, and not a key.")
+    def get(self, flow: Any, name: str) -> Any:
+        if name == "shape":
+            return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
+        if name == "iteration":
+            return flow.scope.frame(Slot.ITERATION)
+        return flow.parameters if name == "parameters" else Intrinsic(self.interpolate)
 
-    def _nearby(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
-        if args != [self.obs] or kws:
-            raise Mistake("nearby takes the observation, as in `nearby(obs)`.")
-        return self.cells
+    def _note_read(self, reach: Any) -> None:
+        self.read = tuple(map(max, self.read, reach))
 
-    def _interpolate(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
-        if args != [self.obs] or kws:
-            self.check_place("state.interpolate", args, whole=False)
-        return self.interpolated
+    def item(self, flow: Any, index: Any) -> Any:
+        if isinstance(index, str):
+            raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
+        self._note_read(self.reach)
+        place = _place(flow, "state[...]", [index], whole=True)
+        return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
-    def _emit(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
-        if any(isinstance(kind, types.DictType | types.LiteralStrKeyDict) for kind in args):
-            raise Mistake(KEYWORDS)
-        self.check_place("emit", args, whole=True)
-        return _check_values("transition", kws, self.layout.transition)
-
-    def _spread(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
-        windows = args[1:]
-        callable_windows = all(isinstance(window, types.Dispatcher) for window in windows)
-        if (
-            args[:1] != [self.obs]
-            or len(windows) not in (1, self.layout.ndim)
-            or not callable_windows
-        ):
-            raise Mistake("emit.spread takes `obs`, then one function or one for each axis.")
-        for window in windows:
-            result = compile_for(window.dispatcher, types.float64).signature.return_type
-            if not _is_number(result):
-                raise Mistake(f"a window must always return a number, not {result}.")
-        return _check_values("transition", kws, self.layout.transition)
-
-    def _statistics(self, args: list[Any], kws: dict[str, Any]) -> types.Type:
-        if args:
-            raise Mistake("emit.statistics takes only named values.")
-        return _check_values("statistics", kws, self.layout.statistics)
-
-    def register(self) -> None:
-        """Teaches Numba these types' attributes, and `state[...]`."""
-        views = self
-
-        class Attributes(templates.AttributeTemplate):
-            key = View
-
-            def generic_resolve(self, view: View, name: str) -> types.Type | None:
-                if name not in view.attributes and not name.startswith("__"):
-                    known = ", ".join(view.attributes) or "nothing"
-                    raise Mistake(f"`{view.label}` has no `{name}`. It has: {known}.")
-                return view.attributes.get(name)
-
-        class Subscript(templates.AbstractTemplate):
-            def generic(self, args: Any, kws: Any) -> Any:
-                views.refuse_name_as_index(*args[:2])
-                if args[0] not in (views.trigger_state, views.aggregate_state):
-                    return None
-                views.check_place("state[...]", [args[1]], whole=True)
-                return templates.signature(views.stored, *args)
-
-        class Assignment(templates.AbstractTemplate):
-            def generic(self, args: Any, kws: Any) -> None:
-                views.refuse_name_as_index(*args[:2])
-
-        templates.infer_getattr(Attributes)
-        templates.infer_global(operator.getitem)(Subscript)
-        templates.infer_global(operator.setitem)(Assignment)
+    def interpolate(self, flow: Any, *given: Any) -> Any:
+        if len(given) == 1 and _is_observation(given[0]):
+            self._note_read([int(axis in flow.model.axes) for axis in range(3)])
+            return _state_cell(flow, flow.scope.interpolate_at_observation())
+        self._note_read(self.reach)
+        place = _place(flow, "state.interpolate", given, whole=False)
+        return _state_cell(flow, flow.scope.interpolate_at(place, self.reach, flow.site()))
 
 
-def _is_number(kind: types.Type) -> bool:
-    return isinstance(kind, types.Integer | types.Float | types.Boolean)
+def _state_cell(flow: Any, values: list[Value]) -> Instance:
+    return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
-def _check_values(what: str, given: dict[str, Any], declared: dict[str, Any]) -> types.Type:
-    for name, kind in given.items():
+def _values(flow: Any, what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
+    for name, value in given.items():
         if name not in declared:
             known = ", ".join(declared) or "nothing"
-            raise Mistake(f"`{name}` is not a field of the model's {what}, which has: {known}.")
-        if not _is_number(kind):
-            raise Mistake(f"`{name}` must be a number, not {kind}.")
-    return types.none
+            raise UserCodeError(
+                f"`{name}` is not a field of the model's {what}, which has: {known}."
+            )
+        if not isinstance(value, Choice) and not number_type(value):
+            flow.refuse(f"`{name}` must be a number, not {describe(value)}.", value)
+    return {name: as_float(flow, value) for name, value in given.items()}
+
+
+class Emitter(View):
+    label = "emit"
+
+    def names(self) -> list[str]:
+        return ["spread", "statistics"]
+
+    def get(self, flow: Any, name: str) -> Any:
+        return Intrinsic(getattr(self, name))
+
+    def call(self, flow: Any, /, *index: Any, **given: Any) -> None:
+        place = _place(flow, "emit", index, whole=True)
+        flow.emit(place, _values(flow, "transition", given, flow.model.transition))
+
+    def statistics(self, flow: Any, /, **given: Any) -> None:
+        flow.scope.count(_values(flow, "statistics", given, flow.model.statistics), flow.site())
+
+    def spread(self, flow: Any, obs: Any, /, *windows: Any, **given: Any) -> None:
+        model, scope = flow.model, flow.scope
+        if not _is_observation(obs) or len(windows) not in (1, model.ndim):
+            raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
+        scope.write_values(_values(flow, "transition", given, model.transition))
+        for axis, window in zip(model.axes, windows * model.ndim, strict=False):
+            if count_weights(flow) > MAX_UNROLLED_WEIGHTS:
+                _weigh_in_a_loop(flow, axis, window)
+                continue
+            for offset, distance in enumerate(scope.distances(axis), -model.emit[axis]):
+                weight = _weigh(flow, window, distance)
+                scope.weight_address(axis, offset).store(weight)
+        scope.finish_spread(flow.site())
+
+    call.takes_choices = statistics.takes_choices = True  # type: ignore[attr-defined]
+
+
+def _weigh_in_a_loop(flow: Any, axis: int, window: Any) -> None:
+    scope, reach = flow.scope, flow.model.emit[axis]
+
+    def visit(loop: Any) -> None:
+        offset = loop.counter - reach
+        distance = ((scope[f"centre.{axis}"] + offset).to(F64) - scope.position(axis)).abs()
+        weight = _weigh(flow, window, distance)
+        scope.weight_address(axis, offset).store(weight)
+
+    flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
+
+
+def _weigh(flow: Any, window: Any, distance: Value) -> Value:
+    """Python calls a window once for each cell, so a window must have no effects."""
+    older, assigned = set(flow.variables), len(flow.assignments)
+    flow.start_block(flow.block)
+    start = len(flow.function.blocks) - 1
+    weight = as_float(flow, flow.invoke(window, distance))
+    blocks = flow.function.blocks[start:]
+    if older & set(flow.assignments[assigned:]) or LoopAnalysis(blocks, {}).changes_older_memory():
+        raise UserCodeError(
+            "a window must only compute a number. It cannot emit or change anything."
+        )
+    return weight
+
+
+@intrinsic(nearby, fold=False)
+def cells_near(flow: Any, obs: Any) -> Nearby:
+    if not _is_observation(obs):
+        raise UserCodeError("nearby takes the observation, as in `nearby(obs)`.")
+    return NEARBY
+
+
+NEARBY = Nearby()

@@ -1,4 +1,4 @@
-"""A model's declaration, made definite for a grid of some number of dimensions."""
+"""A model's declaration, resolved for a grid of a given number of dimensions."""
 
 from dataclasses import dataclass
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from stratus.model.folds import Fold, Ordered, Sum
 
-#: An origin is a batch's number, followed by this many bits of row number.
+#: An observation's origin is its batch's number, followed by this many bits of row number.
 ROW_BITS = 24
 
 #: A distance in cells along z, y and x.
@@ -14,7 +14,7 @@ Margin = tuple[int, ...]
 
 
 @dataclass(frozen=True)
-class Layout:
+class ResolvedModel:
     """Everything about a model but its code. A grid has the last `ndim` of the three axes."""
 
     ndim: int

@@ -1,0 +1,244 @@
+"""Compiles calls. Every call is inlined, except that a recursive one becomes a real function."""
+
+import enum
+import functools
+import inspect
+import types
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from stratus.model.compiler import folding, objects, recursion, registry
+from stratus.model.compiler.errors import Retry, UserCodeError
+from stratus.model.compiler.flow import Flow
+from stratus.model.compiler.interpreter import Frame
+from stratus.model.compiler.ir import Value
+from stratus.model.compiler.library import containers
+from stratus.model.compiler.registry import Intrinsic, has_own_code
+from stratus.model.compiler.values import (
+    Choice,
+    Closure,
+    Generator,
+    Instance,
+    Message,
+    Method,
+    Symbolic,
+    describe,
+)
+
+#: How deeply calls may be inlined.
+MAX_DEPTH = 50
+#: The most instructions in a model, which bounds the time to compile it.
+MAX_SIZE = 300_000
+
+RANDOM = (
+    "it draws random numbers, which would differ between machines. "
+    "Hash the cell's position and the iteration instead."
+)
+PRINT = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
+
+
+class _ArgumentError(Exception):
+    """A call's arguments do not fit the function's parameters."""
+
+
+class _Parts(NamedTuple):
+    """What a function from outside the model and a `Closure` have in common."""
+
+    code: types.CodeType
+    globals: dict[str, Any]
+    cells: tuple[Any, ...]
+
+
+def call(flow: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+    """Compiles `function(*arguments, **keywords)`, and returns its value."""
+    if isinstance(function, Choice):
+        return flow.cases(function, lambda it: call(flow, it, arguments, keywords))
+    if isinstance(function, Method):
+        return call(flow, function.function, (function.subject, *arguments), keywords)
+    if isinstance(function, types.MethodType) and not _is_random(function):
+        return call(flow, function.__func__, (function.__self__, *arguments), keywords)
+    if isinstance(function, functools.partial):
+        return call(flow, function.func, (*function.args, *arguments), function.keywords | keywords)
+    if _is_foldable(function):
+        result = folding.fold(flow, function, *arguments, **keywords)
+        if result is not NotImplemented:
+            return result
+    replacement = registry.replacement_for(function)
+    try:
+        return _dispatch(flow, replacement or objects.unwrap(function), arguments, keywords)
+    except _ArgumentError as error:
+        if replacement or isinstance(function, Intrinsic) or _is_library(function):
+            advice = "does not take these arguments here. docs/models.md lists what it takes."
+            raise UserCodeError(f"`{_name(function)}` {advice}") from None
+        raise UserCodeError(f"`{_name(function)}` {error}.") from None
+
+
+def _dispatch(flow: Any, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+    if isinstance(function, Intrinsic):
+        return _call_intrinsic(flow, function.function, arguments, keywords)
+    if isinstance(function, Closure) or has_own_code(function):
+        return _call_code(flow, function, _bind(flow, function, arguments, keywords))
+    if _is_random(function):
+        raise UserCodeError(RANDOM)
+    if isinstance(function, type):
+        return _construct(flow, function, arguments, keywords)
+    if method := objects.method(function, "__call__"):
+        return call(flow, method, arguments, keywords)
+    if function is print:
+        raise UserCodeError(PRINT)
+    if isinstance(function, Symbolic | Value) or not callable(function):
+        flow.refuse(f"it cannot call {describe(function)}.", function)
+    raise UserCodeError(f"it cannot call `{_name(function)}`. docs/models.md lists what it can.")
+
+
+def _is_foldable(function: Any) -> bool:
+    """Whether a function is known to have no effect, and to depend only on its arguments."""
+    is_builtin = isinstance(function, types.BuiltinFunctionType)
+    return (
+        registry.is_foldable(function)
+        or isinstance(function, np.ufunc | enum.EnumType)
+        or (is_builtin and (function.__module__ == "math" or isinstance(function.__self__, str)))
+    )
+
+
+def _home(function: Any) -> str:
+    home = getattr(function, "__module__", None)
+    return home or type(getattr(function, "__self__", function)).__module__
+
+
+def _is_library(function: Any) -> bool:
+    return has_own_code(function) and _home(function).startswith("stratus.model.compiler.")
+
+
+def _is_random(function: Any) -> bool:
+    is_own = has_own_code(getattr(function, "__func__", function))
+    return not is_own and "random" in _home(function).replace("_random", "random").split(".")
+
+
+def _name(function: Any) -> str:
+    if isinstance(function, Closure):
+        return function.code.co_name
+    function = getattr(function, "function", function)
+    name = getattr(function, "__name__", type(function).__name__)
+    is_bare = has_own_code(function) or _home(function) == "builtins"
+    return name if is_bare else f"{_home(function).split('._')[0]}.{name}"
+
+
+def _call_intrinsic(flow: Flow, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+    """An intrinsic is never given a `Choice`, unless it is marked as taking one."""
+    values = [*arguments, *keywords.values()]
+    choices = (n for n, value in enumerate(values) if isinstance(value, Choice))
+    if (number := next(choices, None)) is not None and not hasattr(function, "takes_choices"):
+
+        def with_option(option: Any) -> Any:
+            values[number], count = option, len(arguments)
+            named = dict(zip(keywords, values[count:], strict=True))
+            return _call_intrinsic(flow, function, values[:count], named)
+
+        return flow.cases(values[number], with_option)
+    try:
+        _signature(getattr(function, "__func__", function)).bind(
+            *[None] * inspect.ismethod(function), flow, *arguments, **keywords
+        )
+    except TypeError:
+        raise _ArgumentError from None
+    return function(flow, *arguments, **keywords)
+
+
+_signature = functools.lru_cache(maxsize=512)(inspect.signature)
+
+
+def _construct(flow: Flow, cls: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+    if issubclass(cls, BaseException):
+        texts = [it if isinstance(it, str) else getattr(it, "text", "{...}") for it in arguments]
+        return Message(": ".join([cls.__name__, *texts]), cls)
+    if issubclass(cls, enum.Enum) and len(arguments) == 1:
+        return flow.invoke(containers.member_with_value, tuple(cls), *arguments)
+    if issubclass(cls, tuple) and cls.__init__ is object.__init__:
+        if not _home(cls.__new__).startswith("namedtuple_"):
+            raise UserCodeError(f"it cannot make a `{cls.__name__}`, which has its own `__new__`.")
+        return tuple.__new__(cls, _bind(flow, cls.__new__, (cls, *arguments), keywords)[1:])
+    if not objects.is_plain_dataclass(cls):
+        if not has_own_code(cls.__init__):
+            raise UserCodeError(f"it cannot call `{_name(cls)}`. docs/models.md lists what it can.")
+        raise UserCodeError(
+            f"it cannot call `{cls.__name__}`. The only classes that a model can call are "
+            "namedtuples, and dataclasses with no `__init__`, `__post_init__` or `default_factory`."
+        )
+    values = _bind(flow, cls.__init__, (None, *arguments), keywords)[1:]
+    return Instance(cls, cls.__init__.__code__.co_varnames[1 : 1 + len(values)], tuple(values))
+
+
+def _parts(function: Any) -> _Parts:
+    if isinstance(function, Closure):
+        return _Parts(function.code, function.globals, function.cells)
+    return _Parts(function.__code__, function.__globals__, function.__closure__ or ())
+
+
+def _bind(flow: Flow, function: Any, arguments: Any, keywords: dict[str, Any]) -> list[Any]:
+    """The first values of a function's parameters, in the order of its variables."""
+    code = _parts(function).code
+    if isinstance(function, Closure):
+        defaults, keyword_defaults = flow.read(function.state)
+    else:
+        defaults = [objects.from_outside(it, "a default") for it in function.__defaults__ or ()]
+        keyword_defaults = function.__kwdefaults__ or {}
+    count = code.co_argcount
+    names = code.co_varnames[: count + code.co_kwonlyargcount]
+    given, extra = dict(zip(names[:count], arguments, strict=False)), []
+    for name, value in keywords.items():
+        if name not in names[code.co_posonlyargcount :]:
+            extra.append((name, value))
+        elif name in given:
+            raise _ArgumentError(f"is given `{name}` twice")
+        else:
+            given[name] = value
+    with_defaults = zip(names[:count][::-1], defaults[::-1], strict=False)
+    given = dict(with_defaults) | dict(keyword_defaults) | given
+    if missing := [name for name in names if name not in given]:
+        raise _ArgumentError(f"is not given `{missing[0]}`")
+    values = [given[name] for name in names]
+    if code.co_flags & inspect.CO_VARARGS:
+        values.append(tuple(arguments[count:]))
+    elif len(arguments) > count:
+        raise _ArgumentError(f"takes {count} arguments, not {len(arguments)}")
+    if code.co_flags & inspect.CO_VARKEYWORDS:
+        values.append(flow.invoke(containers.make_dict, tuple(extra)))
+    elif extra:
+        raise _ArgumentError(f"has no parameter `{extra[0][0]}`")
+    return values
+
+
+def _call_code(flow: Any, function: Any, values: list[Any]) -> Any:
+    code, globals, _ = _parts(function)
+    if code.co_flags & inspect.CO_GENERATOR:
+        return Generator(flow.clock(), flow.declare(flow.place(), tuple(values)), function)
+    is_active = any(frame.code is code for frame in flow.frame.callers())
+    # In Python 3.11 a comprehension is a function too, but it cannot call itself.
+    if is_active and not registry.is_library(code, globals) and "comp>" not in code.co_name:
+        return recursion.call(flow, function, tuple(values))
+    return inline(flow, function, values)
+
+
+def inline(
+    flow: Any, function: Any, values: Any, on_yield: Callable[[Any], None] | None = None
+) -> Any:
+    """Generates a function's code at the current place."""
+    code, globals, cells = _parts(function)
+    if flow.frame.depth > MAX_DEPTH or flow.size > MAX_SIZE:
+        raise UserCodeError(
+            "it is too large once its calls are inlined, or a generator calls itself."
+        )
+    flow.note_code(code, globals)
+    if on_yield:
+        return Frame(flow, code, globals, on_yield).run(list(values), cells)
+    since, point = flow.clock(), flow.checkpoint()
+    while True:
+        try:
+            return Frame(flow, code, globals).run(list(values), cells)
+        except Retry as retry:
+            if retry.since < since:
+                raise
+            flow.roll_back(point)

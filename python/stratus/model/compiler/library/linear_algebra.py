@@ -1,0 +1,77 @@
+"""Products and norms of small vectors and matrices. Every sum adds from left to right."""
+
+import numpy as np
+
+from stratus.model.compiler.library.primitives import is_number, refuse
+from stratus.model.compiler.library.reductions import items_of
+from stratus.model.compiler.registry import implements
+
+
+def _inner(a, b):
+    if len(a) != len(b):
+        raise ValueError("the shapes of the arrays do not match")
+    total = a.dtype.type(0) * b.dtype.type(0)
+    if total.dtype == np.float32:
+        refuse("NumPy adds float32 in its own order. Convert the array with `.astype(float)`.")
+    for index in range(len(a)):
+        total += a[index] * b[index]
+    return total
+
+
+@implements(np.matmul)
+def matmul(a, b, /):
+    a, b = np.asarray(a), np.asarray(b)
+    if not (1 <= a.ndim <= 2 and 1 <= b.ndim <= 2):
+        refuse("a product takes vectors and matrices.")
+    if a.shape[-1] != b.shape[0]:
+        raise ValueError("the shapes of the arrays do not match")
+    if a.ndim == b.ndim == 1:
+        return _inner(a, b)
+    made = np.zeros(a.shape[:-1] + b.shape[1:], (a.dtype.type(0) * b.dtype.type(0)).dtype)
+    for index in range(len(made)):
+        made[index] = matmul(a[index], b) if a.ndim == 2 else _inner(a, b[:, index])
+    return made
+
+
+@implements(np.dot)
+def dot(a, b):
+    if is_number(a) or is_number(b):
+        return np.array(a) * np.array(b)
+    return matmul(a, b)
+
+
+@implements(np.inner)
+def inner(a, b, /):
+    return np.dot(a, b if is_number(b) else np.transpose(b))
+
+
+@implements(np.outer, fold=False)
+def outer(a, b):
+    return np.asarray(a).flatten()[:, None] * np.asarray(b).flatten()
+
+
+@implements(np.cross, fold=False)
+def cross(a, b):
+    (ax, ay, az), (bx, by, bz) = np.asarray(a), np.asarray(b)
+    if not is_number(ax * bx):
+        refuse("`cross` takes two vectors of three numbers.")
+    return np.array([ay * bz - az * by, az * bx - ax * bz, ax * by - ay * bx])
+
+
+@implements(np.linalg.norm)
+def norm(x):
+    x, total = np.asarray(x), np.float64(0)
+    if x.dtype == np.float32:
+        refuse("NumPy adds float32 in its own order. Convert the array with `.astype(float)`.")
+    for item in items_of(x):
+        total += np.float64(item) * np.float64(item)
+    return np.sqrt(total)
+
+
+@implements(np.polyval)
+def polyval(p, x):
+    x = np.asarray(x)
+    value = x.dtype.type(0) if is_number(x) else np.zeros_like(x)
+    for coefficient in np.asarray(p):
+        value = value * x + coefficient
+    return value

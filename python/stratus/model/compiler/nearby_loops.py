@@ -1,0 +1,156 @@
+"""`for k, j, i in nearby(obs)`, in the fastest form that gives the same result.
+
+The loop is first compiled plainly, and analysed. It may then be rolled back and compiled again:
+
+- as a spread, if it is separable;
+- with its emits logged as boxes;
+- *clipped*, so that a block skips the cells that belong to other blocks. An observation outside a
+  block reaches only a few of the block's cells, so this saves most of its iterations.
+"""
+
+import contextlib
+from collections.abc import Callable
+from typing import Any
+
+from stratus.model.compiler import spreads
+from stratus.model.compiler.abi import Slot
+from stratus.model.compiler.boxes import Box, close_boxes, plan_boxes
+from stratus.model.compiler.errors import Unreachable
+from stratus.model.compiler.flow import Loop
+from stratus.model.compiler.ir import Block, Value
+from stratus.model.compiler.loop_analysis import LoopAnalysis
+from stratus.model.compiler.values import Symbolic
+
+#: LLVM unrolls a row if that takes at most this many instructions. It can then compute the terms
+#: that depend only on `i` once, and not once for each row.
+MAX_UNROLLED_ROW_SIZE = 1500
+
+
+class Nearby(Symbolic):
+    """The result of `nearby(obs)`."""
+
+    label = "nearby(obs)"
+
+
+def loop_over_nearby(flow: Any, place: int, body: Callable[[Any], None]) -> None:
+    since, point = flow.clock(), flow.checkpoint()
+    plain = _Nest(flow, place, body)
+    plain.generate()
+    if plain.end is None or any(loop.exits_early for loop in plain.loops):
+        return
+    analysis = LoopAnalysis(plain.blocks, plain.indices)
+    own_cell = [id(index) for index in plain.indices]
+    if not analysis.emits or not analysis.only_emits_write_the_log():
+        return
+    if any([id(it) for it in emit.index] != own_cell for emit in analysis.emits):
+        return
+    once = all(emit.loops[-1] is plain.loops[-1] for emit in analysis.emits)
+    always_run = analysis.dominators(plain.end)
+    # Skipping an iteration would renumber ordered transitions.
+    may_skip = not (flow.model.ordered or place in flow.hints.complete)
+    may_skip = may_skip and analysis.leaves_no_trace() and not any(it.carries for it in plain.loops)
+    if (
+        may_skip
+        and once
+        and analysis.emits[0].block in always_run
+        and spreads.suits(flow, analysis)
+    ):
+        flow.roll_back(point)
+        loops = spreads.along_each_axis(flow, place, lambda index: body(cell_from(index)))
+    else:
+        boxes = plan_boxes(flow.model, analysis.emits, always_run) if once else []
+        if not boxes and not may_skip:
+            return
+        flow.roll_back(point)
+        loops = _Nest(flow, place, body, boxes, clipped=may_skip).generate()
+    for loop in loops if may_skip else ():
+        flow.forget(loop, place, since)
+
+
+def cell_from(index: list[Value]) -> Any:
+    for along in index:
+        along.detail = "index"
+    return index[0] if len(index) == 1 else tuple(index)
+
+
+class _Nest:
+    """One loop for each axis. As a single flat loop it would hide from LLVM that most of a weight
+    is the same along a row."""
+
+    def __init__(
+        self,
+        flow: Any,
+        place: int,
+        body: Callable[[Any], None],
+        boxes: list[Box] | None = None,
+        clipped: bool = False,
+    ) -> None:
+        self.flow, self.scope, self.place, self.body = flow, flow.scope, place, body
+        self.boxes, self.clipped = boxes or [], clipped
+        # A test in each iteration would cut an unrolled row into pieces, and the node's compiler
+        # would compute what they share again in each. So an iteration beyond the end of a row
+        # repeats the last cell, into a part of the box that the host ignores.
+        self.repeats = clipped and any(not box.sparse for box in self.boxes)
+        #: The loops, outermost first; the body's indices and blocks; and the block that ends it.
+        self.loops: list[Loop] = []
+        self.indices: dict[Value, int] = {}
+        self.blocks: list[Block] = []
+        self.end: Block | None = None
+
+    def generate(self) -> list[Loop]:
+        self._along(self.scope.model.axes[0], {})
+        if self.boxes:
+            close_boxes(self.scope, self.boxes)
+        return self.loops
+
+    def _bounds(self, axis: int) -> tuple[Value, Value]:
+        """The first and the last offset from the centre at which the body runs."""
+        scope = self.scope
+        first, last = scope.edges(axis)
+        if self.clipped:
+            first = scope.frame(Slot.REGION_LOW + axis) - scope[f"shift.{axis}"]
+            last = scope.frame(Slot.REGION_HIGH + axis) - 1 - scope[f"shift.{axis}"]
+        centre, reach = scope[f"centre.{axis}"], scope.model.emit[axis]
+        return (first - centre).at_least(-reach), (last - centre).at_most(reach)
+
+    def _along(self, axis: int, offsets: dict[int, Value]) -> None:
+        flow, reach = self.flow, self.scope.model.emit[axis]
+        first, last = self._bounds(axis)
+        # Along x the count is constant, so that LLVM can unroll the row.
+        start, count = (-reach, 2 * reach + 1) if axis == 2 else (first, last - first + 1)
+
+        def visit(loop: Loop) -> None:
+            loop.over, self.loops[len(offsets) :] = "nearby", [loop]
+            inner = offsets | {axis: loop.counter + start}
+            if axis < 2:
+                self._along(axis + 1, inner)
+            else:
+                self._visit_cell(inner, first, last)
+
+        size = flow.size
+        place = flow.place("nearby", self.place, axis)
+        loop = flow.repeat(place, lambda loop: loop.counter < count, visit)
+        if axis == 2 and loop.back_edge and (flow.size - size) * count <= MAX_UNROLLED_ROW_SIZE:
+            loop.back_edge.hint = "unroll" if self.boxes else ""
+
+    def _visit_cell(self, offsets: dict[int, Value], first: Value, last: Value) -> None:
+        flow, scope, x = self.flow, self.scope, offsets[2]
+        ends = [None if self.repeats else flow.branch((x >= first) & (x <= last))]
+        for box in self.boxes:
+            if box.sparse:
+                box.fill(scope, offsets, {})
+        seen = offsets | {2: x.at_least(first).at_most(last)} if self.repeats else offsets
+        self.indices = {scope[f"centre.{axis}"] + offset: axis for axis, offset in seen.items()}
+        flow.start_block(flow.block)
+        start, self.end, unfilled = len(flow.function.blocks) - 1, None, iter(self.boxes)
+
+        def fill(_index: list[Value], values: dict[str, Value]) -> None:
+            next(unfilled).fill(scope, offsets, values)
+
+        with contextlib.suppress(Unreachable), flow.emitting_by(fill if self.boxes else None):
+            self.body(cell_from(list(self.indices)))
+            self.end = flow.block
+            ends.append(flow.leave())
+        assert next(unfilled, None) is None, "the body has the emits that were analysed"
+        self.blocks = flow.function.blocks[start:]
+        flow.merge(ends)

@@ -1,0 +1,232 @@
+"""Attributes and methods, and the objects that a model takes from outside."""
+
+import dataclasses
+import functools
+import types
+from typing import Any
+
+import numpy as np
+
+from stratus.model.compiler import arrays, registry
+from stratus.model.compiler.errors import UserCodeError
+from stratus.model.compiler.flow import Flow
+from stratus.model.compiler.registry import Intrinsic, intrinsic
+from stratus.model.compiler.values import (
+    Array,
+    Choice,
+    Instance,
+    Method,
+    Origin,
+    Record,
+    Scalar,
+    Symbolic,
+    describe,
+    is_constant,
+    python_type,
+)
+
+_MISSING: Any = object()
+
+
+class View(Symbolic):
+    """An object that a node gives to the model, such as `obs`."""
+
+    label: str
+
+    def names(self) -> list[str]:
+        raise NotImplementedError
+
+    def get(self, flow: Any, name: str) -> Any:
+        """The attribute with one of the `names`."""
+        raise NotImplementedError
+
+    def set(self, flow: Any, name: str, value: Any) -> None:
+        raise UserCodeError(_read_only(name))
+
+    def item(self, flow: Any, index: Any) -> Any:
+        raise UserCodeError(f"a field is an attribute, as in `{self.label}.t`, and not a key.")
+
+    def call(self, flow: Any, /, *arguments: Any, **keywords: Any) -> Any:
+        raise UserCodeError(f"it cannot call `{self.label}`.")
+
+
+class StateCell:
+    """The class of `state[k, j, i]`."""
+
+
+def _read_only(name: str) -> str:
+    return f"`{name}` can only be read here. Only `aggregate` writes, to its `cell`."
+
+
+def from_outside(value: Any, label: str) -> Any:
+    """Checks a value that the model reads from a global, a closure or an attribute."""
+    if not isinstance(value, np.ndarray):
+        return value
+    # netCDF4 gives a masked array even if nothing is masked.
+    if isinstance(value, np.ma.MaskedArray) and not np.ma.is_masked(value):
+        return value.data
+    if type(value) not in (np.ndarray, np.memmap, np.recarray):
+        raise UserCodeError(
+            f"it uses `{label}`, a {type(value).__name__}, which compiled code would take for a "
+            "plain array. Make it one, for example with `.filled(...)`."
+        )
+    return value if value.ndim else value[()]
+
+
+def unwrap(function: Any) -> Any:
+    """The function inside `numba.njit` or `functools.cache`. Any other value is returned."""
+    if isinstance(function, functools._lru_cache_wrapper):
+        return function.__wrapped__
+    if not type(function).__module__.startswith("numba.") or not hasattr(function, "py_func"):
+        return function
+    declared = [] if function._can_compile else function.nopython_signatures
+    if any(str(kind) != "float64" for it in declared for kind in (it.return_type, *it.args)):
+        raise UserCodeError(f"`{function.__name__}` cannot keep a Numba signature. Remove it.")
+    return function.py_func
+
+
+def is_plain_dataclass(cls: Any) -> bool:
+    """Whether making an instance does nothing but store the arguments."""
+    constructor = getattr(cls.__init__, "__code__", None)
+    return (
+        dataclasses.is_dataclass(cls)
+        and constructor is not None
+        and constructor.co_qualname.startswith("__create_fn__")
+        and not hasattr(cls, "__post_init__")
+        and all(it.init and not callable(it.default_factory) for it in dataclasses.fields(cls))
+    )
+
+
+def _class_attribute(value: Any, name: str) -> Any:
+    """What a value's class has under a name, as far as the compiler can use it."""
+    for cls in (value.cls if isinstance(value, Instance) else python_type(value)).__mro__:
+        if cls in registry.METHODS:
+            owners = registry.METHODS[cls].__mro__[:-1]
+            return next((vars(it)[name] for it in owners if name in vars(it)), _MISSING)
+        if name in vars(cls):
+            return vars(cls)[name]
+    return _MISSING
+
+
+def _is_compilable(function: Any) -> bool:
+    has_replacement = isinstance(function, Intrinsic) or registry.replacement_for(function)
+    return bool(has_replacement) or registry.has_own_code(function)
+
+
+def method(value: Any, name: str) -> Any:
+    """A bound method that can be compiled, or `None`."""
+    if isinstance(value, View):
+        return Intrinsic(value.call) if name == "__call__" else None
+    found = _class_attribute(value, name)
+    return Method(found, value) if _is_compilable(found) else None
+
+
+def overrides(value: Any, name: str) -> bool:
+    """Whether a class of the user's own gives a value this method."""
+    found = _class_attribute(value, name)
+    return registry.has_own_code(found) and not registry.is_library(
+        found.__code__, found.__globals__
+    )
+
+
+def attribute(flow: Any, value: Any, name: str, default: Any = _MISSING) -> Any:
+    if isinstance(value, Choice):
+        return flow.cases(value, lambda option: attribute(flow, option, name, default))
+    if isinstance(value, View):
+        found = value.get(flow, name) if name in value.names() else _MISSING
+    elif is_constant(value):
+        found = _of_constant(flow, value, name)
+    else:
+        found = _of_symbolic(flow, value, name)
+    if found is _MISSING and default is _MISSING:
+        flow.refuse(_explain_missing(flow, value, name), value)
+    return default if found is _MISSING else found
+
+
+def _of_constant(flow: Any, value: Any, name: str) -> Any:
+    stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
+    is_own = isinstance(value, type) or name in getattr(value, "__dict__", ())
+    if not is_own and (bound := method(stand_in, name)):
+        return bound
+    try:
+        return from_outside(getattr(value, name), name)
+    except AttributeError:
+        return _MISSING
+
+
+def _of_symbolic(flow: Flow, value: Any, name: str) -> Any:
+    if isinstance(value, Instance) and name in value.names:
+        return value.values[value.names.index(name)]
+    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
+        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
+    if isinstance(value, Array | Record) and name in (value.dtype.names or ()):
+        if hasattr(np.recarray if isinstance(value, Array) else np.record, name):
+            raise UserCodeError(f'NumPy has a `{name}` of its own. Write `["{name}"]`.')
+        return arrays.field(flow, value, name)
+    if isinstance(value, Array) and name in ("shape", "ndim", "dtype"):
+        return getattr(value, name)
+    if isinstance(value, Scalar) and value.type.origin is Origin.NUMPY:
+        like_an_array = {"shape": (), "ndim": 0, "size": 1, "dtype": np.dtype(value.type.dtype)}
+        if name in like_an_array:
+            return like_an_array[name]
+    if name == "__class__":
+        return python_type(value)
+    found = _class_attribute(value, name)
+    if name == "_replace" and found is not _MISSING:
+        found = registry.METHODS[tuple].replace_fields
+    if isinstance(found, property):
+        return flow.invoke(found.fget, value)
+    if isinstance(found, staticmethod | classmethod):
+        return found.__get__(None, python_type(value))
+    if _is_compilable(found):
+        return Method(found, value)
+    return _MISSING if hasattr(found, "__get__") else found
+
+
+def _explain_missing(flow: Any, value: Any, name: str) -> str:
+    label, names = describe(value), []
+    if isinstance(value, View):
+        names = value.names()
+    elif isinstance(value, Instance) and value.cls is StateCell:
+        label, names = "a cell", list(value.names)
+    elif value is flow.parameters:
+        label, names = "`parameters`", list(vars(value))
+    elif isinstance(value, types.ModuleType | type):
+        label = f"`{value.__name__}`"
+    elif hasattr(python_type(value), name):
+        return f"`.{name}` of {label} is not supported. docs/models.md lists what is."
+    return f"{label} has no `{name}`." + f" It has: {', '.join(names)}." * bool(names)
+
+
+def set_attribute(flow: Any, subject: Any, name: str, value: Any) -> None:
+    if isinstance(subject, Choice):
+        flow.cases(subject, lambda option: set_attribute(flow, option, name, value))
+    elif isinstance(subject, View):
+        subject.set(flow, name, value)
+    elif isinstance(subject, Record):
+        raise UserCodeError("a record can only be read.")
+    elif isinstance(subject, Instance) and subject.cls is not StateCell:
+        raise UserCodeError(f"`{name}` can only be read. Make a new `{subject.cls.__name__}`.")
+    else:
+        flow.refuse(_read_only(name), subject)
+
+
+@intrinsic(getattr, fold=False)
+def get_by_name(flow: Flow, value: Any, name: Any, default: Any = _MISSING, /) -> Any:
+    if not isinstance(name, str):
+        flow.refuse("the name of an attribute must be a constant string.", name)
+    return attribute(flow, value, name, default)
+
+
+@intrinsic(hasattr, fold=False)
+def has_by_name(flow: Flow, value: Any, name: Any, /) -> bool:
+    if not (is_constant(value) or isinstance(value, View | Instance)):
+        raise UserCodeError(f"`hasattr` does not work on {describe(value)}.")
+    return get_by_name(flow, value, name, View) is not View
+
+
+@intrinsic(setattr, fold=False)
+def set_by_name(flow: Flow, subject: Any, name: Any, value: Any, /) -> None:
+    if not isinstance(name, str):
+        flow.refuse("the name of an attribute must be a constant string.", name)
+    set_attribute(flow, subject, name, value)
