@@ -1,6 +1,7 @@
 //! What clients can ask of any node. Every request is safe to repeat.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,8 @@ pub enum Request {
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
-    Observe { sim: SimId, id: String, rows: Bytes },
+    /// `sender` is the client's address, if it is known.
+    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr> },
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
     /// Stop at the newest commit, and give up the iterations that are being computed.

@@ -22,7 +22,10 @@ pub(crate) struct ProcessId {
 impl HostId {
     /// The host's initial address, which is its address until it swaps with another host.
     pub fn address(self) -> SocketAddr {
-        SocketAddr::from((Ipv4Addr::LOCALHOST, self.0 as u16))
+        SocketAddr::from((
+            Ipv4Addr::from(u32::from(Ipv4Addr::LOCALHOST) + self.0 as u32),
+            self.0 as u16,
+        ))
     }
 
     /// The inverse of [`HostId::address`].

@@ -5,7 +5,7 @@ use stratus_protocol::ledger::{Ack, CallerId, Definition, Simulation};
 use stratus_protocol::{Error, Iteration, Reader, Request, Response, SimId};
 
 use crate::check::Promise;
-use crate::{World, model};
+use crate::{HostId, World, model};
 
 const MAX_SIMULATIONS: usize = 3;
 
@@ -31,7 +31,7 @@ impl World {
 
     /// Sends a batch, and waits for its acknowledgment.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
-        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into() })? {
+        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into(), sender: None })? {
             Response::Ack(ack) => Ok(ack),
             other => unreachable!("the checker has refused {other:?}"),
         }
@@ -192,7 +192,9 @@ impl World {
             rows =
                 model::with_last_value(rows, [model::POISON, model::ENDLESS][self.rng.usize(..2)]);
         }
-        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into() }
+        // Every other batch comes from a client on one of the first two hosts.
+        let sender = [HostId(0), HostId(1)].get(count % 4).map(|host| host.address().ip());
+        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into(), sender }
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left
@@ -203,7 +205,7 @@ impl World {
         let Some(id) = self.pick(ids) else { return Request::Sync };
         let rows = self.oracle.rows[&id].clone();
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
-        Request::Observe { sim: sim.id, id, rows }
+        Request::Observe { sim: sim.id, id, rows, sender: None }
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {

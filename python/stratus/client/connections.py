@@ -15,6 +15,7 @@ from dataclasses import dataclass
 from urllib.parse import urlsplit
 
 MAX_IDLE = 64
+AVOID_HEADER = "Stratus-Avoid"
 
 #: Bytes, or several runs of bytes that are sent one after another.
 Body = bytes | memoryview | tuple[memoryview, ...]
@@ -31,6 +32,8 @@ class Answer:
 
     status: int
     body: bytes
+    #: The URLs of nodes whose machines are busy sending batches.
+    avoid: tuple[str, ...] = ()
 
 
 class Pool:
@@ -132,7 +135,8 @@ class Attempt:
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, urlsplit(self.url).path + path, body, headers)
             response = connection.getresponse()
-            answer = Answer(response.status, response.read())
+            avoid = tuple(response.getheader(AVOID_HEADER, "").split())
+            answer = Answer(response.status, response.read(), avoid)
             reusable = response.status == 200 and not response.will_close
             return answer
         finally:

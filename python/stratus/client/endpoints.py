@@ -46,13 +46,16 @@ class Endpoints:
         self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
         self._know({*self._urls, *seeds})
 
-    def choose(self, tried: Collection[str], busy: Collection[str]) -> str | None:
-        """The best node that is not `busy`. First attempts rotate, to spread the load."""
+    def choose(self, tried: Collection[str], busy: Collection[str], *, among_all: bool = False) -> str | None:
+        """The best node that is not `busy`.
+
+        First attempts rotate, to spread the load: over `REGULARS` nodes, or `among_all` of them.
+        """
         if tried and self._last_good and self._last_good not in {*tried, *busy}:
             return self._last_good
         now, urls = time.monotonic(), self._urls
         best: tuple[tuple[bool, ...], str] | None = None
-        regulars, start = min(len(urls), REGULARS), self._turn
+        regulars, start = len(urls) if among_all else min(len(urls), REGULARS), self._turn
         for step in range(1, len(urls) + 1):
             url = urls[(start + step) % regulars if step <= regulars else step - 1]
             faults = (url in tried, self._avoided_until.get(url, 0) > now, url in self.unwell)

@@ -74,7 +74,14 @@ impl Forecast {
     pub fn record(&mut self, id: String, checked_below: u64) -> Command {
         let batch = NewBatch { id, rows: 250_000, fingerprint: u64::MAX, is_resent: false };
         let (sim, parcel, acked_by) = (self.sim, self.upload_id(), self.acked_by());
-        Command::AddParcel(Manifest { sim, parcel, batches: vec![batch], checked_below, acked_by })
+        Command::AddParcel(Manifest {
+            sim,
+            parcel,
+            batches: vec![batch],
+            checked_below,
+            acked_by,
+            sender: None,
+        })
     }
 
     pub fn cycle(&mut self, batches: u64) {

@@ -35,9 +35,9 @@ pub const MANY_MEMBERS: usize = 64;
 /// The most parcels per member at which all three holders serve a parcel. Three times this many
 /// large parcels still fit in a node's spare memory.
 pub const FEW_PARCELS_EACH: usize = 5;
-/// The delay between a node's first prefetch requests to consecutive members, which spreads out the
-/// new connections.
-pub const RAMP_PER_MEMBER: Duration = Duration::from_millis(12);
+/// A client on this node's machine counts as finished when none of its parcels has been recorded
+/// for this long. A client that fills its link sends several parcels a second.
+pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
 /// Prefetched rows may take the node's memory divided by this. A plan that was made before most
 /// rows arrived can give a node more than its share.
 pub const PREFETCH_MEMORY_DIVISOR: u64 = 4;

@@ -151,7 +151,7 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
         let rows = scene.rows(1).into();
         for request in [
             Request::Run { sim, until: 200_000 },
-            Request::Observe { sim, id: "a".into(), rows },
+            Request::Observe { sim, id: "a".into(), rows, sender: None },
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
         ] {
             assert!(is_refused_for_space(&mut scene, request));
@@ -208,8 +208,12 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
     let sim = scene.sim;
     scene.world.run(sim, 20).unwrap();
     let taken = (0..100).take_while(|number| {
-        let request =
-            Request::Observe { sim, id: number.to_string(), rows: scene.rows(1000).into() };
+        let request = Request::Observe {
+            sim,
+            id: number.to_string(),
+            rows: scene.rows(1000).into(),
+            sender: None,
+        };
         !is_refused_for_space(&mut scene, request)
     });
     let taken = taken.count();

@@ -116,7 +116,11 @@ fn a_slow_link_is_found_by_its_late_uploads_before_any_iteration_waits_for_it() 
         scene.world.set_slowness(host, Slowness { link_byte: SECOND / 20_000, ..Slowness::NONE });
         for batch in 0..10 {
             let (id, rows) = (format!("batch {batch}"), scene.rows(2000).into());
-            scene.world.call_once(host, Request::Observe { sim, id, rows }, 10 * SECOND);
+            scene.world.call_once(
+                host,
+                Request::Observe { sim, id, rows, sender: None },
+                10 * SECOND,
+            );
             if scene.member(host).health == NodeHealth::Degraded(Cause::Slow) {
                 return;
             }
