@@ -47,3 +47,8 @@ pub const PREFETCH_MEMORY_DIVISOR: u64 = 4;
 /// The pause before a step is retried, after a failed write or a failure that may be this machine's
 /// fault.
 pub const STEP_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+// Used by `warm_memory.rs`.
+
+/// The smallest page size of the supported systems.
+pub const PAGE_BYTES: usize = 4 << 10;
