@@ -10,7 +10,7 @@ import pytest
 
 import stratus
 from stratus.client.endpoints import REGULARS, Endpoints, LatencyTracker
-from stratus.client.transport import Request, Transport
+from stratus.client.transport import MIN_LARGE_BODY_BYTES, Request, Transport
 
 
 @pytest.fixture
@@ -19,7 +19,7 @@ def stack():
         yield stack
 
 
-def answering(stack, *statuses):
+def answering(stack, *statuses, avoid=()):
     """A server that responds with these statuses in turn, and then repeats the last."""
     asked = []
 
@@ -32,6 +32,7 @@ def answering(stack, *statuses):
             body = json.dumps({"error": {"message": f"because of {status}"}}).encode()
             self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
+            self.send_header("Stratus-Avoid", " ".join(avoid))
             self.end_headers()
             self.wfile.write(body)
 
@@ -117,3 +118,12 @@ def test_a_client_keeps_to_a_few_nodes_of_many_until_those_fail():
     for url in regulars:
         endpoints.avoid(url)
     assert endpoints.choose(tried=[], busy=[]) not in regulars
+
+
+def test_large_bodies_go_to_every_node_but_those_whose_machines_are_sending(stack):
+    sending, asked = answering(stack, 200)
+    others = [answering(stack, 200, avoid=[sending])[0] for _ in range(REGULARS + 4)]
+    used = post([sending, *others], times=3 * len(others), body=bytes(MIN_LARGE_BODY_BYTES))
+    assert len(used) > REGULARS
+    # The first request may come before any response.
+    assert len(asked) <= 1

@@ -74,3 +74,28 @@ pub fn keep_large_runs() {
     let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
     debug_assert_eq!(error, 0);
 }
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::hint::black_box;
+
+    /// The page faults of this thread so far.
+    fn faults() -> usize {
+        let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+        stat.rsplit_once(')').unwrap().1.split_whitespace().nth(7).unwrap().parse().unwrap()
+    }
+
+    #[test]
+    fn the_blocks_of_the_next_iteration_reuse_the_pages_of_freed_blocks() {
+        super::keep_large_runs();
+        let iterate = || {
+            let before = faults();
+            let mut blocks = black_box([(); 16].map(|()| vec![0u8; 4 << 20]));
+            blocks.iter_mut().for_each(|block| block.fill(1));
+            drop(black_box(blocks));
+            faults() - before
+        };
+        let (first, second) = (iterate(), iterate());
+        assert!(second < first / 4, "{first} faults, then {second}");
+    }
+}

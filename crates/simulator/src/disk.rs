@@ -114,6 +114,7 @@ impl World {
             Ok(()) => self.oracle.disks.written(id, &records),
             Err(_) => _ = self.marks.insert("a write failed"),
         }
+        self.trace(format_args!("{id} flushed {} records", records.len()));
         for op in ops {
             self.tell(id, Event::Written { op, result: result.clone() });
         }

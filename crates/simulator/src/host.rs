@@ -127,6 +127,11 @@ impl World {
         self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
     }
 
+    /// How long the node on `host` would let its driver hold events back.
+    pub fn max_batch_delay(&self, host: HostId) -> Duration {
+        self[host].process.as_ref().map(|it| it.node.max_batch_delay()).unwrap_or_default()
+    }
+
     /// What the node on `host` has done since it started.
     pub fn counters(&self, host: HostId) -> Counters {
         self[host].process.as_ref().map(|process| process.node.counters()).unwrap_or_default()

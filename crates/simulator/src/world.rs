@@ -1,5 +1,6 @@
 //! Simulated time, and everything that exists in it.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
@@ -36,6 +37,8 @@ pub struct World {
     /// The host whose node ran last, and so probably has work in progress.
     pub(crate) busy: HostId,
     pub(crate) tracing: bool,
+    /// If it is set, the lines of the trace are kept here and are not printed.
+    captured: RefCell<Option<Vec<String>>>,
     /// A hash of when each node ran and how much it did.
     pub(crate) fingerprint: u64,
     /// The rare code paths that this run has reached.
@@ -80,6 +83,7 @@ impl World {
             oracle: Oracle::default(),
             busy: HostId(0),
             tracing: std::env::var_os("STRATUS_TRACE").is_some(),
+            captured: RefCell::default(),
             fingerprint: 0,
             marks: BTreeSet::new(),
             agenda: BTreeMap::new(),
@@ -187,8 +191,20 @@ impl World {
         self.rng.choice(Vec::from_iter(items))
     }
 
+    /// Starts to keep the lines of the trace, so that a scenario can count messages and flushes.
+    pub fn capture_trace(&mut self) {
+        (self.tracing, self.captured) = (true, Some(Vec::new()).into());
+    }
+
+    /// The lines since [`Self::capture_trace`], without their times.
+    pub fn captured_trace(&self) -> Vec<String> {
+        self.captured.borrow().clone().unwrap_or_default()
+    }
+
     pub(crate) fn trace(&self, line: fmt::Arguments) {
-        if self.tracing {
+        if let Some(lines) = &mut *self.captured.borrow_mut() {
+            lines.push(line.to_string());
+        } else if self.tracing {
             println!("{:11.6} {line}", self.now.as_secs_f64());
         }
     }

@@ -46,7 +46,9 @@ class Endpoints:
         self.seeds = list(dict.fromkeys([*self.seeds, *seeds]))
         self._know({*self._urls, *seeds})
 
-    def choose(self, tried: Collection[str], busy: Collection[str], *, among_all: bool = False) -> str | None:
+    def choose(
+        self, tried: Collection[str], busy: Collection[str], *, among_all: bool = False
+    ) -> str | None:
         """The best node that is not `busy`.
 
         First attempts rotate, to spread the load: over `REGULARS` nodes, or `among_all` of them.

@@ -24,5 +24,6 @@ mod starting;
 mod stopping;
 mod stragglers;
 mod takeovers;
+mod traffic;
 mod voters;
 mod wrong_bits;
