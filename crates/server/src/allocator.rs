@@ -75,7 +75,8 @@ pub fn keep_large_runs() {
     debug_assert_eq!(error, 0);
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use std::hint::black_box;
 
