@@ -1,6 +1,6 @@
 //! Vectors of half a cache line, which hold the totals of one cell.
 
-use std::arch::x86_64::*;
+use std::arch::x86_64::{_mm256_castpd_si256 as bits, _mm256_castsi256_pd as floats, *};
 
 use super::{QUAD, Simd};
 use crate::wasm::lane::ROUNDER;
@@ -24,6 +24,29 @@ impl Avx2 {
 impl Simd<4> for Avx2 {
     type Vector = __m256d;
     type Quad = Avx2;
+
+    intrinsics! {
+        add(a, b) => _mm256_add_pd(a, b);
+        subtract(a, b) => _mm256_sub_pd(a, b);
+        multiply(a, b) => _mm256_mul_pd(a, b);
+        divide(a, b) => _mm256_div_pd(a, b);
+        and(a, b) => _mm256_and_pd(a, b);
+        or(a, b) => _mm256_or_pd(a, b);
+        xor(a, b) => _mm256_xor_pd(a, b);
+        add_product(c, a, b) => _mm256_fmadd_pd(a, b, c);
+        subtract_product(c, a, b) => _mm256_fnmadd_pd(a, b, c);
+        greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
+        choose(choice, a, b) => _mm256_blendv_pd(b, a, choice);
+        // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
+        greater(a, b) => _mm256_and_pd(
+            _mm256_max_pd(b, a),
+            _mm256_or_pd(b, _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b)),
+        );
+        accumulate(totals, values) => floats(_mm256_add_epi64(
+            bits(totals),
+            bits(_mm256_add_pd(values, _mm256_set1_pd(ROUNDER))),
+        ));
+    }
 
     #[inline(always)]
     fn quad(self) -> Avx2 {
@@ -57,60 +80,6 @@ impl Simd<4> for Avx2 {
     unsafe fn store(self, words: *mut u64, vector: __m256d) {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe { _mm256_storeu_pd(words.cast(), vector) }
-    }
-
-    #[inline(always)]
-    fn add(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_add_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn subtract(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_sub_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn multiply(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_mul_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn divide(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_div_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn and(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_and_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn or(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_or_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn xor(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_xor_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn add_product(self, c: __m256d, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_fmadd_pd(a, b, c) }
-    }
-
-    #[inline(always)]
-    fn subtract_product(self, c: __m256d, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_fnmadd_pd(a, b, c) }
     }
 
     #[inline(always)]
@@ -156,41 +125,11 @@ impl Simd<4> for Avx2 {
     }
 
     #[inline(always)]
-    fn choose(self, choice: __m256d, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_blendv_pd(b, a, choice) }
-    }
-
-    #[inline(always)]
     fn lanes_set(self, vector: __m256d) -> u64 {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
-            let clear = _mm256_cmpeq_epi64(_mm256_castpd_si256(vector), _mm256_setzero_si256());
+            let clear = _mm256_cmpeq_epi64(bits(vector), _mm256_setzero_si256());
             _mm256_movemask_pd(_mm256_castsi256_pd(clear)) as u64 ^ 0b1111
-        }
-    }
-
-    /// Of two equal numbers it keeps the bits that both have, which prefers 0.0 to -0.0.
-    #[inline(always)]
-    fn greater(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe { self.and(_mm256_max_pd(b, a), self.or(b, _mm256_cmp_pd::<_CMP_NEQ_UQ>(a, b))) }
-    }
-
-    #[inline(always)]
-    fn greater_halves(self, a: __m256d, b: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            _mm256_castsi256_pd(_mm256_max_epu32(_mm256_castpd_si256(a), _mm256_castpd_si256(b)))
-        }
-    }
-
-    #[inline(always)]
-    fn accumulate(self, totals: __m256d, values: __m256d) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            let rounded = _mm256_castpd_si256(self.add(values, self.splat(ROUNDER)));
-            _mm256_castsi256_pd(_mm256_add_epi64(_mm256_castpd_si256(totals), rounded))
         }
     }
 

@@ -1,6 +1,6 @@
 //! Vectors of a whole cache line, which hold the totals of two cells.
 
-use std::arch::x86_64::*;
+use std::arch::x86_64::{_mm512_castpd_si512 as bits, _mm512_castsi512_pd as floats, *};
 
 use super::{Avx2, QUAD, Simd};
 
@@ -56,6 +56,25 @@ impl Simd<8> for Avx512 {
 
     const BRACKETS: bool = true;
 
+    intrinsics! {
+        add(a, b) => _mm512_add_pd(a, b);
+        subtract(a, b) => _mm512_sub_pd(a, b);
+        multiply(a, b) => _mm512_mul_pd(a, b);
+        divide(a, b) => _mm512_div_pd(a, b);
+        and(a, b) => _mm512_and_pd(a, b);
+        or(a, b) => _mm512_or_pd(a, b);
+        xor(a, b) => _mm512_xor_pd(a, b);
+        add_product(c, a, b) => _mm512_fmadd_pd(a, b, c);
+        subtract_product(c, a, b) => _mm512_fnmadd_pd(a, b, c);
+        greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
+        choose(choice, a, b) => _mm512_mask_blend_pd(_mm512_movepi64_mask(bits(choice)), b, a);
+        // The constant selects the maximum, with its own sign.
+        greater(a, b) => _mm512_range_pd::<0b01_01>(a, b);
+        accumulate(totals, values) => {
+            floats(_mm512_add_epi64(bits(totals), _mm512_cvtpd_epi64(values)))
+        };
+    }
+
     #[inline(always)]
     fn quad(self) -> Avx2 {
         Avx2(())
@@ -88,60 +107,6 @@ impl Simd<8> for Avx512 {
     unsafe fn store(self, words: *mut u64, vector: __m512d) {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe { _mm512_storeu_pd(words.cast(), vector) }
-    }
-
-    #[inline(always)]
-    fn add(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_add_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn subtract(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_sub_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn multiply(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_mul_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn divide(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_div_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn and(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_and_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn or(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_or_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn xor(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_xor_pd(a, b) }
-    }
-
-    #[inline(always)]
-    fn add_product(self, c: __m512d, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_fmadd_pd(a, b, c) }
-    }
-
-    #[inline(always)]
-    fn subtract_product(self, c: __m512d, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_fnmadd_pd(a, b, c) }
     }
 
     #[inline(always)]
@@ -201,44 +166,9 @@ impl Simd<8> for Avx512 {
     }
 
     #[inline(always)]
-    fn choose(self, choice: __m512d, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe { _mm512_mask_blend_pd(_mm512_movepi64_mask(_mm512_castpd_si512(choice)), b, a) }
-    }
-
-    #[inline(always)]
     fn lanes_set(self, vector: __m512d) -> u64 {
         // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            _mm512_test_epi64_mask(_mm512_castpd_si512(vector), _mm512_castpd_si512(vector)).into()
-        }
-    }
-
-    #[inline(always)]
-    fn greater(self, a: __m512d, b: __m512d) -> __m512d {
-        /// The maximum, with its own sign.
-        const MAXIMUM: i32 = 0b01_01;
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_range_pd::<MAXIMUM>(a, b) }
-    }
-
-    #[inline(always)]
-    fn greater_halves(self, a: __m512d, b: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            _mm512_castsi512_pd(_mm512_max_epu32(_mm512_castpd_si512(a), _mm512_castpd_si512(b)))
-        }
-    }
-
-    #[inline(always)]
-    fn accumulate(self, totals: __m512d, values: __m512d) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            _mm512_castsi512_pd(_mm512_add_epi64(
-                _mm512_castpd_si512(totals),
-                _mm512_cvtpd_epi64(values),
-            ))
-        }
+        unsafe { _mm512_test_epi64_mask(bits(vector), bits(vector)).into() }
     }
 
     /// Three rounds of separating the even words of two rows from the odd ones.

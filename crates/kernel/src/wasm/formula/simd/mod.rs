@@ -1,6 +1,18 @@
 //! The vector operations of the fast path, for AVX-512, AVX2 and plain Rust. All three give the
 //! same bits.
 
+/// Implements methods of [`Simd`] that are one expression of intrinsics on vectors.
+#[cfg(target_arch = "x86_64")]
+macro_rules! intrinsics {
+    ($($name:ident($($operand:ident),+) => $body:expr;)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($operand: Self::Vector),+) -> Self::Vector {
+            // SAFETY: `self` exists only if the processor has the instructions.
+            unsafe { $body }
+        }
+    )*};
+}
+
 #[cfg(target_arch = "x86_64")]
 mod avx2;
 #[cfg(target_arch = "x86_64")]
@@ -67,6 +79,17 @@ macro_rules! with_simd {
     };
 }
 pub(super) use with_simd;
+
+/// Evaluates `body` in a function that is compiled with the instructions of `s`.
+macro_rules! vectorised {
+    ($s:expr, $body:expr) => {
+        $s.enter(
+            #[inline(always)]
+            || $body,
+        )
+    };
+}
+pub(super) use vectorised;
 
 /// Vectors of `N` lanes. A value of this type proves that the processor has the instructions.
 ///

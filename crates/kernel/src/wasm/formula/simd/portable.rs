@@ -10,14 +10,38 @@ type Vector = [f64; 4];
 #[derive(Clone, Copy)]
 pub struct Portable;
 
-#[inline(always)]
-fn on_bits(a: Vector, b: Vector, combine: impl Fn(u64, u64) -> u64) -> Vector {
-    from_fn(|n| f64::from_bits(combine(a[n].to_bits(), b[n].to_bits())))
+/// Implements methods of [`Simd`] from an expression for one lane.
+macro_rules! by_lane {
+    ($($name:ident($($operand:ident),+) => $body:expr;)*) => {$(
+        #[inline(always)]
+        fn $name(self, $($operand: Vector),+) -> Vector {
+            from_fn(|lane| {
+                $(let $operand = $operand[lane];)+
+                $body
+            })
+        }
+    )*};
 }
 
 impl Simd<4> for Portable {
     type Vector = Vector;
     type Quad = Portable;
+
+    by_lane! {
+        add(a, b) => a + b;
+        subtract(a, b) => a - b;
+        multiply(a, b) => a * b;
+        divide(a, b) => a / b;
+        and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
+        or(a, b) => f64::from_bits(a.to_bits() | b.to_bits());
+        xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
+        add_product(c, a, b) => a.mul_add(b, c);
+        subtract_product(c, a, b) => (-a).mul_add(b, c);
+        greater_halves(a, b) => f64::from_bits(a.to_bits().max(b.to_bits()));
+        choose(choice, a, b) => if choice.is_sign_negative() { a } else { b };
+        greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
+        accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
+    }
 
     #[inline(always)]
     fn quad(self) -> Portable {
@@ -74,73 +98,8 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    fn add(self, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| a[n] + b[n])
-    }
-
-    #[inline(always)]
-    fn subtract(self, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| a[n] - b[n])
-    }
-
-    #[inline(always)]
-    fn multiply(self, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| a[n] * b[n])
-    }
-
-    #[inline(always)]
-    fn divide(self, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| a[n] / b[n])
-    }
-
-    #[inline(always)]
-    fn and(self, a: Vector, b: Vector) -> Vector {
-        on_bits(a, b, |a, b| a & b)
-    }
-
-    #[inline(always)]
-    fn or(self, a: Vector, b: Vector) -> Vector {
-        on_bits(a, b, |a, b| a | b)
-    }
-
-    #[inline(always)]
-    fn xor(self, a: Vector, b: Vector) -> Vector {
-        on_bits(a, b, |a, b| a ^ b)
-    }
-
-    #[inline(always)]
-    fn greater(self, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| if b[n] >= a[n] && b[n].total_cmp(&a[n]).is_gt() { b[n] } else { a[n] })
-    }
-
-    #[inline(always)]
-    fn greater_halves(self, a: Vector, b: Vector) -> Vector {
-        on_bits(a, b, u64::max)
-    }
-
-    #[inline(always)]
-    fn add_product(self, c: Vector, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| a[n].mul_add(b[n], c[n]))
-    }
-
-    #[inline(always)]
-    fn subtract_product(self, c: Vector, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| (-a[n]).mul_add(b[n], c[n]))
-    }
-
-    #[inline(always)]
-    fn choose(self, choice: Vector, a: Vector, b: Vector) -> Vector {
-        from_fn(|n| if choice[n].is_sign_negative() { a[n] } else { b[n] })
-    }
-
-    #[inline(always)]
     fn lanes_set(self, vector: Vector) -> u64 {
         (0..4).map(|n| u64::from(vector[n].to_bits() != 0) << n).sum()
-    }
-
-    #[inline(always)]
-    fn accumulate(self, totals: Vector, values: Vector) -> Vector {
-        on_bits(totals, self.add(values, self.splat(ROUNDER)), u64::wrapping_add)
     }
 
     #[inline(always)]

@@ -13,6 +13,7 @@ use super::footprint::Footprint;
 use super::lanes::Lanes;
 use super::lists::Lists;
 use super::log::{Record, record_words, unpack_offset};
+use super::vector::{Vector, weigh};
 use crate::wasm::abi::{Word, record};
 use crate::wasm::lane::{LINE_LANES, round};
 use crate::wasm::shard::{Shard, ShardWriter};
@@ -44,8 +45,8 @@ pub(in crate::wasm) struct Collector {
     store: Store,
     /// In quanta, over the observations whose nearest cell is in the region.
     statistics: Vec<i128>,
-    /// For each lane in a row of a spread: its weight along x, its value, and its transition.
-    row: [Vec<Word>; 3],
+    /// For each lane in a row of a spread: its weight along x, and its value.
+    row: [Vec<Word>; 2],
 }
 
 impl Collector {
@@ -154,9 +155,13 @@ impl Collector {
         }
         match (self.inside(item, offset), &mut self.store) {
             (None, Store::Combined(_)) => Ok(()),
-            (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
-                lanes.add_row::<PLAIN>(cell, values, fields)
-            }
+            (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => lanes
+                .add_box::<PLAIN>(
+                cell,
+                [1, 1, fields],
+                #[inline(always)]
+                |_, _, lane| *vector_at(values, lane),
+            ),
             (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, 0, &values[..fields]),
             (cell, Store::Ordered(lists)) => {
                 let values = values[..fields].iter().map(|&word| f64::from_le_bytes(word));
@@ -178,35 +183,41 @@ impl Collector {
         let (along_y, along_x) = weights.split_at(self.widths[1]);
         let Item { origin, footprint, emitted } = &mut self.items[item];
         let Footprint { kept: [planes, rows, cells], first, .. } = &self.footprints[*footprint];
-        let [lane_weights, lane_values, transitions] = &mut self.row;
+        let [lane_weights, lane_values] = &mut self.row;
         for (x, &weight) in along_x[cells.clone()].iter().enumerate() {
             for (field, &value) in values.iter().enumerate() {
                 let lane = x * values.len() + field;
                 (lane_weights[lane], lane_values[lane]) = (weight, value);
             }
         }
-        let count = cells.len() * values.len();
-        for (z, plane) in (first[0]..).zip(planes.clone()) {
-            for (y, row) in (first[1]..).zip(rows.clone()) {
-                let face = f64::from_le_bytes(along_z[plane]) * f64::from_le_bytes(along_y[row]);
-                let factors = lane_weights.as_chunks().0.iter().zip(lane_values.as_chunks().0);
-                let vectors = &mut transitions.as_chunks_mut().0[..count.div_ceil(LINE_LANES)];
-                for (vector, (weights, values)) in vectors.iter_mut().zip(factors) {
-                    *vector = weigh(face, weights, values);
-                }
-                match &mut self.store {
-                    Store::Combined(lanes) => {
-                        lanes.add_row::<PLAIN>([z, y, first[2]], transitions, count)?;
-                    }
-                    Store::Ordered(lists) => {
-                        let before = (plane * self.widths[1] + row) * self.widths[2] + cells.start;
-                        for (x, cell) in transitions[..count].chunks(values.len()).enumerate() {
-                            let order = (*origin, *emitted + (before + x + 1) as u64);
-                            let values = cell.iter().map(|&word| f64::from_le_bytes(word));
-                            lists.add([z, y, first[2] + x], order, values)?;
-                        }
-                    }
-                }
+        let (along_z, along_y) = (&along_z[planes.clone()], &along_y[rows.clone()]);
+        let face =
+            |z: usize, y: usize| f64::from_le_bytes(along_z[z]) * f64::from_le_bytes(along_y[y]);
+        let (lane_weights, lane_values) = (&lane_weights[..], &lane_values[..]);
+        let lists = match &mut self.store {
+            Store::Ordered(lists) => lists,
+            Store::Combined(lanes) => {
+                return lanes.add_box::<PLAIN>(
+                    *first,
+                    [planes.len(), rows.len(), cells.len() * values.len()],
+                    #[inline(always)]
+                    |z, y, lane| {
+                        weigh::<PLAIN>(
+                            face(z, y),
+                            vector_at(lane_weights, lane),
+                            vector_at(lane_values, lane),
+                        )
+                    },
+                );
+            }
+        };
+        for (z, y) in (0..planes.len()).flat_map(|z| (0..rows.len()).map(move |y| (z, y))) {
+            let row = (planes.start + z) * self.widths[1] + rows.start + y;
+            for (x, column) in cells.clone().enumerate() {
+                let order = (*origin, *emitted + (row * self.widths[2] + column + 1) as u64);
+                let weight = face(z, y) * f64::from_le_bytes(along_x[column]);
+                let values = values.iter().map(|&word| weight * f64::from_le_bytes(word));
+                lists.add([first[0] + z, first[1] + y, first[2] + x], order, values)?;
             }
         }
         *emitted += self.widths.iter().product::<usize>() as u64;
@@ -227,13 +238,13 @@ impl Collector {
         };
         let Footprint { kept: [planes, rows, cells], first, .. } = footprint;
         let fields = self.model.transition.len();
-        for (z, plane) in (first[0]..).zip(planes.clone()) {
-            for (y, row) in (first[1]..).zip(rows.clone()) {
-                let values = &words[((plane * height + row) * width + cells.start) * fields..];
-                lanes.add_row::<PLAIN>([z, y, first[2]], values, cells.len() * fields)?;
-            }
-        }
-        Ok(())
+        let words = &words[((planes.start * height + rows.start) * width + cells.start) * fields..];
+        lanes.add_box::<PLAIN>(
+            *first,
+            [planes.len(), rows.len(), cells.len() * fields],
+            #[inline(always)]
+            |z, y, lane| *vector_at(words, (z * height + y) * width * fields + lane),
+        )
     }
 
     #[inline(always)]
@@ -308,18 +319,7 @@ impl Collector {
     }
 }
 
-/// `(face * weight) * value` in each lane. An absent value stays absent.
 #[inline(always)]
-fn weigh(
-    face: f64,
-    weights: &[Word; LINE_LANES],
-    values: &[Word; LINE_LANES],
-) -> [Word; LINE_LANES] {
-    let mut products = [[0; 8]; LINE_LANES];
-    for n in 0..LINE_LANES {
-        let (weight, value) = (f64::from_le_bytes(weights[n]), f64::from_le_bytes(values[n]));
-        let is_absent = value.to_bits() == record::ABSENT;
-        products[n] = if is_absent { value } else { (face * weight) * value }.to_le_bytes();
-    }
-    products
+fn vector_at(words: &[Word], first: usize) -> &Vector {
+    words[first..].first_chunk().expect("the values are padded to a whole vector")
 }

@@ -4,13 +4,16 @@
 //! A sum's lane holds its exact value modulo 2^64, and the rare carries are counted separately. So
 //! a total overflows only if its *final* value does not fit, in any order and for any shards.
 
+#[cfg(test)]
+mod tests;
+
 use std::array::from_fn;
 use std::collections::BTreeMap;
 
 use stratus_grid::{Cell, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
-use super::vector::VectorFolds;
+use super::vector::{Vector, VectorFolds, is_large};
 use crate::wasm::abi::Word;
 use crate::wasm::abi::record::ABSENT;
 use crate::wasm::lane::{LINE_LANES, is_power_of_two, rank, round, unrank};
@@ -36,6 +39,8 @@ pub(super) struct Lanes {
     row_lanes: usize,
     /// Where each of the region's planes starts in the ring.
     planes: Vec<usize>,
+    /// Whether any sum of this step has been large. Values are then added one at a time.
+    has_large_sum: bool,
     carries: BTreeMap<(Cell, usize), i64>,
 }
 
@@ -59,6 +64,7 @@ impl Lanes {
             depth: 2 * model.reach.emit[0] as usize + 1,
             row_lanes: 0,
             planes: Vec::new(),
+            has_large_sum: false,
             carries: BTreeMap::new(),
         }
     }
@@ -84,6 +90,7 @@ impl Lanes {
         self.planes.extend((0..nz).map(|z| z % depth * plane_lanes));
         (self.region, self.row_lanes) = (region, row_lines * LINE_LANES);
         self.carries.clear();
+        self.has_large_sum = false;
         Ok(())
     }
 
@@ -97,25 +104,51 @@ impl Lanes {
         self.lane_at(from_fn(|axis| (cell[axis] - self.region.low[axis]) as usize))
     }
 
-    /// Folds `count` values into the cells from `first` on along x. `values` must extend to the
-    /// end of its last vector, and `PLAIN` must equal `is_plain`.
+    /// Folds a box of transitions that starts at cell `first`. It has `planes` times `rows` rows of
+    /// `count` values. `vector(z, y, lane)` returns a row's values from `lane` on, of which those
+    /// past the row's end are ignored. `PLAIN` must equal `is_plain`.
     #[inline(always)]
-    pub fn add_row<const PLAIN: bool>(
+    pub fn add_box<const PLAIN: bool>(
         &mut self,
         first: [usize; 3],
-        values: &[Word],
-        count: usize,
+        [planes, rows, count]: [usize; 3],
+        vector: impl Fn(usize, usize, usize) -> Vector,
     ) -> Result<(), FoldError> {
-        let (first_lane, vectors) = (self.lane_at(first), count.div_ceil(LINE_LANES));
-        let mut turn = 0;
-        for (index, vector) in values.as_chunks().0[..vectors].iter().enumerate() {
-            let start = index * LINE_LANES;
-            let lanes = self.ring[first_lane + start..].first_chunk_mut().expect("it is padded");
-            if !self.pattern[turn].fold::<PLAIN>(lanes, vector, count - start) {
-                self.add_singly(first, start, &values[start..count.min(start + LINE_LANES)])?;
+        let strips = || (0..count).step_by(LINE_LANES).zip(self.pattern.iter().cycle());
+        let (mut faults, mut large) = ([0; LINE_LANES], [0; LINE_LANES]);
+        for (lane, folds) in strips() {
+            let folds = folds.first(count - lane);
+            for z in 0..planes {
+                for y in 0..rows {
+                    folds.check::<PLAIN>(&mut faults, vector(z, y, lane));
+                }
             }
-            turn = if turn + 1 < self.pattern.len() { turn + 1 } else { 0 };
         }
+        if self.has_large_sum || faults.iter().fold(0, |all, bits| all | bits) < 0 {
+            for (z, y) in (0..planes).flat_map(|z| (0..rows).map(move |y| (z, y))) {
+                for lane in (0..count).step_by(LINE_LANES) {
+                    let values = &vector(z, y, lane)[..LINE_LANES.min(count - lane)];
+                    self.add_singly([first[0] + z, first[1] + y, first[2]], lane, values)?;
+                }
+            }
+            return Ok(());
+        }
+        let (ring, row_lanes) = (&mut self.ring[..], self.row_lanes);
+        let corner = first[1] * row_lanes + first[2] * self.folds.len();
+        for (lane, folds) in strips() {
+            let folds = folds.first(count - lane);
+            for (z, plane) in self.planes[first[0]..][..planes].iter().enumerate() {
+                for y in 0..rows {
+                    let lanes = ring[plane + corner + y * row_lanes + lane..].first_chunk_mut();
+                    folds.fold::<PLAIN>(
+                        lanes.expect("it is padded"),
+                        &mut large,
+                        vector(z, y, lane),
+                    );
+                }
+            }
+        }
+        self.has_large_sum = large.iter().fold(0, |all, bits| all | bits) < 0;
         Ok(())
     }
 
@@ -144,12 +177,14 @@ impl Lanes {
     #[inline(always)]
     fn combine(&mut self, first: [usize; 3], index: usize, addend: i64) {
         let (fields, lane) = (self.folds.len(), self.lane_at(first) + index);
-        let (lane, has_wrapped) = (&mut self.ring[lane], &mut false);
-        (*lane, *has_wrapped) = match self.folds[index % fields] {
-            Fold::Sum(_) => lane.overflowing_add(addend),
-            _ => ((*lane as u64).max(addend as u64) as i64, false),
+        let lane = &mut self.ring[lane];
+        let Fold::Sum(_) = self.folds[index % fields] else {
+            return *lane = (*lane as u64).max(addend as u64) as i64;
         };
-        if *has_wrapped {
+        let (sum, has_wrapped) = lane.overflowing_add(addend);
+        *lane = sum;
+        self.has_large_sum |= is_large(sum);
+        if has_wrapped {
             let offset = [first[0], first[1], first[2] + index / fields];
             let cell = from_fn(|axis| self.region.low[axis] + offset[axis] as u32);
             *self.carries.entry((cell, index % fields)).or_default() += addend.signum();
@@ -223,66 +258,6 @@ fn deliver_rows(
         {
             let lane = std::mem::take(lane);
             *word = (if is_extreme { unrank(lane) } else { to_float(lane) } * factor).to_le_bytes();
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::TransitionField;
-
-    fn lanes_for(folds: &[Fold]) -> Lanes {
-        let json = include_str!("../../../../tests/specimens/storm.json");
-        let mut model: Model = serde_json::from_str(json).unwrap();
-        let field = |&fold| TransitionField { name: String::new(), fold };
-        model.transition = folds.iter().map(field).collect();
-        let mut lanes = Lanes::new(&model);
-        lanes.begin(Region { low: [0; 3], high: [1, 1, 9] }).unwrap();
-        lanes
-    }
-
-    fn fold() -> impl Strategy<Value = Fold> {
-        let sums = [1.0, 0.25, 1.0 / f64::from(1 << 24), 0.1, 3.0].map(Fold::Sum);
-        prop::sample::select([&sums[..], &[Fold::Min, Fold::Max]].concat())
-    }
-
-    /// Halves make ties and zeros of both signs. Large values make sums wrap.
-    fn value() -> impl Strategy<Value = f64> {
-        let unusual = vec![f64::NAN, f64::from_bits(ABSENT), f64::INFINITY];
-        let large = vec![-3e15, 2e15, (i64::MAX as f64).next_down(), i64::MIN as f64 + 1024.0];
-        prop_oneof![
-            100 => -2.0..2.0,
-            100 => (-5..6).prop_map(|halves| f64::from(halves) / -2.0),
-            4 => prop::sample::select(large),
-            1 => prop::sample::select(unusual),
-        ]
-    }
-
-    proptest! {
-        #[test]
-        fn a_lane_becomes_the_nearest_float(lane: i64, shift in 0..64) {
-            assert_eq!(to_float(lane >> shift).to_bits(), ((lane >> shift) as f64).to_bits());
-        }
-
-        #[test]
-        fn rows_give_the_same_totals_and_failures_as_single_values(
-            folds in prop_oneof![Just(vec![Fold::Sum(1.0)]), prop::collection::vec(fold(), 1..7)],
-            rows in prop::collection::vec((0..4_usize, 1..6_usize, [value(), value(), value()]), 1..30),
-        ) {
-            let (mut by_rows, mut singly) = (lanes_for(&folds), lanes_for(&folds));
-            for (x, cells, values) in rows {
-                let (count, words) = (cells * folds.len(), values.map(f64::to_le_bytes).repeat(16));
-                let found = match by_rows.is_plain {
-                    true => by_rows.add_row::<true>([0, 0, x], &words, count),
-                    false => by_rows.add_row::<false>([0, 0, x], &words, count),
-                };
-                let expected = singly.add_singly([0, 0, x], 0, &words[..count]);
-                prop_assert_eq!(format!("{found:?}"), format!("{expected:?}"));
-                prop_assert_eq!((&by_rows.ring, &by_rows.carries), (&singly.ring, &singly.carries));
-            }
         }
     }
 }

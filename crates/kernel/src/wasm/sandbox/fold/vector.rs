@@ -1,5 +1,6 @@
-//! Folds eight values into eight lanes at once. The loops have no branch, so the compiler
-//! vectorises them.
+//! Checks and folds eight values at once. The loops have no branch, so the compiler vectorises them.
+//!
+//! `PLAIN` promises that every field is a sum whose quantum is a power of two.
 
 use std::array::from_fn;
 
@@ -9,25 +10,18 @@ use crate::wasm::abi::record::ABSENT;
 use crate::wasm::lane::{LINE_LANES, SMALL, rank, round_small};
 
 /// The fold of each lane in one vector of a row.
+#[derive(Clone, Copy)]
 pub(super) struct VectorFolds {
-    /// All ones for a sum, and zero for a `Min` or a `Max`.
+    /// All ones for a sum, and all ones for a `Min` or a `Max`.
     sums: [u64; LINE_LANES],
+    extremes: [u64; LINE_LANES],
     /// The sign bit for a `Min`.
     signs: [u64; LINE_LANES],
     quanta: [f64; LINE_LANES],
     inverses: [f64; LINE_LANES],
 }
 
-/// Element `n` is all ones in its first `n` lanes.
-static MASKS: [[u64; LINE_LANES]; LINE_LANES + 1] = {
-    let (mut masks, mut index) = ([[0; LINE_LANES]; LINE_LANES + 1], 0);
-    while index < LINE_LANES * (LINE_LANES + 1) {
-        let (count, lane) = (index / LINE_LANES, index % LINE_LANES);
-        masks[count][lane] = if lane < count { u64::MAX } else { 0 };
-        index += 1;
-    }
-    masks
-};
+pub(super) type Vector = [Word; LINE_LANES];
 
 impl VectorFolds {
     /// The vectors of a row that starts at a cell. After these, the pattern repeats.
@@ -38,6 +32,7 @@ impl VectorFolds {
             let quanta = folds.map(|fold| quantum(fold).unwrap_or(1.0));
             VectorFolds {
                 sums: folds.map(|fold| quantum(fold).map_or(0, |_| u64::MAX)),
+                extremes: folds.map(|fold| quantum(fold).map_or(u64::MAX, |_| 0)),
                 signs: folds.map(|fold| u64::from(fold == Fold::Min) << 63),
                 quanta,
                 inverses: quanta.map(f64::recip),
@@ -46,41 +41,79 @@ impl VectorFolds {
         (0..folds.len()).map(vector).collect()
     }
 
-    /// Folds the first `count` values. If one is large or not finite, or if a sum would overflow,
-    /// it changes nothing and returns false.
-    ///
-    /// `PLAIN` promises that every field is a sum whose quantum is a power of two.
+    /// The same, but the lanes from `count` on ignore their values.
+    #[inline(always)]
+    pub fn first(mut self, count: usize) -> VectorFolds {
+        for n in 0..LINE_LANES {
+            self.sums[n] &= all_ones_if(n < count);
+            self.extremes[n] &= all_ones_if(n < count);
+        }
+        self
+    }
+
+    /// Makes a lane of `faults` negative if its value is not finite, or is a large addend.
+    #[inline(always)]
+    pub fn check<const PLAIN: bool>(&self, faults: &mut [i64; LINE_LANES], values: Vector) {
+        for n in 0..LINE_LANES {
+            let bits = u64::from_le_bytes(values[n]);
+            // Half the limit covers the rounding of the inverse.
+            let quanta = f64::from_bits(bits & self.sums[n]) * self.inverses[n];
+            faults[n] |= reaches(quanta.to_bits(), SMALL / 2.0);
+        }
+        for n in 0..if PLAIN { 0 } else { LINE_LANES } {
+            let bits = u64::from_le_bytes(values[n]);
+            let given = bits & self.extremes[n] & all_ones_if(bits != ABSENT);
+            faults[n] |= reaches(given, f64::INFINITY);
+        }
+    }
+
+    /// Folds values that have passed the check into lanes whose sums are not [large](is_large).
+    /// Makes a lane of `large` negative if its sum has become large.
     #[inline(always)]
     pub fn fold<const PLAIN: bool>(
         &self,
         lanes: &mut [i64; LINE_LANES],
-        values: &[Word; LINE_LANES],
-        count: usize,
-    ) -> bool {
-        let (mask, old) = (&MASKS[count.min(LINE_LANES)], *lanes);
-        // Only the sign bit of `faults` has a meaning.
-        let (mut new, mut faults) = ([0; LINE_LANES], [0; LINE_LANES]);
+        large: &mut [i64; LINE_LANES],
+        values: Vector,
+    ) {
+        let mut new = *lanes;
         for n in 0..LINE_LANES {
-            let is_sum = if PLAIN { mask[n] } else { mask[n] & self.sums[n] };
-            let value = f64::from_bits(u64::from_le_bytes(values[n]) & is_sum);
-            let scaled = if PLAIN { value * self.inverses[n] } else { value / self.quanta[n] };
-            let addend = round_small(scaled);
-            new[n] = old[n].wrapping_add(addend);
-            faults[n] = reaches(scaled.to_bits(), SMALL) | (old[n] ^ new[n]) & (addend ^ new[n]);
+            let value = f64::from_bits(u64::from_le_bytes(values[n]) & self.sums[n]);
+            let quanta = if PLAIN { value * self.inverses[n] } else { value / self.quanta[n] };
+            new[n] = new[n].wrapping_add(round_small(quanta));
+            large[n] |= (new[n] ^ new[n] << 1) & self.sums[n] as i64;
         }
         for n in 0..if PLAIN { 0 } else { LINE_LANES } {
             let bits = u64::from_le_bytes(values[n]);
-            let is_given = mask[n] & !self.sums[n] & u64::from(bits != ABSENT).wrapping_neg();
+            let is_given = self.extremes[n] & all_ones_if(bits != ABSENT);
             let candidate = rank(f64::from_bits(bits ^ self.signs[n])) as u64 & is_given;
             new[n] = (new[n] as u64).max(candidate) as i64;
-            faults[n] |= reaches(bits & is_given, f64::INFINITY);
         }
-        let is_folded = faults.iter().fold(0, |all, bits| all | bits) >= 0;
-        if is_folded {
-            *lanes = new;
-        }
-        is_folded
+        *lanes = new;
     }
+}
+
+/// Whether a sum has reached 2^62, so that later addends must be checked for overflow.
+pub(super) fn is_large(sum: i64) -> bool {
+    sum ^ sum << 1 < 0
+}
+
+/// `(face * weight) * value` in each lane. An absent value stays absent.
+#[inline(always)]
+pub(super) fn weigh<const PLAIN: bool>(face: f64, weights: &Vector, values: &Vector) -> Vector {
+    let mut products = [[0; 8]; LINE_LANES];
+    for n in 0..LINE_LANES {
+        let (weight, value) = (f64::from_le_bytes(weights[n]), u64::from_le_bytes(values[n]));
+        let product = ((face * weight) * f64::from_bits(value)).to_bits();
+        let is_absent = all_ones_if(!PLAIN && value == ABSENT);
+        products[n] = (product & !is_absent | ABSENT & is_absent).to_le_bytes();
+    }
+    products
+}
+
+#[inline(always)]
+fn all_ones_if(condition: bool) -> u64 {
+    u64::from(condition).wrapping_neg()
 }
 
 /// Negative if the float with these bits is a NaN, or has a magnitude of at least `limit`.
