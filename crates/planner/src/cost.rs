@@ -10,13 +10,13 @@ use crate::density::Density;
 use crate::{Measurement, Plan, Problem};
 
 // The cost of one observation, fitted to the storm model. Only the ratios of the costs matter.
-const OBSERVATION_NS: f64 = 50.0;
-const TRANSITION_NS: f64 = 1.6;
+const OBSERVATION_NS: f64 = 45.0;
+const TRANSITION_NS: f64 = 0.5;
 /// The relative cost of an observation just outside a block, which emits to few of its cells.
 const BORDER_SHARE: f64 = 0.6;
 /// The cost of one cell: aggregating, hashing and encoding it.
-const CELL_NS: f64 = 32.0;
-const HALO_CELL_NS: f64 = 3.0;
+const CELL_NS: f64 = 15.0;
+const HALO_CELL_NS: f64 = 1.5;
 const BLOCK_NS: f64 = 60_000.0;
 
 /// The density tree's resolution: enough to place a cut within a few percent of a node's work.

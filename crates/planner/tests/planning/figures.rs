@@ -34,7 +34,7 @@ pub fn block_costs_s(plan: &Plan, weather: &Weather) -> Vec<f64> {
     let regions: Vec<Region> = plan.assignments.iter().map(|a| grid.region(a.block)).collect();
     let grown = |region: &Region, by| grid.surroundings(region, [by; 3])[0];
     let fixed_ns = |region: &Region| {
-        60e3 + 29.0 * region.volume() as f64 + 3.0 * grown(region, 3).volume() as f64
+        60e3 + 13.5 * region.volume() as f64 + 1.5 * grown(region, 3).volume() as f64
     };
     let mut costs_ns: Vec<f64> = regions.iter().map(fixed_ns).collect();
     let mut inside = vec![Vec::new(); regions.len()];
@@ -46,7 +46,7 @@ pub fn block_costs_s(plan: &Plan, weather: &Weather) -> Vec<f64> {
         for (other, part) in grid.overlaps(&plan.assignments, |a| a.block, &grown(region, 2)) {
             let seen = inside[other].iter().filter(|&&cell| part.contains(cell)).count();
             costs_ns[index] +=
-                seen as f64 * weather.weight * if other == index { 250.0 } else { 150.0 };
+                seen as f64 * weather.weight * if other == index { 107.5 } else { 64.5 };
         }
     }
     costs_ns.into_iter().map(|ns| ns * 1e-9).collect()
