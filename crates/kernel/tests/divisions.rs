@@ -146,6 +146,7 @@ fn assert_division_changes_nothing(name: &str) {
 fn sums_spread_over_a_box_do_not_depend_on_the_division() {
     assert_division_changes_nothing("storm");
     assert_division_changes_nothing("wide");
+    assert_division_changes_nothing("storm_with_a_stencil");
 }
 
 #[test]

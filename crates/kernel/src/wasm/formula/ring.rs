@@ -13,7 +13,7 @@ use std::ops::Range;
 use stratus_grid::Region;
 
 use super::plan::{Group, Kind};
-use super::program::{Column, LANES};
+use super::program::LANES;
 use super::simd::{QUAD, Simd};
 use super::spread::{Clipped, Spreads};
 use crate::wasm::lane::{LINE_LANES, ROUNDER, rank};
@@ -50,18 +50,6 @@ pub(super) struct Ring {
     group_lanes: usize,
     /// The first lane of each of the region's planes, within a group.
     planes: Vec<usize>,
-}
-
-/// The columns that hold the products of the weights along z and y, in C order.
-#[derive(Clone, Copy)]
-pub(super) struct Face<'a>(&'a [Column], &'a [usize]);
-
-impl<'a> Face<'a> {
-    #[inline(always)]
-    pub fn new(columns: &'a [Column], numbers: &'a [usize]) -> Face<'a> {
-        assert!(numbers.iter().fold(0, |most, &number| number.max(most)) < columns.len());
-        Face(columns, numbers)
-    }
 }
 
 /// The first plane, row and vector that a spread reaches, counted from the region's first.
@@ -189,7 +177,6 @@ impl Ring {
     pub fn add<const N: usize, S: Simd<N>>(
         &mut self,
         s: S,
-        Face(columns, face): Face<'_>,
         spreads: &Spreads,
         mut items: Range<usize>,
         (group, corner): (usize, Corner),
@@ -202,7 +189,7 @@ impl Ring {
             return;
         }
         assert!(items.end <= LANES && span * S::CELLS <= LINE_LANES);
-        assert!(face.len() == depth * height);
+        assert!(spreads.face.len() == depth * height);
         assert!((group + 1) * self.group_lanes <= self.lines.len() * LINE_LANES);
         let y = (corner.y + rows.start as i64) as usize;
         let (skipped, lane) = match spreads.kind {
@@ -210,6 +197,7 @@ impl Ring {
             _ => (0, (FIRST_SINGLE_LANE as i64 + corner.vector * S::CELLS as i64) as usize),
         };
         let first_lane = group * self.group_lanes + y * self.row_lanes + lane;
+        let face = spreads.face[planes.start * height + rows.start..].as_ptr().cast::<u64>();
         while !items.is_empty() {
             let along_x = spreads.along_x[items.start..].as_ptr().cast::<u64>();
             let clipped = Clipped {
@@ -217,9 +205,8 @@ impl Ring {
                 planes: &self.planes[(corner.z + planes.start as i64) as usize..][..planes.len()],
                 rows: rows.len(),
                 row_lanes: self.row_lanes,
-                face: face.as_ptr().wrapping_add(planes.start * height + rows.start),
+                face: face.wrapping_add(items.start),
                 height,
-                columns: columns.as_ptr().cast::<u64>().wrapping_add(items.start),
                 along_x: along_x.wrapping_add(skipped * S::CELLS),
                 values: spreads.values[items.start..].as_ptr().cast(),
             };

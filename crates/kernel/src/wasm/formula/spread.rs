@@ -5,20 +5,20 @@
 //! all of them. Their count is a const parameter, so that their values stay in registers.
 
 use super::plan::Kind;
-use super::program::LANES;
+use super::program::{Column, LANES};
 use super::ring::{EXTREME_MASK, Line};
 use super::simd::Simd;
 use crate::wasm::lane::LINE_LANES;
 
-/// One group's spreads for a column of observations, laid out by observation.
+/// One group's spreads for a column of observations.
 pub(super) struct Spreads {
+    /// The *face*: a column of `wz * wy` for each plane and row within reach, in C order.
+    pub face: Vec<Column>,
     /// The weights along x from the start of a vector, and then padding. The last line is there
     /// because a load may extend into the line that follows an observation's.
     pub along_x: [Line; LANES + 1],
     /// A vector of the group's values. They are in quanta, except for a [`Kind::DividedSum`].
     pub values: [Line; LANES],
-    /// Whether no weight is negative.
-    pub are_positive: bool,
     pub kind: Kind,
     /// The quantum of a [`Kind::DividedSum`].
     pub quantum: f64,
@@ -32,18 +32,13 @@ pub(super) struct Clipped<'a> {
     pub planes: &'a [usize],
     pub rows: usize,
     pub row_lanes: usize,
-    /// The numbers of the columns that hold `wz * wy`, from the first row that is in the region.
-    pub face: *const usize,
-    /// The rows within reach, which is the stride of `face`.
+    /// The rows within reach. The face has this many columns for each plane.
     pub height: usize,
-    /// These three point to the first observation's lane or line.
-    pub columns: *const u64,
+    /// These three point to the first observation's lane or line, in the first clipped row.
+    pub face: *const u64,
     pub along_x: *const u64,
     pub values: *const u64,
 }
-
-#[cold]
-fn cold_path() {}
 
 /// Each method adds `SPAN` vectors of every row for `COUNT` observations, and returns `COUNT`. The
 /// caller guarantees that the ring has those vectors, and that the spreads have those observations.
@@ -57,23 +52,17 @@ impl Clipped<'_> {
         span: usize,
         count: usize,
     ) -> usize {
-        let Spreads { are_positive, kind, quantum, .. } = *spreads;
+        let Spreads { kind, quantum, .. } = *spreads;
         // SAFETY: the caller's guarantee.
         unsafe {
             match (kind, span) {
-                (Kind::Quad, 3) => self.add_quads::<N, 3, S>(s, count, are_positive),
-                (Kind::Quad, 5) if S::CELLS == 1 => {
-                    self.add_quads::<N, 5, S>(s, count, are_positive)
-                }
-                (Kind::Quad, 1) => self.add_quads::<N, 1, S>(s, count, are_positive),
-                (Kind::Quad, 2) => self.add_quads::<N, 2, S>(s, count, are_positive),
-                (Kind::Quad, 4) => self.add_quads::<N, 4, S>(s, count, are_positive),
-                (Kind::Quad, 6) if S::CELLS == 1 => {
-                    self.add_quads::<N, 6, S>(s, count, are_positive)
-                }
-                (Kind::Quad, 7) if S::CELLS == 1 => {
-                    self.add_quads::<N, 7, S>(s, count, are_positive)
-                }
+                (Kind::Quad, 3) => self.add_quads::<N, 3, S>(s, count),
+                (Kind::Quad, 5) if S::CELLS == 1 => self.add_quads::<N, 5, S>(s, count),
+                (Kind::Quad, 1) => self.add_quads::<N, 1, S>(s, count),
+                (Kind::Quad, 2) => self.add_quads::<N, 2, S>(s, count),
+                (Kind::Quad, 4) => self.add_quads::<N, 4, S>(s, count),
+                (Kind::Quad, 6) if S::CELLS == 1 => self.add_quads::<N, 6, S>(s, count),
+                (Kind::Quad, 7) if S::CELLS == 1 => self.add_quads::<N, 7, S>(s, count),
                 (Kind::Quad, _) => unreachable!("a row of a spread fits in a line"),
                 (Kind::Sum, _) => self.add_singles(s, count, Kind::Sum, quantum),
                 (Kind::DividedSum, _) => self.add_singles(s, count, Kind::DividedSum, quantum),
@@ -84,9 +73,8 @@ impl Clipped<'_> {
 
     /// The address of the first observation's `wz * wy` for a row. The other observations follow.
     #[inline(always)]
-    unsafe fn face(self, z: usize, y: usize) -> *const u64 {
-        // SAFETY: the caller's guarantee.
-        unsafe { self.columns.add(*self.face.add(z * self.height + y) * LANES) }
+    fn face(self, z: usize, y: usize) -> *const u64 {
+        self.face.wrapping_add((z * self.height + y) * LANES)
     }
 
     /// Divides `count` so that no call is left with very few observations.
@@ -95,29 +83,18 @@ impl Clipped<'_> {
         self,
         s: S,
         count: usize,
-        are_positive: bool,
     ) -> usize {
         // SAFETY: the caller's guarantee.
         unsafe {
             match count {
                 1 => self.add_one::<N, SPAN, S>(s),
-                2 => self.add_plainly::<N, SPAN, 2, S>(s),
-                _ if S::BRACKETS && are_positive => match count {
-                    3 => self.add_bracketed::<N, SPAN, 3, S>(s),
-                    4 => self.add_bracketed::<N, SPAN, 4, S>(s),
-                    5 => self.add_bracketed::<N, SPAN, 5, S>(s),
-                    6 => self.add_bracketed::<N, SPAN, 6, S>(s),
-                    7 => self.add_bracketed::<N, SPAN, 7, S>(s),
-                    9 => self.add_bracketed::<N, SPAN, 9, S>(s),
-                    8 | 13..=16 => self.add_bracketed::<N, SPAN, 8, S>(s),
-                    10 => self.add_bracketed::<N, SPAN, 10, S>(s),
-                    11 => self.add_bracketed::<N, SPAN, 11, S>(s),
-                    _ => self.add_bracketed::<N, SPAN, 12, S>(s),
-                },
-                3 => self.add_plainly::<N, SPAN, 3, S>(s),
-                4 | 7 | 8 => self.add_plainly::<N, SPAN, 4, S>(s),
-                5 | 9 | 10 => self.add_plainly::<N, SPAN, 5, S>(s),
-                _ => self.add_plainly::<N, SPAN, 6, S>(s),
+                2 => self.add_several::<N, SPAN, 2, S>(s),
+                3 => self.add_several::<N, SPAN, 3, S>(s),
+                4 => self.add_several::<N, SPAN, 4, S>(s),
+                5 | 9 | 10 => self.add_several::<N, SPAN, 5, S>(s),
+                7 | 13 | 14 => self.add_several::<N, SPAN, 7, S>(s),
+                8 | 15 | 16 => self.add_several::<N, SPAN, 8, S>(s),
+                _ => self.add_several::<N, SPAN, 6, S>(s),
             }
         }
     }
@@ -239,7 +216,7 @@ impl Clipped<'_> {
     }
 
     #[inline(always)]
-    unsafe fn add_plainly<const N: usize, const SPAN: usize, const COUNT: usize, S: Simd<N>>(
+    unsafe fn add_several<const N: usize, const SPAN: usize, const COUNT: usize, S: Simd<N>>(
         self,
         s: S,
     ) -> usize {
@@ -264,76 +241,6 @@ impl Clipped<'_> {
                             total = s.accumulate(total, s.multiply(weight, value));
                         }
                         s.store(row.add(n * N), total);
-                    }
-                }
-            }
-        }
-        COUNT
-    }
-
-    /// Adds with fused multiply-adds, which is valid only if no weight is negative.
-    ///
-    /// A lane's magnitude makes an addition round to whole quanta. So one fused multiply-add rounds
-    /// and adds a transition. But it rounds once where the model rounds twice, which can differ at
-    /// a tie. So each sum is computed twice: with values just below the true ones, and with values
-    /// just above. Rounding is monotonic, so if both sums are equal, both are exact. Otherwise the
-    /// row is added again without fusing.
-    #[inline(always)]
-    unsafe fn add_bracketed<const N: usize, const SPAN: usize, const COUNT: usize, S: Simd<N>>(
-        self,
-        s: S,
-    ) -> usize {
-        let mut weights = std::mem::MaybeUninit::<[Line; COUNT]>::uninit();
-        let weights = weights.as_mut_ptr();
-        // SAFETY: the caller's guarantee, and `weigh` writes the weights that are read.
-        unsafe {
-            let (mut below, mut above) = ([s.splat(0.0); COUNT], [s.splat(0.0); COUNT]);
-            for item in 0..COUNT {
-                let value = s.load(self.values.add(item * LINE_LANES));
-                let (size, margin) =
-                    (s.and(value, s.splat(f64::from_bits(!0 >> 1))), s.splat(2.0 * f64::EPSILON));
-                below[item] = s.subtract_product(value, size, margin);
-                above[item] = s.add_product(value, size, margin);
-            }
-            for (z, plane) in self.planes.iter().enumerate() {
-                for y in 0..self.rows {
-                    self.weigh::<N, SPAN, COUNT, S>(s, self.face(z, y), weights);
-                    let row = self.totals.add(plane + y * self.row_lanes);
-                    let mut low = [s.splat(0.0); SPAN];
-                    for (n, total) in low.iter_mut().enumerate() {
-                        *total = s.load(row.add(n * N));
-                    }
-                    let (mut high, mut gap) = (low, s.splat(0.0));
-                    for item in 0..COUNT {
-                        for n in 0..SPAN {
-                            let weight = s.for_each_field(
-                                weights.cast::<u64>().add(item * LINE_LANES + n * S::CELLS),
-                            );
-                            low[n] = s.add_product(low[n], weight, below[item]);
-                            high[n] = s.add_product(high[n], weight, above[item]);
-                        }
-                    }
-                    for n in 0..SPAN {
-                        gap = s.or(gap, s.xor(low[n], high[n]));
-                    }
-                    if s.lanes_set(gap) == 0 {
-                        for (n, &total) in low.iter().enumerate() {
-                            s.store(row.add(n * N), total);
-                        }
-                        continue;
-                    }
-                    cold_path();
-                    for item in 0..std::hint::black_box(COUNT) {
-                        let value = s.load(self.values.add(item * LINE_LANES));
-                        for n in 0..SPAN {
-                            let weight = s.for_each_field(
-                                weights.cast::<u64>().add(item * LINE_LANES + n * S::CELLS),
-                            );
-                            s.store(
-                                row.add(n * N),
-                                s.accumulate(s.load(row.add(n * N)), s.multiply(weight, value)),
-                            );
-                        }
                     }
                 }
             }

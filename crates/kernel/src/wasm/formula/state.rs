@@ -10,7 +10,7 @@ use super::records::Layout;
 use super::simd::{QUAD, Simd};
 use crate::wasm::lane::round_small;
 use crate::wasm::prefetch::prefetch;
-use crate::{Input, Model, Observations};
+use crate::{Input, Model};
 
 /// With more than one observation in this many cells, the region and its halo are copied into one
 /// box. That costs less than finding the parts that the observations near the border read.
@@ -87,7 +87,7 @@ impl<'a> OldState<'a> {
             low: from_fn(|axis| input.region.low[axis].saturating_sub(halo[axis])),
             high: from_fn(|axis| (input.region.high[axis] + halo[axis]).min(shape[axis])),
         };
-        let rows: usize = input.observations.iter().map(Observations::count).sum();
+        let rows = input.row_count();
         let wanted = if rows * CELLS_WORTH_A_ROW > span.volume() { span } else { input.region };
         let found = input.state.iter().find(|cells| cells.region().encloses(&wanted));
         let part = |cells: &'a Cells| Part {

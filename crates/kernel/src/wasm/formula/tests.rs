@@ -127,6 +127,7 @@ fn a_model_without_formulas_is_told_why() {
     for (name, part, reason) in [
         ("ordered", Part::Declaration, "`Ordered`"),
         ("wide", Part::Declaration, "reach"),
+        ("storm_with_a_stencil", Part::Aggregate, "reads"),
         ("bell", Part::Trigger, "not a spread"),
     ] {
         let obstacle = load_formulas(&specimen(name)).err().unwrap();

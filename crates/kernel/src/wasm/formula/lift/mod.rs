@@ -81,13 +81,12 @@ pub(super) fn neutral_bits(fold: Fold) -> u64 {
     if matches!(fold, Fold::Sum(_)) { 0 } else { record::ABSENT }
 }
 
-/// The model's module must be valid.
-pub(super) fn lift(model: &Model) -> Result<(Trigger, Aggregate), Obstacle> {
+/// The model's module must be valid. The inner error is the reason why the aggregate has no formula.
+pub(super) fn lift(model: &Model) -> Result<(Trigger, Result<Aggregate, String>), Obstacle> {
     let module = Module::parse(&model.module);
     let module = module.ok_or_else(|| Part::Declaration.obstacle("has an unusual module"))?;
     let trigger = lift_trigger(model, &module).map_err(|it| Part::Trigger.obstacle(it))?;
-    let aggregate = lift_aggregate(model, &module).map_err(|it| Part::Aggregate.obstacle(it))?;
-    Ok((trigger, aggregate))
+    Ok((trigger, lift_aggregate(model, &module)))
 }
 
 /// The frame that both functions are given. The slots that depend on the region stay unknown.

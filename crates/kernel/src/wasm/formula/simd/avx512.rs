@@ -54,8 +54,6 @@ impl Simd<8> for Avx512 {
     type Vector = __m512d;
     type Quad = Avx2;
 
-    const BRACKETS: bool = true;
-
     intrinsics! {
         add(a, b) => _mm512_add_pd(a, b);
         subtract(a, b) => _mm512_sub_pd(a, b);

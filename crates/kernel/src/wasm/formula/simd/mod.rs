@@ -101,8 +101,6 @@ pub(super) trait Simd<const N: usize>: Copy {
 
     /// The cells in a vector of a quad's totals. With two, the lanes are `u u v v w w ...`.
     const CELLS: usize = N / QUAD;
-    /// Whether two fused multiply-adds are quicker than a product and two additions.
-    const BRACKETS: bool = false;
 
     fn quad(self) -> Self::Quad;
 
@@ -162,9 +160,8 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// In the upper half of each lane, the greater of the two as unsigned integers.
     fn greater_halves(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
-    /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. If
-    /// [`BRACKETS`](Self::BRACKETS) is set, the result is still a float near `ROUNDER`. Otherwise
-    /// the high bits are arbitrary.
+    /// Rounds `values` to integers, and adds them to the low 51 bits of `totals`. The high bits of
+    /// the result are arbitrary.
     fn accumulate(self, totals: Self::Vector, values: Self::Vector) -> Self::Vector;
 
     fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
