@@ -36,6 +36,7 @@ pub(crate) fn messages(input: &[u8]) {
     let _ = Log::restore(input);
     let config = Config {
         lsm: Default::default(),
+        relays: Default::default(),
         min_prefetch_bytes: Config::MIN_PREFETCH_BYTES,
         address: ([127, 0, 0, 1], 1).into(),
         url: String::new(),

@@ -99,6 +99,12 @@ pub struct Counters {
     /// How often the node's ledger differed from the leader's, and was replaced. Any value above 0
     /// is an alarm.
     pub ledger_mismatches: u64,
+    /// Requests that it received from other nodes.
+    pub peer_requests: u64,
+    /// Reports of other nodes that it forwarded to the leader.
+    pub relayed_reports: u64,
+    /// Times that its relay failed, so that it turned to the leader.
+    pub relay_failures: u64,
 }
 
 /// The progress of one simulation.

@@ -132,6 +132,11 @@ impl World {
         self[host].process.as_ref().map(|it| it.node.max_batch_delay()).unwrap_or_default()
     }
 
+    /// The newest entry in the ledger of the node on `host`.
+    pub fn index_at(&self, host: HostId) -> Option<stratus_protocol::Index> {
+        self[host].process.as_ref().map(|process| process.node.ledger().index)
+    }
+
     /// What the node on `host` has done since it started.
     pub fn counters(&self, host: HostId) -> Counters {
         self[host].process.as_ref().map(|process| process.node.counters()).unwrap_or_default()
@@ -185,6 +190,7 @@ impl World {
                 max_file_bytes: 512,
                 max_segments: 2,
             },
+            relays: self.relays,
             min_prefetch_bytes: 2,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(()),

@@ -5,7 +5,7 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Member, NodeHealth};
+use stratus_protocol::ledger::{Member, NodeHealth, RelayConfig};
 use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
@@ -58,6 +58,10 @@ impl World {
         let usual = [2, 3, 3, 4, 5, 5, 6, 7][self.rng.usize(..8)];
         let machines = if self.one_in(40) { self.rng.usize(9..20) } else { usual };
         let extra: Vec<_> = (0..self.rng.u32(..3)).map(|_| self.rng.usize(..machines)).collect();
+        if !self.one_in(4) {
+            let group_size = [3, 4, 20][self.rng.usize(..3)];
+            self.relays = RelayConfig { group_size, min_members: 0 };
+        }
         self.found((0..machines).chain(extra));
         self.start_clients();
         let (calm, storm) = (self.between(10..5120), self.between(5000..40_000));

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use stratus_protocol::Ledger;
+use stratus_protocol::ledger::RelayConfig;
 
 use crate::check::{Oracle, Promise};
 use crate::client::Clients;
@@ -29,6 +30,8 @@ pub struct World {
     pub(crate) now: Duration,
     pub(crate) rng: Rng,
     pub(crate) pace: HardwareProfile,
+    /// What nodes are told of relays, from their next start.
+    pub relays: RelayConfig,
     pub(crate) hosts: Vec<Host>,
     pub(crate) network: Network,
     pub(crate) consensus: Consensus,
@@ -76,6 +79,7 @@ impl World {
             now: Duration::ZERO,
             rng,
             pace,
+            relays: RelayConfig::default(),
             hosts: Vec::new(),
             network: Network::default(),
             consensus: Consensus::default(),
@@ -99,6 +103,11 @@ impl World {
     /// Sets the typical time of a flush, and of a kernel's work on one cell.
     pub fn set_times(&mut self, flush: Duration, cell: Duration) {
         self.pace = HardwareProfile { flush, cell, ..self.pace };
+    }
+
+    /// Sets the typical time of a message.
+    pub fn set_message_time(&mut self, time: Duration) {
+        self.pace.message = time;
     }
 
     /// Sets how long a node takes to verify its deferred records, from its next start.

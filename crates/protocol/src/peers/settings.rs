@@ -21,6 +21,8 @@ pub const MAX_LEADER_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Each member adds this to the time between a node's requests for entries. So the leader handles
 /// at most ten thousand such requests a second, however many nodes and entries there are.
 pub const FEED_GAP: Duration = Duration::from_micros(100);
+/// A request for entries is answered after this long, even if there are none.
+pub const FOLLOW_TIMEOUT: Duration = Duration::from_secs(10);
 
 // Used by `suspects.rs`.
 

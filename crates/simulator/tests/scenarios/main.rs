@@ -16,6 +16,7 @@ mod leases;
 mod loading;
 mod lsm;
 mod prefetching;
+mod relays;
 mod restarts;
 mod room;
 mod scene;

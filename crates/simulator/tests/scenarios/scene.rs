@@ -46,8 +46,18 @@ impl Scene {
         disk_bytes: u64,
         adjust: impl Fn(&mut Definition),
     ) -> Scene {
-        let (mut world, mut rng) = (World::new(seed), Rng::with_seed(seed));
+        let mut world = World::new(seed);
         world.set_budgets(1 << 30, disk_bytes);
+        Scene::in_world(world, seed, machines, adjust)
+    }
+
+    pub fn in_world(
+        mut world: World,
+        seed: u64,
+        machines: usize,
+        adjust: impl Fn(&mut Definition),
+    ) -> Scene {
+        let mut rng = Rng::with_seed(seed);
         world.found(0..machines);
         let voters = if machines == 4 { 3 } else { machines.min(5) };
         world.until("the cluster has formed", |world| {
