@@ -148,6 +148,27 @@ fn a_node_whose_requests_fail_under_load_returns_with_a_small_share() {
 }
 
 #[test]
+fn rows_that_were_requested_from_a_node_come_from_another_once_it_is_found_slow() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (sim, rows) = (scene.sim, (0..20_000).flat_map(|_| scene.rows(1)).collect());
+        scene.world.set_times(SECOND / 1000, SECOND / 10_000_000);
+        scene.world.observe(sim, "batch", rows).unwrap();
+        // Prefetched rows are dropped meanwhile.
+        scene.world.pass(70 * SECOND);
+        let parcel = scene.world.ledger().parcels.values().next().unwrap();
+        let mut holders = parcel.holders.iter().map(|&node| scene.host_of(node));
+        let host = holders.find(|&host| Some(host) != scene.world.leader()).unwrap();
+        // Its reports are still in time, but its rows would take many seconds.
+        scene.world.set_slowness(host, Slowness { link_byte: SECOND / 5000, ..Slowness::NONE });
+        scene.start_running(1);
+        stutter_until_slow(&mut scene, host);
+        scene.world.pass(3 * SECOND);
+        assert_eq!(scene.simulation().committed, Some(1));
+    });
+}
+
+#[test]
 fn blocks_are_not_moved_for_a_slow_node_just_before_the_observations_expire() {
     let is_corrected = |seed, lifetime| {
         let mut scene = Scene::new(seed, 7, |it| it.model.lifetime = lifetime);
