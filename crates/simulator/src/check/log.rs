@@ -184,6 +184,9 @@ impl World {
         let placements = || ledger.runs.values().flat_map(|run| &run.open);
         let mut assignments = placements().flat_map(|placement| &placement.plan.assignments);
         let has = |health| ledger.members.iter().any(|member| member.health == health);
+        let has_lost_share = |member: &Member| {
+            member.health == NodeHealth::Degraded(Cause::Partitioned) && member.speed() < 0.1
+        };
         let is_lost = |run: &Run| {
             run.replay_to.is_none() && Some(run.done) < ledger.simulations[&run.sim].committed
         };
@@ -203,6 +206,7 @@ impl World {
             ("a node was given up for dead", has(NodeHealth::Down)),
             ("a node was slow", has(NodeHealth::Degraded(Cause::Slow))),
             ("a node was cut off", has(NodeHealth::Degraded(Cause::Partitioned))),
+            ("a node that was cut off lost its share", ledger.members.iter().any(has_lost_share)),
         ];
         self.marks.extend(marks.into_iter().filter(|&(_, reached)| reached).map(|(mark, _)| mark));
     }
