@@ -115,7 +115,7 @@ def test_a_token_works_until_it_is_revoked(cluster):
     assert "grace:plots  read" in command("token", "list", **admin)
     assert len(json.loads(command("status", "--json", **grace))["nodes"]) == 4
     command("token", "list", status=1, **grace)
-    command("token", "limits", "grace", "disk_bytes=2GiB", "tags=default", **admin)
+    command("token", "limits", "grace", "disk_bytes=2GiB", "priority=default", **admin)
     assert "2,147,483,648" in command("token", "limits", **grace)
     command("token", "revoke", "grace:plots", **admin)
     assert "token" in command("status", status=1, **grace)

@@ -30,7 +30,7 @@ def fill(cluster: stratus.Cluster) -> dict:
         sim.observe(contents.batch(f"scan-{number}"), id=f"scan-{number}")
 
     token = cluster.create_token("ada", role="write")
-    cluster.set_limits("ada", tags=7)
+    cluster.set_limits("ada", simulations=7)
     options = {"retention": RETENTION, "readers": ["ada"], "attributes": {"title": "golden"}}
     main = cluster.simulation("main", contents.pulled, contents.initial(), **options)
     for cycle in range(CYCLES):

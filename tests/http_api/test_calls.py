@@ -66,8 +66,8 @@ def test_late_duplicates_of_the_python_clients_changes_undo_nothing(cluster, adm
     sim.cancel()
     cluster.create_token("late")
     cluster.revoke_token("late")
-    cluster.set_limits("late", tags=1)
-    cluster.set_limits("late", tags=2)
+    cluster.set_limits("late", simulations=1)
+    cluster.set_limits("late", simulations=2)
 
     def settings():
         now = admin.ok("GET", path)
@@ -127,14 +127,14 @@ def test_a_misused_header_is_refused(admin):
 
 def test_clients_go_on_after_the_cluster_has_forgotten_them(cluster, admin):
     route = "/v1/users/forgotten/limits"
-    set_again = Caller(admin).call("PUT", route, {"tags": 1})
+    set_again = Caller(admin).call("PUT", route, {"simulations": 1})
     plain = [Client(node.url, cluster.token) for node in cluster.nodes]
     with ThreadPoolExecutor(32) as pool:
-        list(pool.map(lambda n: plain[n % 3].ok("PUT", route, {"tags": 2}), range(CALLERS)))
+        list(pool.map(lambda n: plain[n % 3].ok("PUT", route, {"simulations": 2}), range(CALLERS)))
     assert set_again().error == (412, "stale_call")
-    assert cluster.limits("forgotten")["tags"]["limit"] == 2
-    stratus.connect(cluster.dir).set_limits("forgotten", tags=3)
-    assert cluster.limits("forgotten")["tags"]["limit"] == 3
+    assert cluster.limits("forgotten")["simulations"]["limit"] == 2
+    stratus.connect(cluster.dir).set_limits("forgotten", simulations=3)
+    assert cluster.limits("forgotten")["simulations"]["limit"] == 3
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")

@@ -52,6 +52,11 @@ def assert_refused(answer, limit, status=507):
     assert f"`{limit}`" in answer.json["error"]["message"]
 
 
+def assert_busy(answer, reason):
+    assert answer.status == 429, answer.body
+    assert reason in answer.json["error"]["message"]
+
+
 def test_forks_that_race_at_every_node_stop_at_the_limit(cluster, user):
     ada = user(simulations=4)
     path = ada.simulation("parent")
@@ -96,9 +101,10 @@ def test_empty_simulations_leave_room_for_other_users_and_for_the_forecast(admin
     assert take(user(priority=1), 0.15, priority=1).status == 200
 
 
-def test_runs_retention_tags_and_batches_count_against_the_disk(user):
+def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, user):
     module = 3 * len(model.compile(len(SHAPE)).module)
-    ada = user(disk_bytes=17 * STATE_BYTES + module)
+    # The records of 300 expired commits take less than two states.
+    ada = user(disk_bytes=19 * STATE_BYTES + module)
     path = ada.simulation("growing", retention=None)
     assert used(ada, "disk_bytes") == 11 * STATE_BYTES + module
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
@@ -106,31 +112,33 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(user):
     ada.run(path, 150)
     ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
     assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
+    cluster.set_limits(name_of(ada), disk_bytes=17 * STATE_BYTES + module)
     assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
     ada.ok("DELETE", f"{path}/tags/a")
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
-    assert used(ada, "disk_bytes") == 14 * STATE_BYTES + module + 3 * (100 * 24 + 4096)
+    records = used(ada, "disk_bytes") - (14 * STATE_BYTES + module + 3 * (100 * 24 + 4096))
+    assert 0 <= records < STATE_BYTES
     ada.run(path, 300)
-    while used(ada, "disk_bytes") > 14 * STATE_BYTES + module:
+    while used(ada, "disk_bytes") > 16 * STATE_BYTES + module:
         time.sleep(0.05)
-    ada.ok("POST", f"{path}/run", {"until": 10**9})
+    ada.ok("POST", f"{path}/run", {"until": 50_000})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")
 
 
 def test_an_administrator_sets_limits_and_their_defaults(cluster, user):
     ada = user()
-    path = ada.simulation("tagged")
-    cluster.set_limits("*", tags=1)
+    path = ada.simulation("parent")
+    cluster.set_limits("*", simulations=2)
     try:
-        ada.ok("PUT", f"{path}/tags/a", {"iteration": 0})
-        ada.ok("PUT", f"{path}/tags/a", {"iteration": 0})
-        assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 0}), "tags")
-        cluster.set_limits(f"{name_of(ada)}:laptop", tags=2)
-        ada.ok("PUT", f"{path}/tags/b", {"iteration": 0})
+        ada.ok("POST", f"{path}/fork", {"name": "a"})
+        assert_refused(ada.send("POST", f"{path}/fork", {"name": "b"}), "simulations")
+        cluster.set_limits(f"{name_of(ada)}:laptop", simulations=3)
+        ada.ok("POST", f"{path}/fork", {"name": "b"})
     finally:
-        cluster.set_limits("*", tags=None)
-    assert stratus.connect(ada.url, ada.token).limits()["tags"] == {"limit": 2, "used": 2}
-    assert cluster.limits("nobody")["tags"] == {"limit": 256, "used": 0}
+        cluster.set_limits("*", simulations=None)
+    assert stratus.connect(ada.url, ada.token).limits()["simulations"] == {"limit": 3, "used": 3}
+    assert cluster.limits("nobody")["simulations"] == {"limit": 256, "used": 0}
+    assert len(cluster.limits("nobody")) == 5
     assert ada.send("GET", "/v1/users/nobody/limits").status == 403
     with pytest.raises(stratus.InvalidError, match="simulations"):
         cluster.set_limits("ada", sims=1)
@@ -146,45 +154,96 @@ def test_a_priority_needs_permission(user):
 
 
 def test_only_reads_that_need_recomputing_count_as_leases(admin, user):
-    path, eve = admin.simulation("old", until=9, readers=["*"]), user("read", leases=0)
-    assert eve.send("POST", f"{path}/iterations/9/pin").status == 200
-    assert_refused(eve.send("POST", f"{path}/iterations/3/pin"), "leases", 429)
-    for route in "cells", "state.zarr/t/c/0/0":
-        assert_refused(eve.send("GET", f"{path}/iterations/3/{route}"), "leases", 429)
-    patient = user("read", leases=1)
-    assert [patient.send("GET", f"{path}/iterations/{k}/cells").status for k in (3, 5)] == [200] * 2
+    path, eve = admin.simulation("old", until=280, retention=None, readers=["*"]), user("read")
+    superseded = [k for k in range(280) if k % 50]
+    for k in superseded[:256]:
+        eve.ok("POST", f"{path}/iterations/{k}/pin")
+    another = f"{path}/iterations/{superseded[256]}"
+    for method, route in ("POST", "pin"), ("GET", "cells"), ("GET", "state.zarr/t/c/0/0"):
+        assert_busy(eve.send(method, f"{another}/{route}"), "256 commits")
+    assert eve.send("POST", f"{path}/iterations/280/pin").status == 200
+    assert user("read").send("GET", f"{another}/cells").status == 200
 
 
-@pytest.mark.parametrize(("limit", "value"), [("upload_bytes", 2 << 20), ("requests", 2)])
+def test_retained_commits_and_tags_count_against_the_ledger(user):
+    ada = user(ledger_bytes=100_000)
+    path = ada.simulation("long", retention=None)
+    assert_refused(ada.send("POST", f"{path}/run", {"until": 1000}), "ledger_bytes")
+    answers = [ada.send("PUT", f"{path}/tags/t{n}", {"iteration": 0}) for n in range(25)]
+    assert answers[0].status == 200
+    assert_refused(answers[-1], "ledger_bytes")
+
+
+def test_old_batch_ids_count_against_the_disk(user):
+    ada = user()
+    path = ada.simulation("stream", retention=0)
+    empty, rows = used(ada, "disk_bytes"), arrow(table())
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(lambda n: ada.ok("POST", f"{path}/batches/{n:0200}", rows), range(2500)))
+    ada.run(path, 200)
+    while used(ada, "disk_bytes") > empty + 4_000_000:
+        time.sleep(0.05)
+    assert used(ada, "disk_bytes") > empty + 3 * 200 * 1000
+
+
+@pytest.mark.parametrize(
+    ("count", "size", "unit"), [(16, 16 << 20, "bytes of uploads"), (256, 1, "open requests")]
+)
 def test_slow_bodies_hold_only_their_users_share_until_the_token_is_revoked(
-    cluster, admin, user, limit, value
+    cluster, admin, user, count, size, unit
 ):
-    path, eve = admin.simulation("read", readers=["*"]), user("read", **{limit: value})
+    path, eve = admin.simulation("read", readers=["*"]), user("read")
     name = name_of(eve)
-    uploads = [eve.announce(f"{path}/release", 1 << 20) for _ in range(3)]
-    assert [head.split()[1] for _, head in uploads] == [b"100", b"100", b"429"]
-    assert_refused(eve.send("POST", f"{path}/release", {"readers": []}), limit, 429)
+    uploads = [eve.announce(f"{path}/release", size) for _ in range(count + 1)]
+    assert [head.split()[1] for _, head in uploads] == [b"100"] * count + [b"429"]
+    assert_busy(eve.send("POST", f"{path}/release", {"readers": []}), unit)
     user("read").ok("POST", f"{path}/release", {"readers": []})
     cluster.revoke_token(name)
-    for upload, _ in uploads[:2]:
+    for upload, _ in uploads[:count]:
         with upload:
             assert upload.recv(4096) == b""
-    uploads[2][0].close()
-
-
-def test_descriptions_count_as_answers(admin, user):
-    path = admin.simulation("long", readers=["*"], metadata={"attributes": {"a": "a" * 200_000}})
-    eve = user("read", answer_bytes=100_000)
-    assert eve.send("GET", "/v1/simulations").status == 200
-    for route in path, f"{path}/iterations/0/state.zarr/zarr.json":
-        assert_refused(eve.send("GET", route), "answer_bytes", 413)
-    assert_refused(user("read", json_tasks=0).send("GET", path), "json_tasks", 413)
+    uploads[count][0].close()
 
 
 def test_the_forecasts_batches_pass_its_owners_limits(admin, user):
-    ada = user(upload_bytes=10, decoders=0, disk_bytes=0)
+    ada = user(disk_bytes=0)
     path = admin.simulation("forecast", priority=1, owner=name_of(ada))
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
+
+
+def test_uploads_wait_while_a_forecast_runs_and_not_afterwards(admin, user):
+    forecast, ada = admin.simulation("forecast", priority=1, retention=0), user()
+    path = ada.simulation("own")
+    admin.ok("POST", f"{forecast}/run", {"until": 10**9})
+    admin.ok("GET", f"{forecast}/wait?until=1")
+    # The first upload is let through, and the second would wait for a minute to pay for it.
+    assert ada.send("POST", f"{path}/batches/large", bytes(60 << 20)).status == 400
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(ada.ok, "POST", f"{path}/batches/a", arrow(table()))
+        for n in range(50):
+            admin.ok("POST", f"{forecast}/batches/{n}", arrow(table()))
+        assert not waiting.done()
+        admin.ok("POST", f"{forecast}/cancel")
+        waiting.result()
+
+
+def test_clients_with_no_token_hold_little_and_keep_nobody_out(cluster):
+    _, hard = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard, hard))
+    node = cluster.nodes[2]
+    address = "127.0.0.1", node.http_port
+    with socket.create_connection(address) as long:
+        long.sendall(b"GET /v1/health HTTP/1.1\r\nPadding: " + b"a" * 20_000)
+        assert long.recv(12) == b"HTTP/1.1 431"
+    # Each of these requests waits for the ledger, and a connection serves them one after another.
+    wrong = b"GET /v1/status HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer wrong\r\n\r\n" * 200
+    with contextlib.ExitStack() as stack:
+        strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(2100)]
+        for stranger in strangers:
+            with contextlib.suppress(ConnectionError):
+                stranger.sendall(wrong)
+        Client(node.url, cluster.token).ok("GET", "/v1/status")
+        Client(node.url, cluster.token).ok("GET", "/v1/health")
 
 
 def test_idle_connections_keep_nobody_out(cluster):

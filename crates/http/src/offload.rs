@@ -53,7 +53,7 @@ pub(crate) async fn try_render(
 /// Counts a response against its user's limit until it is sent. Exempt callers are not counted, so
 /// that an administrator's `status` never waits for readers of cells.
 pub(crate) async fn counted(server: &Server, caller: &Caller, answer: Bytes) -> Result<Bytes> {
-    if answer.len() < MIN_COUNTED_BYTES || caller.limits.is_none() {
+    if answer.len() < MIN_COUNTED_BYTES || caller.is_exempt() {
         return Ok(answer);
     }
     // The response is already in memory, so waiting for a permit would save nothing.

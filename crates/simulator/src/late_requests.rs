@@ -102,7 +102,7 @@ impl World {
                 Request::Grant { name: GUEST.into(), token }
             }
             _ => {
-                let changes = [(Resource::Tags, Some(self.rng.u64(..1000)))].into();
+                let changes = [(Resource::RequestsPerS, Some(self.rng.u64(..1000)))].into();
                 Request::SetLimits { user: GUEST.into(), changes }
             }
         }

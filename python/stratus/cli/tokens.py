@@ -46,7 +46,7 @@ def revoke(cluster: Cluster, name: str) -> None:
 def limits(cluster: Cluster, user: str | None, changes: tuple[str, ...]) -> None:
     """Show or set the limits that all of USER's tokens share; by default, show your own.
 
-    For example: `limits ada simulations=500 disk_bytes=2TB priority=1 tags=default`. The user '*'
+    For example: `limits ada simulations=500 disk_bytes=2TB priority=default`. The user '*'
     holds the defaults.
     """
     if user and changes:
@@ -60,7 +60,9 @@ def limits(cluster: Cluster, user: str | None, changes: tuple[str, ...]) -> None
 
 def _change(text: str) -> tuple[str, int | None]:
     if not (found := re.fullmatch(r"(\w+)=(?:default|(\d+)(?:([kMGT])(i?)B)?)", text)):
-        raise click.UsageError(f"{text} is not like tags=500, disk_bytes=20GiB or tags=default.")
+        raise click.UsageError(
+            f"{text} is not like priority=1, disk_bytes=2GB or priority=default."
+        )
     name, number, prefix, binary = found.groups()
     unit = (1024 if binary else 1000) ** " kMGT".index(prefix or " ")
     return name, None if number is None else int(number) * unit

@@ -103,6 +103,11 @@ impl LsmTables {
         LsmTables { commits_end: iteration, ..LsmTables::default() }
     }
 
+    /// The size of the records that the simulation sealed itself, and did not inherit.
+    pub(crate) fn own_bytes(&self) -> u64 {
+        self.tables.iter().flat_map(|table| &table.all[table.inherited..]).map(|it| it.bytes).sum()
+    }
+
     /// Shares the sealed batches of `parent`. A fork's commits are all its own.
     pub(crate) fn inherit(&mut self, parent: &LsmTables) {
         self.batches_end = parent.batches_end;

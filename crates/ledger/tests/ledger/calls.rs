@@ -15,12 +15,12 @@ fn send(cluster: &mut Cluster, call: Call, command: Command) -> CommandResult {
     cluster.append(&entry).remove(0)
 }
 
-fn set_limit(tags: u64) -> Command {
-    Command::SetLimits("ada".into(), [(Resource::Tags, Some(tags))].into())
+fn set_limit(rate: u64) -> Command {
+    Command::SetLimits("ada".into(), [(Resource::RequestsPerS, Some(rate))].into())
 }
 
 fn limit(cluster: &Cluster) -> u64 {
-    cluster.ledger().limit("ada", Resource::Tags)
+    cluster.ledger().limit("ada", Resource::RequestsPerS)
 }
 
 fn grant(secret: u8) -> Command {

@@ -22,7 +22,7 @@ pub(crate) struct OpenCalls(BTreeMap<(CallerId, u64), (Request, Circumstances)>)
 pub(crate) struct Settings {
     simulations: BTreeMap<SimId, SimulationSettings>,
     tokens: BTreeMap<String, Token>,
-    guest_tag_limit: u64,
+    guest_rate_limit: u64,
 }
 
 struct SimulationSettings {
@@ -42,7 +42,7 @@ impl Settings {
         Settings {
             simulations: simulations.collect(),
             tokens: ledger.tokens.clone(),
-            guest_tag_limit: ledger.limit(GUEST, Resource::Tags),
+            guest_rate_limit: ledger.limit(GUEST, Resource::RequestsPerS),
         }
     }
 }
@@ -89,13 +89,13 @@ impl OpenCalls {
             };
             self.require(asks, format_args!("the token {changed} was granted or revoked"));
         }
-        if old.guest_tag_limit != new.guest_tag_limit {
-            let limit = Some(new.guest_tag_limit);
+        if old.guest_rate_limit != new.guest_rate_limit {
+            let limit = Some(new.guest_rate_limit);
             let asks = |it: &Request| {
                 matches!(it, Request::SetLimits { changes, .. }
-                    if changes.get(&Resource::Tags) == Some(&limit))
+                    if changes.get(&Resource::RequestsPerS) == Some(&limit))
             };
-            self.require(asks, format_args!("a limit became {}", new.guest_tag_limit));
+            self.require(asks, format_args!("a limit became {}", new.guest_rate_limit));
         }
     }
 
