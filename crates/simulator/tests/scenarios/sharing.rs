@@ -3,6 +3,7 @@
 use crate::scene::{SECOND, Scene, each_seed};
 use stratus_protocol::ledger::Definition;
 use stratus_protocol::{Error, Request, SimId};
+use stratus_simulator::World;
 
 #[test]
 fn experiments_make_way_for_the_forecast_and_never_stop() {
@@ -71,5 +72,48 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
                 other => panic!("{other:?}"),
             }
         }
+    });
+}
+
+#[test]
+fn a_replay_has_the_forecasts_priority_only_for_an_exempt_reader() {
+    each_seed(|seed| {
+        for (user, expected) in [(None, 1), (Some("bob".to_owned()), 0)] {
+            let mut scene = Scene::new(seed, 3, |it| (it.priority, it.retention) = (1, 50));
+            let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+            scene.world.run(sim, 40).unwrap();
+            let lease = Request::TakeLease { sim, iteration: Some(30), reader: None, user };
+            scene.world.call(lease).unwrap();
+            let read = Request::Read { sim, iteration: 30, region, field: None, if_stored: false };
+            scene.world.call_and_forget(scene.follower(), read, 30 * SECOND);
+            scene.world.until("a replay starts", |world| {
+                let ledger = world.ledger();
+                let replay = ledger.runs_of(sim).find(|(_, run)| run.replay_to.is_some());
+                replay.inspect(|(_, run)| assert_eq!(ledger.priority_of(run), expected)).is_some()
+            });
+        }
+    });
+}
+
+#[test]
+fn idle_simulations_do_not_shorten_the_forecasts_chains() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 4 << 20, |it| it.priority = 1);
+        let chain_blocks = |scene: &mut Scene, until| {
+            let sim = scene.sim;
+            scene.start_running(until);
+            let open = |world: &World| world.ledger().head(sim)?.1.open.front().cloned();
+            scene.world.until("an iteration is open", |world| open(world).is_some());
+            let chain_blocks = open(&scene.world).unwrap().chain_blocks;
+            scene.world.run(sim, until).unwrap();
+            chain_blocks
+        };
+        let alone = chain_blocks(&mut scene, 20);
+        let definition = Definition { priority: 0, ..scene.world.definition(scene.sim) };
+        for _ in 0..40 {
+            scene.world.create(definition.clone());
+        }
+        assert!(alone > 0);
+        assert_eq!(chain_blocks(&mut scene, 40), alone);
     });
 }
