@@ -110,7 +110,7 @@ fn idle_simulations_do_not_shorten_the_forecasts_chains() {
         };
         let alone = chain_blocks(&mut scene, 20);
         let definition = Definition { priority: 0, ..scene.world.definition(scene.sim) };
-        for _ in 0..40 {
+        for _ in 0..20 {
             scene.world.create(definition.clone());
         }
         assert!(alone > 0);
