@@ -134,7 +134,7 @@ impl Nemesis {
         match fault {
             Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
-            WrongBits => world.compute_cones_wrongly(host),
+            WrongBits => world.recompute_wrongly(host),
             Reset => world.reset_connections(host),
             Exodus => exodus(world, host),
             SwapAddresses => swap_addresses(world, host),

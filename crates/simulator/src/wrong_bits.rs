@@ -2,14 +2,11 @@
 //!
 //! The first computation of an iteration is trusted, so nothing is promised if it is wrong. The
 //! random faults corrupt only what is compared afterwards, and no reader may get a wrong cell.
-//!
-//! - A cone is compared before it is used or stored, so wrong cones overlap with every other fault.
-//! - A replay stores its blocks first, and is compared when an iteration is complete. A node may
-//!   claim a block of a replay that was interrupted. So wrong replays have a phase of their own.
+//! Wrong cones, rebuilds and replays overlap with every other fault. Wrong replays also have a
+//! phase of their own, in which they are frequent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 
 use stratus_grid::Region;
 use stratus_protocol::ledger::Simulation;
@@ -21,16 +18,13 @@ use crate::ids::HostId;
 /// The end of the message with which a simulation stops when two results differ.
 const DIAGNOSIS: &str = "a machine's processor or memory is faulty";
 
-/// The delay before an operator clears a failure. An immediate retry could reuse wrong blocks.
-const REPAIR_TIME: Duration = Duration::from_secs(5);
-
 /// The simulations for which some kernel has given a wrong result.
 type Affected = Arc<Mutex<BTreeSet<SimId>>>;
 
 /// What the checkers know of this fault.
 #[derive(Clone, Default)]
 pub(crate) struct WrongBits {
-    /// Only one machine computes wrong cones, because two wrong results of one byte could be equal.
+    /// Only one machine is faulty among other faults, because two wrong results of one byte could be equal.
     machine: Option<usize>,
     affected: Affected,
 }
@@ -71,15 +65,29 @@ impl World {
         *process.processor.gauge.fault.lock().expect("unpoisoned") = Some(fault);
     }
 
-    /// The random fault: one machine computes cones wrongly until it restarts, and clients read
-    /// old commits.
-    pub(crate) fn compute_cones_wrongly(&mut self, candidate: HostId) {
+    /// The random fault: one machine computes committed iterations wrongly, while clients read old
+    /// commits. Its cones may stay wrong until it restarts.
+    pub(crate) fn recompute_wrongly(&mut self, candidate: HostId) {
         let machine = self[candidate].machine;
         let machine = *self.oracle.wrong_bits.machine.get_or_insert(machine);
         let mut hosts = self.hosts();
         hosts.retain(|&host| self[host].machine == machine);
-        hosts.into_iter().for_each(|host| self.corrupt_cones(host));
+        if self.rng.bool() {
+            hosts.iter().for_each(|&host| self.corrupt_cones(host));
+        }
+        self.corrupt_replays(&hosts);
+        let duration = self.between(20..20_480);
+        self.after(duration, |world| {
+            hosts.into_iter().for_each(|it| world.set_wrong_bits(it, &[]))
+        });
+    }
+
+    /// Makes `hosts` compute every committed iteration wrongly, and has some computed again.
+    fn corrupt_replays(&mut self, hosts: &[HostId]) {
         let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
+        let newest = simulations.iter().filter_map(|sim| Some((sim.id, sim.committed?)));
+        let newest = Vec::from_iter(newest);
+        hosts.iter().for_each(|&host| self.set_wrong_bits(host, &newest));
         simulations.iter().for_each(|sim| self.read_old_commit(sim));
     }
 
@@ -90,10 +98,7 @@ impl World {
         for _ in 0..8 {
             let pause = self.between(320..5120);
             self.pass(pause);
-            let simulations = Vec::from_iter(self.ledger().simulations.values().cloned());
-            let newest = simulations.iter().filter_map(|sim| Some((sim.id, sim.committed?)));
-            self.set_wrong_bits(faulty, &Vec::from_iter(newest));
-            simulations.iter().for_each(|sim| self.read_old_commit(sim));
+            self.corrupt_replays(&[faulty]);
         }
         self.recover();
     }
@@ -118,7 +123,6 @@ impl World {
         let stopped = self.ledger().simulations.values().filter(is_stopped);
         for sim in Vec::from_iter(stopped.map(|sim| sim.id)) {
             self.marks.insert("a wrong result stopped a simulation");
-            self.pass(REPAIR_TIME);
             drop(self.call(Request::ClearFailure { sim }));
         }
     }

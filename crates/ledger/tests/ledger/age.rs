@@ -100,6 +100,7 @@ impl Forecast {
             summary,
             busiest_ms: 2000,
             exceptions: blocks.map(|at| (at, everywhere())).collect(),
+            block_digests: Vec::new(),
         };
         let iteration = |k| {
             let open = Decision::Open { run, chain_blocks: 0 };
