@@ -71,6 +71,8 @@ impl Ledger {
             let mut forks = self.fork_bases.range((state, SimId(0))..=(state, SimId(u64::MAX)));
             !kept.contains(&state) && forks.next().is_none()
         };
-        self.checkpoints.extract_if(state(0)..=state(Iteration::MAX), is_unused).for_each(drop);
+        for (state, _) in self.checkpoints.extract_if(state(0)..=state(Iteration::MAX), is_unused) {
+            self.recomputed.remove(&state);
+        }
     }
 }
