@@ -240,8 +240,22 @@ impl World {
         self.survey_all();
         if let Some((member, name)) = self.false_holder() {
             let (node, url) = (member.id, &member.url);
+            self.trace_chain(member, name);
             Promise::CaughtUp
                 .broken(format_args!("{node} on {url} is listed for {name:?} and lacks it"));
+        }
+    }
+
+    /// Shows the records that `member` has of a block, and whether each decodes rightly.
+    fn trace_chain(&self, member: &Member, name: Name) {
+        let Name::Block(lacked) = name else { return };
+        let Some(definition) = self.ledger().definition_of(lacked.state()) else { return };
+        for (&(name, history), payload) in self.oracle.disks.of(member).into_iter().flatten() {
+            let Name::Block(id) = name else { continue };
+            if (id.sim, id.block) == (lacked.sim, lacked.block) {
+                let is_right = self.is_right(id, history, payload, &definition);
+                self.trace(format_args!("it has {id:?} coded against {history}, right: {is_right}"));
+            }
         }
     }
 
