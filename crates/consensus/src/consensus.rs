@@ -10,6 +10,7 @@ use tokio::sync::mpsc;
 use crate::disk::Disk;
 use crate::event::{Event, EventSender};
 use crate::host::{Config, Host, Role};
+use crate::membership_plan::WantedVoter;
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
@@ -62,8 +63,8 @@ impl Consensus {
     /// any voter whose disk is lost.
     ///
     /// A leader that is not in `wanted` transfers leadership, and this must then be called on the
-    /// new leader. Listing an address twice keeps a voter whose address another voter has taken.
-    pub fn set_voters(&self, term: u64, wanted: Vec<SocketAddr>) {
+    /// new leader.
+    pub fn set_voters(&self, term: u64, wanted: Vec<WantedVoter>) {
         if !wanted.is_empty() {
             self.ask(Some(term), |proposals| proposals.wanted = Some(wanted));
         }

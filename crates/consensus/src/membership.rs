@@ -66,14 +66,14 @@ impl<'a> MembershipChange<'a> {
     /// Gives each responding node in `vacant` a new voter id, and adds it as a learner.
     pub fn add_learner(
         self,
-        vacant: BTreeSet<SocketAddr>,
+        vacant: BTreeMap<SocketAddr, u64>,
         quorum_check: &QuorumCheck,
         recruits: &mut u64,
         since: Option<LogId>,
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
         let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
-        for address in vacant {
+        for (address, process) in vacant {
             let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
                 continue;
             };
@@ -82,7 +82,10 @@ impl<'a> MembershipChange<'a> {
                 let id = VoterId { term: self.term, serial: *recruits };
                 let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
                 ids.insert(address, id);
-                calls.insert(address, Request::VoterIdentity(report.boot_id, identity));
+                calls.insert(
+                    address,
+                    Request::VoterIdentity(report.boot_id, identity, Some(process)),
+                );
             }
         }
         if calls.is_empty() {

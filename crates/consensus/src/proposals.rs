@@ -1,9 +1,8 @@
 //! The node's requests to the leader's task that are still queued.
 
-use std::net::SocketAddr;
-
 use bytes::Bytes;
 
+use crate::membership_plan::WantedVoter;
 use crate::types::Command;
 
 /// The most queued proposals. Beyond this the leader steps down, because dropping a proposal would
@@ -17,7 +16,7 @@ const BATCH_BYTES: usize = 16 << 20;
 #[derive(Default)]
 pub(crate) struct Proposals {
     pub term: u64,
-    pub wanted: Option<Vec<SocketAddr>>,
+    pub wanted: Option<Vec<WantedVoter>>,
     pub hand_over: bool,
     pub overflowed: bool,
     commands: Vec<Bytes>,

@@ -8,7 +8,9 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratus_consensus::{Config, Consensus, Event, Folder, StateMachine, Status, Transport};
+use stratus_consensus::{
+    Config, Consensus, Event, Folder, StateMachine, Status, Transport, WantedVoter,
+};
 use tokio::sync::mpsc;
 use tracing_subscriber::EnvFilter;
 
@@ -46,6 +48,10 @@ struct Cluster {
     nodes: Switchboard,
     sender: mpsc::UnboundedSender<(u16, Event)>,
     events: mpsc::UnboundedReceiver<(u16, Event)>,
+}
+
+fn wanted(addresses: &[SocketAddr]) -> Vec<WantedVoter> {
+    addresses.iter().map(|&address| WantedVoter { address, process: Some(0) }).collect()
 }
 
 fn address(node: u16) -> SocketAddr {
@@ -146,7 +152,7 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     assert!(file_bytes < 150_000_000, "180 MB of commands left {file_bytes} bytes");
 
     let voters = [1, 2, 3].map(address);
-    cluster.node(leader).set_voters(term, voters.to_vec());
+    cluster.node(leader).set_voters(term, wanted(&voters));
     cluster.voters(&voters).await;
     for node in 1..=3 {
         cluster.stop(node).await;
@@ -169,7 +175,7 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
     }
     let (_, term, _) = cluster.leader().await;
     let voters = [1, 2, 3].map(address);
-    cluster.node(1).set_voters(term, voters.to_vec());
+    cluster.node(1).set_voters(term, wanted(&voters));
     cluster.voters(&voters).await;
     cluster.commit(1, term, "kept".into()).await;
     for node in 1..=3 {
@@ -181,7 +187,7 @@ async fn a_cluster_founded_by_mistake_does_not_take_the_real_ones_voters() {
         cluster.start(node, node == 1).await;
     }
     let (_, term, _) = cluster.leader().await;
-    cluster.node(1).set_voters(term, [1, 2, 4].map(address).to_vec());
+    cluster.node(1).set_voters(term, wanted(&[1, 2, 4].map(address)));
     cluster.voters(&[1, 4].map(address)).await;
     cluster.start(3, false).await;
     assert_eq!(cluster.leader().await.2, "kept");
@@ -219,7 +225,7 @@ async fn an_idle_voter_whose_file_is_deleted_gets_the_log_again() {
     }
     let (_, term, _) = cluster.leader().await;
     let voters = [1, 2, 3].map(address);
-    cluster.node(1).set_voters(term, voters.to_vec());
+    cluster.node(1).set_voters(term, wanted(&voters));
     cluster.voters(&voters).await;
     std::fs::remove_dir_all(cluster.folder(3)).unwrap();
     cluster.voters(&voters[..2]).await;

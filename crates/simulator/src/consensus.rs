@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratus_protocol::ledger::{Member, NodeHealth};
-use stratus_protocol::{Event, Ledger, Log, NodeId, Term};
+use stratus_protocol::{Event, Ledger, Log, NodeId, Term, WantedVoter};
 
 use crate::World;
 use crate::check::Promise;
@@ -29,7 +29,7 @@ pub(crate) struct Consensus {
     /// The entries proposed in the present term, and not yet committed.
     pending: VecDeque<Bytes>,
     /// The voters that the present leader has asked for.
-    wanted: Vec<SocketAddr>,
+    wanted: Vec<WantedVoter>,
     election_at: Duration,
     /// Whether the operator has named every lost voter with `--lost-voter`.
     pub are_losses_declared: bool,
@@ -77,7 +77,7 @@ impl Consensus {
 
     /// Whether the voters are those that the leader wants, each with its disk.
     pub fn is_whole(&self) -> bool {
-        self.configured() == self.wanted && !self.has_lost_voter()
+        self.wanted.iter().map(|it| it.address).eq(self.configured()) && !self.has_lost_voter()
     }
 
     pub fn has_lost_voter(&self) -> bool {
@@ -146,7 +146,7 @@ impl World {
 
     /// Sets the wanted voters, and checks that there are as many as the enrolled machines require.
     /// A machine that is down need not be added.
-    pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[SocketAddr]) {
+    pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[WantedVoter]) {
         if term != self.consensus.term {
             return;
         }
@@ -172,7 +172,9 @@ impl World {
 
     pub(crate) fn hand_over(&mut self, from: ProcessId) {
         if self.confirmed_leader() == Some(from) {
-            let is_wanted = |it: &HostId| self.consensus.wanted.contains(&self[*it].address);
+            let wanted = &self.consensus.wanted;
+            let is_wanted =
+                |host: &HostId| wanted.iter().any(|it| it.address == self[*host].address);
             let others = self.consensus.voters_with_disks().filter(|&voter| voter != from.host);
             let ready: Vec<_> = others.filter(|&voter| self.linked(from.host, voter)).collect();
             let staying: Vec<_> = ready.iter().copied().filter(is_wanted).collect();
@@ -301,10 +303,18 @@ impl World {
     fn change_voters(&mut self, leader: ProcessId) {
         let Consensus { wanted, voters, .. } = &self.consensus;
         let answers = |host: HostId| self.linked(leader.host, host);
-        let holder = |&address: &SocketAddr| {
-            let silent = voters.iter().find(|(host, it)| it.address == address && !answers(**host));
-            Some(self.host_at(address)).filter(|&it| answers(it)).or(silent.map(|(&it, _)| it))
+        let answering = |&WantedVoter { address, process }: &WantedVoter| {
+            let (host, process) = (self.host_at(address), process?);
+            let is_named = self[host].process.as_ref().is_some_and(|it| it.number == process);
+            let is_voter = voters.get(&host).is_some_and(|it| it.has_disk);
+            (answers(host) && (is_named || is_voter)).then_some(host)
         };
+        let holder = |wanted: &WantedVoter| {
+            let mut at_address = voters.iter().filter(|(_, it)| it.address == wanted.address);
+            let unready = at_address.find(|&(&host, it)| !(answers(host) && it.has_disk));
+            answering(wanted).or(unready.map(|(&host, _)| host))
+        };
+        let recruits = Vec::from_iter(wanted.iter().filter_map(answering));
         let filled = Vec::from_iter(wanted.iter().filter_map(holder));
         let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
         let mut others = Vec::from_iter(voters.keys().copied());
@@ -316,7 +326,7 @@ impl World {
             }
         }
         let is_ready =
-            |host: &&HostId| answers(**host) && (filled.contains(host) || voters[host].has_disk);
+            |host: &&HostId| answers(**host) && (recruits.contains(host) || voters[host].has_disk);
         let ready = Vec::from_iter(target.iter().filter(is_ready).copied());
         if 2 * ready.len() > target.len() {
             self.consensus.voters.retain(|voter, _| target.contains(voter));

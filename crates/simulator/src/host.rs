@@ -59,6 +59,8 @@ pub(crate) struct Process {
     pub node: Node,
     pub store: Store,
     pub clock: Clock,
+    /// The random number with which it joins.
+    pub number: u64,
     pub processor: Processor,
     pub disk_queue: DiskQueue,
     pub paused: bool,
@@ -170,13 +172,14 @@ impl World {
             self.leave_ghost(host);
         }
         let processor = Processor::new(self.rng.usize(1..4));
+        let number = self.rng.u64(..);
         let config = Config {
             address: self[host].address,
             url: id.to_string(),
             machine: format!("m{}", self[host].machine),
             disk: DiskId(store.disk_id()),
             epoch: self[host].epoch,
-            process: self.rng.u64(..),
+            process: number,
             seeds: (0..self.hosts.len()).map(|seed| HostId(seed).address()).collect(),
             threads: processor.threads,
             memory_bytes: self.pace.memory_bytes,
@@ -197,6 +200,7 @@ impl World {
             loader: kernel::loader(processor.gauge.clone()),
         };
         self[host].process = Some(Process {
+            number,
             id,
             node: Node::new(config, found(entries)),
             store,

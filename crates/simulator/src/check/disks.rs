@@ -254,7 +254,9 @@ impl World {
             let Name::Block(id) = name else { continue };
             if (id.sim, id.block) == (lacked.sim, lacked.block) {
                 let is_right = self.is_right(id, history, payload, &definition);
-                self.trace(format_args!("it has {id:?} coded against {history}, right: {is_right}"));
+                self.trace(format_args!(
+                    "it has {id:?} coded against {history}, right: {is_right}"
+                ));
             }
         }
     }

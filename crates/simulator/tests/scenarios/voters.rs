@@ -89,3 +89,19 @@ fn a_machine_stays_enrolled_when_another_member_takes_its_address() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn a_machine_gets_no_second_voter_when_its_other_node_takes_a_voters_address() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.add_host(0);
+        let (displaced, second) = (HostId(1), HostId(3));
+        scene.world.until("it has joined", |it| it.is_ready(second));
+        scene.world.swap_addresses(displaced, second);
+        scene.world.start(second);
+        scene.world.pass(30 * SECOND);
+        scene.world.destroy(HostId(0));
+        scene.world.destroy(second);
+        scene.world.recover();
+    });
+}
