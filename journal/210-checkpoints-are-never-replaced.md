@@ -27,7 +27,7 @@ nodes as holders. If the checkpoint appeared after the iteration was opened, onl
 gain holders, and the run goes on from the checkpoint.
 
 It has two costs. That one iteration may be badly balanced. And a block that was computed again can have
-five holders until its commit expires, which the disk reservation does not count. We did not unlist the old
+five holders until its commit expires, which the disk reservation counts ([292](292-what-fresh-seeds-found.md)). We did not unlist the old
 holders, because a node keeps every block of a checkpoint whether it is listed or not.
 
 **Checks, in release builds.** The ledger refuses a plan that does not tile the grid: `create` fails, and a

@@ -1,6 +1,6 @@
 # 226. A machine that computes wrong bits
 
-Status: current
+Status: current, but the limit on interrupted replays is removed by [290](290-a-recomputed-block-counts-once-it-is-verified.md)
 
 **Problem.** Two comparisons could be removed with no test failing: a recomputed commit against its digest, and two
 receipts for one block against each other. No simulated machine had ever computed a wrong step.

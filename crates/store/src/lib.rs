@@ -11,7 +11,7 @@
 //!   an older copy of itself.
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
-//! records that nobody expects. A name stands for one value, which makes that harmless.
+//! records that nobody expects. Of several writings of one name, it lists the newest.
 //!
 //! # Layout
 //!

@@ -206,10 +206,11 @@ impl World {
             codings.clear();
             let names = (Name::Block(id), 0)..=(Name::Block(id), u8::MAX);
             codings.extend(records.iter().flat_map(|records| records.range(names.clone())));
-            let Some(&(&(_, history), payload)) = codings.iter().min() else { return false };
-            if !self.is_right(id, history, payload, definition) {
-                return false;
-            }
+            // A wrong record that was released can stay on the disk beside its replacement.
+            codings.sort();
+            let mut right =
+                codings.iter().filter(|(key, it)| self.is_right(id, key.1, it, definition));
+            let Some(&(&(_, history), _)) = right.next() else { return false };
             (link, owed) = (id.earlier(1), history.max(owed - 1));
         }
         true
