@@ -49,6 +49,8 @@ delay. A replay that is repeated at once may reuse a wrong block and stop again,
 **What is still trusted.** The first computation of an iteration. That includes a step which a lagging node
 takes before it hears of the commit.
 
-**Two errors of the checker.** Both had been harmless while every coding of a block was right. It credited
-a damaged disk with records that the node had released since. It also judged a block by its shortest
-coding, which could be a released wrong record outside the scan map, where the node never looks.
+**An error of the checker.** It judged a block by its shortest coding on the disk, which was harmless while
+every coding was right. That can now be a wrong record that the node has released: one outside the scan map,
+or one in the checker's image of a damaged disk. It now takes the shortest coding that decodes rightly. Our
+first remedy was to remove released records from those images, and 50 of 1,200 seeds failed. A node releases a
+damaged record just before it joins again, and until then the image has to stand in for it.

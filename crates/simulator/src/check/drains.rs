@@ -28,7 +28,7 @@ impl World {
         let has_left = |node| ledger.members.remembered(node).is_some_and(|it| it.has_left);
         for (&node, &began) in drains.began.iter().filter(|&(&node, _)| has_left(node)) {
             let host = ledger.members.remembered(node).map(HostId::of);
-            let votes = self.consensus.seated().any(|voter| Some(voter) == host);
+            let votes = self.consensus.voters_with_disks().any(|voter| Some(voter) == host);
             Promise::Durable.require(!votes, format_args!("{node} left with its vote"));
             let is_lost = |member: &Member| {
                 let joined = ProcessId::from_url(&member.url);
