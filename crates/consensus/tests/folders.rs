@@ -232,3 +232,17 @@ async fn an_idle_voter_whose_file_is_deleted_gets_the_log_again() {
     cluster.voters(&voters).await;
     assert!(cluster.folder(3).join("raft.redb").exists());
 }
+
+#[tokio::test]
+async fn only_the_named_process_is_recruited_at_an_address() {
+    let mut cluster = Cluster::new();
+    for node in 1..=4 {
+        cluster.start(node, node == 1).await;
+    }
+    let (_, term, _) = cluster.leader().await;
+    let mut voters = wanted(&[1, 2, 3, 4].map(address));
+    (voters[1].process, voters[2].process) = (Some(13), None);
+    cluster.node(1).set_voters(term, voters);
+    cluster.voters(&[1, 4].map(address)).await;
+    assert_eq!([2, 3].map(|node| cluster.node(node).status()), [Status::Idle, Status::Idle]);
+}

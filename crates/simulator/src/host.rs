@@ -83,6 +83,13 @@ impl Slowness {
         Slowness { processor: 1, disk: 1, link: 1, link_byte: Duration::ZERO };
 }
 
+impl Host {
+    /// The disk that the running process has opened.
+    pub(crate) fn disk_id(&self) -> Option<DiskId> {
+        self.process.as_ref().map(|process| DiskId(process.store.disk_id()))
+    }
+}
+
 impl World {
     /// Starts a node with an empty disk on `machine`.
     pub fn add_host(&mut self, machine: usize) -> HostId {
@@ -363,8 +370,9 @@ impl World {
                 process.node.id().is_some_and(|me| ledger.member(me).health == NodeHealth::Gone);
             Promise::Progress.require(!can_go && !is_gone, format_args!("{id} gave up draining"));
         }
+        let disk = self[id.host].disk_id();
         self.kill(id.host);
-        let mut members = self.ledger().members.iter().filter(|it| HostId::of(it) == id.host);
+        let mut members = self.ledger().members.iter().filter(|it| Some(it.disk) == disk);
         if members.any(|member| member.health != NodeHealth::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
             // The node had no other node to drain to. Its operator restarts it.

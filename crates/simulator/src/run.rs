@@ -141,12 +141,20 @@ impl World {
         }
     }
 
+    /// A host that has both a new disk and a new address looks like a second node of its machine,
+    /// so only the operator knows that its old node will never return.
+    fn is_destroyed(&self, member: &Member) -> bool {
+        let host = &self[crate::HostId::of(member)];
+        let has_new_disk = host.disk_id().is_some_and(|disk| disk != member.disk);
+        host.retired || has_new_disk && host.address != member.address
+    }
+
     /// Removes destroyed machines, as an operator would, if fewer than `needed` machines are left.
     /// Until then the cluster does not accept fewer voters or copies.
     fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
             let mut members = world.ledger().members.iter().filter(|it| it.counts_toward_size());
-            members.find(|it| world[crate::HostId::of(it)].retired).map(|it| it.id)
+            members.find(|it| world.is_destroyed(it)).map(|it| it.id)
         };
         while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {

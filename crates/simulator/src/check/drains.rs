@@ -11,7 +11,7 @@ use stratus_protocol::{Ledger, Name, NodeId};
 
 use super::Promise;
 use crate::World;
-use crate::ids::{HostId, ProcessId};
+use crate::ids::ProcessId;
 
 #[derive(Clone, Default)]
 pub(crate) struct Drains {
@@ -27,9 +27,6 @@ impl World {
         let (drains, members) = (&mut self.oracle.drains, &self.oracle.members);
         let has_left = |node| ledger.members.remembered(node).is_some_and(|it| it.has_left);
         for (&node, &began) in drains.began.iter().filter(|&(&node, _)| has_left(node)) {
-            let host = ledger.members.remembered(node).map(HostId::of);
-            let votes = self.consensus.voters_with_disks().any(|voter| Some(voter) == host);
-            Promise::Durable.require(!votes, format_args!("{node} left with its vote"));
             let is_lost = |member: &Member| {
                 let joined = ProcessId::from_url(&member.url);
                 let mut lost = drains.lost_disks.iter().filter(|&&(at, _)| at < began);

@@ -31,8 +31,10 @@ fn a_failing_model_stops_its_simulation_and_a_fork_goes_on_without_the_batch() {
 fn one_machine_that_runs_out_of_time_stops_nothing() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 4, |_| {});
-        scene.world.set_starved(HostId(seed as usize % 4), true);
+        let starved = HostId(seed as usize % 4);
+        scene.world.set_starved(starved, true);
         scene.world.run(scene.sim, 10).unwrap();
+        assert!(scene.member(starved).times_late > 0, "it was never passed over");
     });
 }
 
