@@ -161,9 +161,10 @@ async fn large_commands_outlive_compaction_a_restart_and_a_wiped_founder() {
     for node in 1..=3 {
         cluster.start(node, false).await;
     }
-    let (leader, _, snapshot) = cluster.leader().await;
+    let (leader, term, snapshot) = cluster.leader().await;
     assert_ne!(leader, 1);
     assert!(snapshot == expected.0);
+    cluster.node(leader).set_voters(term, wanted(&voters));
     cluster.voters(&voters).await;
 }
 
