@@ -226,6 +226,30 @@ def test_a_spread_with_a_long_reach_has_no_more_code_than_a_short_one():
     assert_same_as_python(model_of(trigger, reach=(1, 2, 20)), (2, 3, 50), [False, False, True])
 
 
+def test_a_loop_in_a_recursive_function_keeps_the_emits_of_its_inner_calls():
+    def descend(obs, emit, depth):
+        for cell in nearby(obs):
+            emit(cell, a=depth + 1)
+            if depth and cell == centre(obs):
+                descend(obs, emit, depth - 1)
+
+    def trigger(obs, state, emit):
+        descend(obs, emit, 2)
+
+    assert_same_as_python(model_of(trigger), (3, 6, 4), [False] * 3)
+
+
+def test_a_product_over_the_axes_is_separable():
+    def trigger(obs, state, emit):
+        for cell in nearby(obs):
+            w = math.prod(slope(a - b) for a, b in zip(cell, (obs.z, obs.y, obs.x), strict=True))
+            emit(cell, a=w * obs.t, b=w)
+
+    # With this reach, any other form of the loop gives a warning.
+    with warnings.catch_warnings(action="error", category=SpeedWarning):
+        assert_same_as_python(model_of(trigger, reach=20), (3, 4, 5), [False] * 3)
+
+
 def test_a_window_with_an_effect_is_refused():
     def trigger(obs, state, emit):
         calls = []

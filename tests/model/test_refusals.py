@@ -6,7 +6,7 @@ import numba
 import numpy as np
 import pytest
 
-from model.test_like_python import SETTINGS, model_of
+from model.test_like_python import SETTINGS, SINGLES, model_of
 from model.test_mistakes import assert_cites
 from stratus import Model, ModelError, Ordered
 
@@ -51,6 +51,48 @@ def indexes_flat(x, n):
 @refused("sign of a zero")
 def negates_an_integer_zero(x, n):
     return math.atan2(-max(x, 0), -1.0)  # !
+
+
+MASKED = [np.ma.masked_values([1.0, -9.0], -9.0)] * 2
+
+
+@refused("`.filled(...)`")
+def finds_a_masked_table_in_a_list(x, n):
+    return sum(table[n] for table in MASKED)  # !
+
+
+class Doubling(dict):
+    def get(self, key):
+        return 2 * self[key]
+
+
+DOUBLING = Doubling({0: 1.0})
+
+
+@refused("methods of its own")
+def uses_a_subclass_of_dict(x, n):
+    return DOUBLING.get(n)  # !
+
+
+@refused("only once")
+def uses_a_generator_twice(x, n):
+    values = (x * p for p in range(3))
+    return sum(values) + sum(values)  # !
+
+
+@refused("order of a set")
+def loops_over_a_set(x, n):
+    return sum(p * x for p in {1, n})  # !
+
+
+@refused("does not fit")
+def masks_with_64_bits(x, n):
+    return (n * 6364136223846793005 & 0xFFFFFFFFFFFFFFFF) >> 33  # !
+
+
+@refused("`.astype(float)`")
+def takes_the_exponential_of_a_single(x, n):
+    return np.exp(SINGLES[n])  # !
 
 
 @numba.njit("f4(f4)")

@@ -78,6 +78,13 @@ class Instrument:
         return i * 2
 
 
+class Celsius(float):
+    def __mul__(self, factor):
+        return (float(self) + 273.15) * factor
+
+
+WARM, COLD = Celsius(20), Celsius(-5)
+OPTIONS = {f"option{number}": number for number in range(100)}
 INSTRUMENT = Instrument()
 COUNTS = Counter([0, 0, 1])
 RECORDS = np.rec.fromrecords([(1.5, 2), (0.5, 3), (2.5, 4)], names="h,w")
@@ -598,6 +605,49 @@ def counts_with_masks(x, n):
         + np.count_nonzero((x < TABLE) & (TABLE < 2))
         + TABLE[x < TABLE].size
     )
+
+
+@case
+def multiplies_a_subclass_of_float(x, n):
+    return (WARM if n else COLD) * x
+
+
+@case
+def reads_one_of_many_options(x, n):
+    return OPTIONS.get("option77", 0) * x + OPTIONS.get("missing", n)
+
+
+@case
+def groups_in_a_dict(x, n):
+    groups = {}
+    for i in range(n + 3):
+        groups.setdefault(i % 2, []).append(x + i)
+    return sum(groups[0])
+
+
+@case
+def nests_many_constant_loops(x, n):
+    return x + sum(a * b - c * d + e for a, b, c, d, e in itertools.product(range(12), repeat=5))
+
+
+@case
+def chooses_between_closures(x, n):
+    f = (lambda v, k=x: v * k) if x > 0 else (lambda v, k=n + 1: v + k)
+    return f(2)
+
+
+@case
+def appends_to_either_list(x, n):
+    a, b = [1, 2], [3.5]
+    (a if x > 0 else b).append(n)
+    return sum(a) + 2 * sum(b)
+
+
+@case
+def swaps_rows_that_are_views(x, n):
+    a = np.array([[1.0, 2], [3, x]])
+    a[0], a[1] = a[1], a[0]
+    return a.sum()
 
 
 @pytest.mark.parametrize("function", CASES)

@@ -4,7 +4,7 @@ import dataclasses
 import math
 import operator
 from collections.abc import Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -30,6 +30,9 @@ from stratus.model.compiler.values import (
     number_type,
     python_type,
 )
+
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
 #: An array whose size in bytes might exceed this is refused by the arena, without overflow.
 MAX_BYTES = 2**31
@@ -311,7 +314,7 @@ def _select(flow: Flow, of: Array, index: Any) -> Array:
     return view(of, of.pointer.offset(offset), [it[0] for it in kept], [it[1] for it in kept])
 
 
-def get_item(flow: Any, of: Array | Record, index: Any) -> Any:
+def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
     if isinstance(index, str):
         return field(flow, of, index)
     if isinstance(of, Record):
@@ -321,7 +324,7 @@ def get_item(flow: Any, of: Array | Record, index: Any) -> Any:
     return load(flow, _select(flow, of, index))
 
 
-def set_item(flow: Any, of: Array, index: Any, value: Any) -> None:
+def set_item(flow: "ModelFlow", of: Array, index: Any, value: Any) -> None:
     if not of.writable:
         raise UserCodeError(lists.READ_ONLY)
     if isinstance(index, str):

@@ -5,13 +5,12 @@ import functools
 import inspect
 import types
 from collections.abc import Callable
-from typing import Any, NamedTuple
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
 from stratus.model.compiler import folding, objects, recursion, registry
 from stratus.model.compiler.errors import Retry, UserCodeError
-from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.interpreter import Frame
 from stratus.model.compiler.ir import Value
 from stratus.model.compiler.library import containers
@@ -26,6 +25,9 @@ from stratus.model.compiler.values import (
     Symbolic,
     describe,
 )
+
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
 #: How deeply calls may be inlined.
 MAX_DEPTH = 50
@@ -51,7 +53,9 @@ class _Parts(NamedTuple):
     cells: tuple[Any, ...]
 
 
-def call(flow: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]) -> Any:
+def call(
+    flow: "ModelFlow", function: Any, arguments: tuple[Any, ...], keywords: dict[str, Any]
+) -> Any:
     """Compiles `function(*arguments, **keywords)`, and returns its value."""
     if isinstance(function, Choice):
         return flow.cases(function, lambda it: call(flow, it, arguments, keywords))
@@ -75,7 +79,7 @@ def call(flow: Any, function: Any, arguments: tuple[Any, ...], keywords: dict[st
         raise UserCodeError(f"`{_name(function)}` {error}.") from None
 
 
-def _dispatch(flow: Any, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+def _dispatch(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
     if isinstance(function, Intrinsic):
         return _call_intrinsic(flow, function.function, arguments, keywords)
     if isinstance(function, Closure) or has_own_code(function):
@@ -126,7 +130,9 @@ def _name(function: Any) -> str:
     return name if is_bare else f"{_home(function).split('._')[0]}.{name}"
 
 
-def _call_intrinsic(flow: Flow, function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+def _call_intrinsic(
+    flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]
+) -> Any:
     """An intrinsic is never given a `Choice`, unless it is marked as taking one."""
     values = [*arguments, *keywords.values()]
     choices = (n for n, value in enumerate(values) if isinstance(value, Choice))
@@ -150,7 +156,7 @@ def _call_intrinsic(flow: Flow, function: Any, arguments: Any, keywords: dict[st
 _signature = functools.lru_cache(maxsize=512)(inspect.signature)
 
 
-def _construct(flow: Flow, cls: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
+def _construct(flow: "ModelFlow", cls: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
     if issubclass(cls, BaseException):
         texts = [it if isinstance(it, str) else getattr(it, "text", "{...}") for it in arguments]
         return Message(": ".join([cls.__name__, *texts]), cls)
@@ -177,7 +183,7 @@ def _parts(function: Any) -> _Parts:
     return _Parts(function.__code__, function.__globals__, function.__closure__ or ())
 
 
-def _bind(flow: Flow, function: Any, arguments: Any, keywords: dict[str, Any]) -> list[Any]:
+def _bind(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]) -> list[Any]:
     """The first values of a function's parameters, in the order of its variables."""
     code = _parts(function).code
     if isinstance(function, Closure):
@@ -211,7 +217,7 @@ def _bind(flow: Flow, function: Any, arguments: Any, keywords: dict[str, Any]) -
     return values
 
 
-def _call_code(flow: Any, function: Any, values: list[Any]) -> Any:
+def _call_code(flow: "ModelFlow", function: Any, values: list[Any]) -> Any:
     code, globals, _ = _parts(function)
     if code.co_flags & inspect.CO_GENERATOR:
         return Generator(flow.clock(), flow.declare(flow.place(), tuple(values)), function)
@@ -223,7 +229,7 @@ def _call_code(flow: Any, function: Any, values: list[Any]) -> Any:
 
 
 def inline(
-    flow: Any, function: Any, values: Any, on_yield: Callable[[Any], None] | None = None
+    flow: "ModelFlow", function: Any, values: Any, on_yield: Callable[[Any], None] | None = None
 ) -> Any:
     """Generates a function's code at the current place."""
     code, globals, cells = _parts(function)

@@ -2,7 +2,7 @@
 
 import contextlib
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
@@ -16,8 +16,11 @@ from stratus.model.compiler.values import Array
 from stratus.model.resolved import Margin, record_dtype
 from stratus.model.site import Site
 
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
-def add_trigger(flow: Any, trigger: Any) -> Margin:
+
+def add_trigger(flow: "ModelFlow", trigger: Any) -> Margin:
     """Returns how far the trigger can read. `trigger` may be `None`."""
     model, state = flow.model, views.State(flow.model.read)
     item_bytes = ITEM_HEADER_BYTES + record_dtype(model.observation).itemsize
@@ -40,7 +43,7 @@ def add_trigger(flow: Any, trigger: Any) -> Margin:
     return state.read
 
 
-def add_aggregate(flow: Any, aggregate: Any) -> None:
+def add_aggregate(flow: "ModelFlow", aggregate: Any) -> None:
     model = flow.model
     cell_bytes = record_dtype(model.state).itemsize
     with _export(flow, "aggregate", VOID) as scope:
@@ -66,7 +69,7 @@ def add_aggregate(flow: Any, aggregate: Any) -> None:
 
 
 @contextlib.contextmanager
-def _export(flow: Any, name: str, result: str) -> Iterator[Scope]:
+def _export(flow: "ModelFlow", name: str, result: str) -> Iterator[Scope]:
     with flow.define(name, [I32], result, f'"wasm-export-name"="{name}"') as function:
         flow.scope, flow.variables = Scope(flow.model, flow), {}
         flow.scope["frame"] = function.parameters[0].cast("zext", I64)
@@ -74,7 +77,7 @@ def _export(flow: Any, name: str, result: str) -> Iterator[Scope]:
 
 
 @contextlib.contextmanager
-def _each(flow: Any, start: Value, stop: Value) -> Iterator[Value]:
+def _each(flow: "ModelFlow", start: Value, stop: Value) -> Iterator[Value]:
     """A loop with a 32-bit counter. None of the user's variables lasts across its iterations."""
     before, start, stop = flow.block, start.to(I32), stop.to(I32)
     header = flow.start_block(before)
@@ -94,7 +97,7 @@ def _begin_item(scope: Scope, number: Value) -> None:
     scope.builder.call("begin_item", scope["frame"].to(I32), number.to(I32), *arena)
 
 
-def _call(flow: Any, function: Callable[..., Any], *arguments: Any) -> None:
+def _call(flow: "ModelFlow", function: Callable[..., Any], *arguments: Any) -> None:
     code = function.__code__
     try:
         if flow.invoke(function, *arguments) is not None:
@@ -121,7 +124,7 @@ def _transitions(scope: Scope, items: Value, number: Value) -> Array:
     return Array(dtype, 1, True, False, start.offset(0), (count,), (dtype.itemsize,))
 
 
-def _store_cell(flow: Any, address: Value) -> None:
+def _store_cell(flow: "ModelFlow", address: Value) -> None:
     scope = flow.scope
     for name, dtype in flow.model.state.items():
         if dtype == "i4" and name in flow.assigned_at:

@@ -11,7 +11,7 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 from types import CellType, CodeType
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler import iteration, lists, objects, operators
 from stratus.model.compiler.bytecode import (
@@ -23,7 +23,7 @@ from stratus.model.compiler.bytecode import (
     starts_for_loop,
 )
 from stratus.model.compiler.errors import Unreachable, UserCodeError
-from stratus.model.compiler.flow import Edge, Flow
+from stratus.model.compiler.flow import Edge
 from stratus.model.compiler.library import containers
 from stratus.model.compiler.registry import is_library
 from stratus.model.compiler.values import (
@@ -36,6 +36,9 @@ from stratus.model.compiler.values import (
     python_type,
 )
 from stratus.model.site import Site
+
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
 #: The empty place beside a function on the stack, where a method's object would be.
 _NULL: Any = object()
@@ -53,7 +56,7 @@ class Frame:
 
     def __init__(
         self,
-        flow: Flow,
+        flow: "ModelFlow",
         code: CodeType,
         globals: dict[str, Any],
         on_yield: Callable[[Any], None] | None = None,
@@ -148,6 +151,8 @@ class Frame:
         self._waiting[offset].append(self.flow.leave(*self.stack))
 
     def _run_block(self, block: BasicBlock) -> None:
+        # Work that is folded away still counts, so that unrolling cannot take long.
+        self.flow.size += 1
         for instruction in block.instructions:
             self.offset, self.line = instruction.offset, instruction.line
             getattr(self, instruction.name, self._unsupported)(instruction)

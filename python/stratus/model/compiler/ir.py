@@ -252,7 +252,7 @@ class Builder:
         self.functions: list[Function] = []
         #: The declarations of the host's functions that are called, by name.
         self.imports: dict[str, str] = {}
-        #: How many instructions there are so far, by which unrolling is limited.
+        #: About how many instructions there are so far. It limits unrolling.
         self.size = 0
 
     @contextmanager

@@ -5,11 +5,11 @@ generator is inlined with the body at each `yield`.
 """
 
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler import arrays, lists, objects, spreads
 from stratus.model.compiler.errors import UserCodeError
-from stratus.model.compiler.flow import Flow, Loop
+from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.library import builtins
 from stratus.model.compiler.nearby_loops import Nearby, loop_over_nearby
 from stratus.model.compiler.registry import intrinsic
@@ -25,13 +25,16 @@ from stratus.model.compiler.values import (
     python_type,
 )
 
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
+
 Body = Callable[[Any], None]
 
 #: Tuples and lists are unrolled further than ranges, because their items may differ in type.
 SEQUENCE_SCALE = 4
 
 
-def iterate(flow: Any, iterable: Any, body: Body) -> None:
+def iterate(flow: "ModelFlow", iterable: Any, body: Body) -> None:
     """`for item in iterable: body(item)`."""
     place, value = flow.place("for"), flow.stand_in(iterable)
     if isinstance(value, Choice):
@@ -64,12 +67,12 @@ def iterate(flow: Any, iterable: Any, body: Body) -> None:
         flow.refuse(f"it cannot loop over {describe(value)}.", value)
 
 
-def _constant_items(flow: Flow, value: Any) -> Sequence[Any] | None:
+def _constant_items(flow: "ModelFlow", value: Any) -> Sequence[Any] | None:
     is_enum = isinstance(value, type) and hasattr(value, "__members__")
     return tuple(value) if isinstance(value, str) or is_enum else lists.known_items(flow, value)
 
 
-def _run_generator(flow: Flow, generator: Generator, body: Body) -> None:
+def _run_generator(flow: "ModelFlow", generator: Generator, body: Body) -> None:
     arguments = flow.read(generator.state)
     if not isinstance(arguments, tuple):
         raise UserCodeError("a generator or an iterator can be used only once. Make it a `list`.")
@@ -77,7 +80,7 @@ def _run_generator(flow: Flow, generator: Generator, body: Body) -> None:
     flow.inline(generator.function, arguments, on_yield=body)
 
 
-def _over_virtual_list(flow: Flow, place: int, value: VirtualList, body: Body) -> None:
+def _over_virtual_list(flow: "ModelFlow", place: int, value: VirtualList, body: Body) -> None:
     count = lists.length(flow, value)
 
     def visit(index: Any) -> None:
@@ -88,7 +91,7 @@ def _over_virtual_list(flow: Flow, place: int, value: VirtualList, body: Body) -
     for_range(flow, place, count, visit, SEQUENCE_SCALE)
 
 
-def _over_range(flow: Flow, place: int, value: Instance, body: Body) -> None:
+def _over_range(flow: "ModelFlow", place: int, value: Instance, body: Body) -> None:
     start, stop, step = value.values
     count = arrays.count_steps(flow, start, stop, step)
     if unroll(flow, place, count, lambda n: body(start + n * step), emits=False):
@@ -102,7 +105,7 @@ def _over_range(flow: Flow, place: int, value: Instance, body: Body) -> None:
 
 
 @intrinsic(len)
-def length(flow: Flow, value: Any, /) -> Any:
+def length(flow: "ModelFlow", value: Any, /) -> Any:
     stand_in = flow.stand_in(value)
     if isinstance(stand_in, Array):
         return stand_in.shape[0]
@@ -117,14 +120,14 @@ def length(flow: Flow, value: Any, /) -> Any:
     flow.refuse(f"{describe(value)} has no length.", value)
 
 
-def _as_sequence(flow: Flow, value: Any) -> Any:
+def _as_sequence(flow: "ModelFlow", value: Any) -> Any:
     if isinstance(value, Instance) and value.cls is objects.StateCell:
         raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
     is_plain = lists.is_sequence(value) and not objects.overrides(value, "__iter__")
     return value if is_plain else flow.invoke(list, value)
 
 
-def fixed_items(flow: Flow, value: Any) -> tuple[Any, ...]:
+def fixed_items(flow: "ModelFlow", value: Any) -> tuple[Any, ...]:
     """The items after a `*` in a call."""
     items = (
         None if isinstance(value, Choice) else lists.known_items(flow, _as_sequence(flow, value))
@@ -134,7 +137,7 @@ def fixed_items(flow: Flow, value: Any) -> tuple[Any, ...]:
     return tuple(items)
 
 
-def unpack(flow: Flow, value: Any, count: int) -> tuple[Any, ...]:
+def unpack(flow: "ModelFlow", value: Any, count: int) -> tuple[Any, ...]:
     """The items for an assignment to `count` targets."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: unpack(flow, option, count))

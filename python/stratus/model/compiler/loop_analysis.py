@@ -17,8 +17,10 @@ from stratus.model.site import Site
 Axes = frozenset[int]
 NO_AXES: Axes = frozenset()
 
-#: The instructions that change memory or the log.
-_EFFECTS = ("store", "write", "allocate", "flush", "emit")
+#: The instructions that may change memory or the log. A call of a recursive function is a "flush"
+#: if it may write to the log, a "write" if it may write only memory, a "recurse" if it does
+#: neither, and a "reenter" while that is not yet known.
+_EFFECTS = ("store", "write", "allocate", "flush", "emit", "reenter")
 
 
 @dataclass
@@ -65,7 +67,7 @@ class LoopAnalysis:
         return {it for number, it in enumerate(self.blocks) if found[block] >> number & 1}
 
     def only_emits_write_the_log(self) -> bool:
-        return all(value.op != "flush" for value in self.effects)
+        return all(value.op not in ("flush", "reenter") for value in self.effects)
 
     def leaves_no_trace(self) -> bool:
         """Whether an iteration does nothing but emit, apart from using its own small arrays.
@@ -83,7 +85,7 @@ class LoopAnalysis:
 
     def changes_older_memory(self) -> bool:
         """Whether the code may write to the log, or to a list or an array that it did not make."""
-        own = set(instructions(self.blocks))
+        own = {value for value in self.effects if value.op == "allocate"}
         targets = [allocation_of(it.operands[0]) for it in self.effects if it.op != "allocate"]
         return not self.only_emits_write_the_log() or any(it not in own for it in targets)
 

@@ -4,7 +4,6 @@ A type says what is known about a value at compile time. The rest of the value i
 `ir.Value`s, its *leaves*, which can go through phis, into memory or into a call.
 """
 
-import enum
 import functools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -99,8 +98,9 @@ def type_of(flow: "Flow", value: Any) -> Type:
 def generalise(type: Type, shapes: bool = False) -> Type:
     """Forgets the values of constant numbers. Arrays keep their shapes, unless `shapes` is set."""
     if isinstance(type, Known):
-        is_member = isinstance(type.value, enum.Enum)
-        return type if is_member else number_type(type.value) or type
+        # A member of an enum, or any other subclass of a number, must keep its class.
+        is_plain = type.value.__class__ in (bool, int, float) or isinstance(type.value, np.generic)
+        return (is_plain and number_type(type.value)) or type
     if isinstance(type, Union):
         return Union(tuple(generalise(option, shapes) for option in type.options))
     if isinstance(type, Parts) and (shapes or type.cls is not Array):

@@ -10,7 +10,7 @@ The loop is first compiled plainly, and analysed. It may then be rolled back and
 
 import contextlib
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler import spreads
 from stratus.model.compiler.abi import Slot
@@ -20,6 +20,9 @@ from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import Block, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
 from stratus.model.compiler.values import Symbolic
+
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
 #: LLVM unrolls a row if that takes at most this many instructions. It can then compute the terms
 #: that depend only on `i` once, and not once for each row.
@@ -32,7 +35,7 @@ class Nearby(Symbolic):
     label = "nearby(obs)"
 
 
-def loop_over_nearby(flow: Any, place: int, body: Callable[[Any], None]) -> None:
+def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None]) -> None:
     since, point = flow.clock(), flow.checkpoint()
     plain = _Nest(flow, place, body)
     plain.generate()
@@ -46,8 +49,9 @@ def loop_over_nearby(flow: Any, place: int, body: Callable[[Any], None]) -> None
         return
     once = all(emit.loops[-1] is plain.loops[-1] for emit in analysis.emits)
     always_run = analysis.dominators(plain.end)
-    # Skipping an iteration would renumber ordered transitions.
-    may_skip = not (flow.model.ordered or place in flow.hints.complete)
+    # Skipping an iteration would renumber ordered transitions. In a recursive function, every array
+    # is in the arena.
+    may_skip = not (flow.model.ordered or flow.recursions or place in flow.hints.complete)
     may_skip = may_skip and analysis.leaves_no_trace() and not any(it.carries for it in plain.loops)
     if (
         may_skip
@@ -79,7 +83,7 @@ class _Nest:
 
     def __init__(
         self,
-        flow: Any,
+        flow: "ModelFlow",
         place: int,
         body: Callable[[Any], None],
         boxes: list[Box] | None = None,

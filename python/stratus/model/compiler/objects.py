@@ -3,13 +3,13 @@
 import dataclasses
 import functools
 import types
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from stratus.model.compiler import arrays, registry
 from stratus.model.compiler.errors import UserCodeError
-from stratus.model.compiler.flow import Flow
+from stratus.model.compiler.ir import Value
 from stratus.model.compiler.registry import Intrinsic, intrinsic
 from stratus.model.compiler.values import (
     Array,
@@ -25,6 +25,9 @@ from stratus.model.compiler.values import (
     python_type,
 )
 
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
+
 _MISSING: Any = object()
 
 
@@ -36,17 +39,17 @@ class View(Symbolic):
     def names(self) -> list[str]:
         raise NotImplementedError
 
-    def get(self, flow: Any, name: str) -> Any:
+    def get(self, flow: "ModelFlow", name: str) -> Any:
         """The attribute with one of the `names`."""
         raise NotImplementedError
 
-    def set(self, flow: Any, name: str, value: Any) -> None:
+    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
         raise UserCodeError(_read_only(name))
 
-    def item(self, flow: Any, index: Any) -> Any:
+    def item(self, flow: "ModelFlow", index: Any) -> Any:
         raise UserCodeError(f"a field is an attribute, as in `{self.label}.t`, and not a key.")
 
-    def call(self, flow: Any, /, *arguments: Any, **keywords: Any) -> Any:
+    def call(self, flow: "ModelFlow", /, *arguments: Any, **keywords: Any) -> Any:
         raise UserCodeError(f"it cannot call `{self.label}`.")
 
 
@@ -123,13 +126,15 @@ def method(value: Any, name: str) -> Any:
 
 def overrides(value: Any, name: str) -> bool:
     """Whether a class of the user's own gives a value this method."""
+    if isinstance(value, Value | Scalar):
+        return False
     found = _class_attribute(value, name)
     return registry.has_own_code(found) and not registry.is_library(
         found.__code__, found.__globals__
     )
 
 
-def attribute(flow: Any, value: Any, name: str, default: Any = _MISSING) -> Any:
+def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING) -> Any:
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: attribute(flow, option, name, default))
     if isinstance(value, View):
@@ -143,7 +148,9 @@ def attribute(flow: Any, value: Any, name: str, default: Any = _MISSING) -> Any:
     return default if found is _MISSING else found
 
 
-def _of_constant(flow: Any, value: Any, name: str) -> Any:
+def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
+    if type(value) is dict and name == "get":
+        return Method(Intrinsic(_get_from_dict), value)
     stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
     is_own = isinstance(value, type) or name in getattr(value, "__dict__", ())
     if not is_own and (bound := method(stand_in, name)):
@@ -154,7 +161,14 @@ def _of_constant(flow: Any, value: Any, name: str) -> Any:
         return _MISSING
 
 
-def _of_symbolic(flow: Flow, value: Any, name: str) -> Any:
+def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = None, /) -> Any:
+    """A constant key needs no search."""
+    if is_constant(key):
+        return from_outside(mapping.get(key, default), "an item")
+    return flow.invoke(method(flow.stand_in(mapping), "get"), key, default)
+
+
+def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
         return value.values[value.names.index(name)]
     if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
@@ -183,7 +197,7 @@ def _of_symbolic(flow: Flow, value: Any, name: str) -> Any:
     return _MISSING if hasattr(found, "__get__") else found
 
 
-def _explain_missing(flow: Any, value: Any, name: str) -> str:
+def _explain_missing(flow: "ModelFlow", value: Any, name: str) -> str:
     label, names = describe(value), []
     if isinstance(value, View):
         names = value.names()
@@ -198,7 +212,7 @@ def _explain_missing(flow: Any, value: Any, name: str) -> str:
     return f"{label} has no `{name}`." + f" It has: {', '.join(names)}." * bool(names)
 
 
-def set_attribute(flow: Any, subject: Any, name: str, value: Any) -> None:
+def set_attribute(flow: "ModelFlow", subject: Any, name: str, value: Any) -> None:
     if isinstance(subject, Choice):
         flow.cases(subject, lambda option: set_attribute(flow, option, name, value))
     elif isinstance(subject, View):
@@ -212,21 +226,21 @@ def set_attribute(flow: Any, subject: Any, name: str, value: Any) -> None:
 
 
 @intrinsic(getattr, fold=False)
-def get_by_name(flow: Flow, value: Any, name: Any, default: Any = _MISSING, /) -> Any:
+def get_by_name(flow: "ModelFlow", value: Any, name: Any, default: Any = _MISSING, /) -> Any:
     if not isinstance(name, str):
         flow.refuse("the name of an attribute must be a constant string.", name)
     return attribute(flow, value, name, default)
 
 
 @intrinsic(hasattr, fold=False)
-def has_by_name(flow: Flow, value: Any, name: Any, /) -> bool:
+def has_by_name(flow: "ModelFlow", value: Any, name: Any, /) -> bool:
     if not (is_constant(value) or isinstance(value, View | Instance)):
         raise UserCodeError(f"`hasattr` does not work on {describe(value)}.")
     return get_by_name(flow, value, name, View) is not View
 
 
 @intrinsic(setattr, fold=False)
-def set_by_name(flow: Flow, subject: Any, name: Any, value: Any, /) -> None:
+def set_by_name(flow: "ModelFlow", subject: Any, name: Any, value: Any, /) -> None:
     if not isinstance(name, str):
         flow.refuse("the name of an attribute must be a constant string.", name)
     set_attribute(flow, subject, name, value)

@@ -1,13 +1,16 @@
 """Compiles a recursive call as a call of a real function, one for each type of its arguments."""
 
 import dataclasses
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler import merging
 from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.flow import MAX_LOOP_PASSES
 from stratus.model.compiler.ir import BOOL, POINTER, escape, instructions
 from stratus.model.compiler.values import UNBOUND, Closure, Variable
+
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
 
 #: How many recursive functions may be generated inside one another.
 MAX_NESTED_RECURSIONS = 6
@@ -24,7 +27,7 @@ class Recursion:
     result: merging.Type | None = None
 
 
-def call(flow: Any, function: Any, values: tuple[Any, ...]) -> Any:
+def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
     """Calls a real function. What its closures can read is passed by value."""
     variables = _captured(flow, (function, values))
     inputs = values, tuple(flow.peek(variable) for variable in variables)
@@ -33,7 +36,7 @@ def call(flow: Any, function: Any, values: tuple[Any, ...]) -> Any:
         if not isinstance(part, Closure):
             merging.require_lasting(flow, merging.known(part))
     active = [it for it in flow.recursions if it.function is function]
-    recursion, op = next((it for it in active if _accepts(flow, it.inputs, type)), None), "call"
+    recursion, op = next((it for it in active if _accepts(flow, it.inputs, type)), None), "reenter"
     if recursion is None:
         if len(flow.recursions) >= MAX_NESTED_RECURSIONS:
             raise UserCodeError("this recursion has arguments of another type at each level.")
@@ -54,7 +57,7 @@ def call(flow: Any, function: Any, values: tuple[Any, ...]) -> Any:
     return merging.build(recursion.result, iter(fields))
 
 
-def _accepts(flow: Any, declared: merging.Type, given: merging.Type) -> bool:
+def _accepts(flow: "ModelFlow", declared: merging.Type, given: merging.Type) -> bool:
     return merging.same(merging.join(flow, declared, given), declared)
 
 
@@ -62,7 +65,7 @@ def _struct(type: merging.Type | None) -> str:
     return "{" + ", ".join(merging.leaf_types(type) if type else ()) + "}"
 
 
-def _captured(flow: Any, value: Any) -> list[Variable]:
+def _captured(flow: "ModelFlow", value: Any) -> list[Variable]:
     """The variables that the closures within a value can read."""
     found: dict[Variable, None] = {}
     waiting = [value]
@@ -75,7 +78,7 @@ def _captured(flow: Any, value: Any) -> list[Variable]:
     return list(found)
 
 
-def _define(flow: Any, recursion: Recursion, variables: list[Variable]) -> str:
+def _define(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]) -> str:
     """Generates a recursive function, again until its result's type is stable. Returns the `op`
     that describes the effects of calling it."""
     outer = flow.variables, flow.loops, flow.scope, flow.recursions, flow.size
@@ -86,7 +89,8 @@ def _define(flow: Any, recursion: Recursion, variables: list[Variable]) -> str:
             del flow.functions[count:]
             if _generate(flow, recursion, variables):
                 ops = {it.op for made in flow.functions[count:] for it in instructions(made.blocks)}
-                if ops & {"emit", "flush"}:
+                # The effects of a function that is still being generated are not known yet.
+                if ops & {"emit", "flush"} or ("reenter" in ops and len(flow.recursions) > 1):
                     return "flush"
                 return "write" if ops & {"store", "allocate", "write"} else "recurse"
     finally:
@@ -94,7 +98,7 @@ def _define(flow: Any, recursion: Recursion, variables: list[Variable]) -> str:
     raise UserCodeError("this recursion returns another type at each level.")
 
 
-def _generate(flow: Any, recursion: Recursion, variables: list[Variable]) -> bool:
+def _generate(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]) -> bool:
     """Returns false, and widens the assumed result, if the function can return something else."""
     types = [POINTER, *merging.leaf_types(recursion.inputs)]
     with flow.define(recursion.name, types, _struct(recursion.result)) as function:

@@ -4,22 +4,25 @@ weights at the end of the log, and logs one spread."""
 import functools
 import operator
 from collections.abc import Callable
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.ir import BOOL, F64, I64, Value
 from stratus.model.compiler.loop_analysis import Factors, LoopAnalysis
 from stratus.model.folds import Sum
 
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
+
 #: With at most this many weights, the loops that compute them are unrolled.
 MAX_UNROLLED_WEIGHTS = 33
 
 
-def count_weights(flow: Any) -> int:
+def count_weights(flow: "ModelFlow") -> int:
     return sum(2 * flow.model.emit[axis] + 1 for axis in flow.model.axes)
 
 
-def suits(flow: Any, analysis: LoopAnalysis) -> bool:
+def suits(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
     """Whether a loop's only effect is one separable emit."""
     if len(analysis.effects) != 1:
         return False
@@ -34,7 +37,9 @@ def suits(flow: Any, analysis: LoopAnalysis) -> bool:
     return False
 
 
-def _factorise_here(flow: Any, start: int, indices: dict[Value, int], values: Any) -> Factors:
+def _factorise_here(
+    flow: "ModelFlow", start: int, indices: dict[Value, int], values: Any
+) -> Factors:
     """The factors of an emit that is being generated, in a body that began at block `start`."""
     analysis = LoopAnalysis(flow.function.blocks[start:], indices)
     analysis.trace(flow.block)
@@ -43,12 +48,14 @@ def _factorise_here(flow: Any, start: int, indices: dict[Value, int], values: An
     return factors
 
 
-def _write_values(flow: Any, factors: Factors) -> None:
+def _write_values(flow: "ModelFlow", factors: Factors) -> None:
     one = flow.value(1, F64)
     flow.scope.write_values({k: one if v is None else v for k, v in factors.values.items()})
 
 
-def along_each_axis(flow: Any, place: int, body: Callable[[list[Value]], None]) -> list[Loop]:
+def along_each_axis(
+    flow: "ModelFlow", place: int, body: Callable[[list[Value]], None]
+) -> list[Loop]:
     """A loop over `nearby`, as one loop along each edge from its first cell.
 
     The order is x, y, z, so that errors come in the order of the whole loop. Beyond the grid an
@@ -93,7 +100,9 @@ def along_each_axis(flow: Any, place: int, body: Callable[[list[Value]], None]) 
     return loops
 
 
-def loop_over_range(flow: Any, place: int, count: Any, visit: Callable[[Loop], None]) -> None:
+def loop_over_range(
+    flow: "ModelFlow", place: int, count: Any, visit: Callable[[Loop], None]
+) -> None:
     """A loop over a range. With the loops inside it, it may be a spread."""
     bound = flow.value(count, I64)
     if flow.range_spread and place in flow.range_spread.axes:
@@ -106,7 +115,7 @@ def loop_over_range(flow: Any, place: int, count: Any, visit: Callable[[Loop], N
         _RangeSpread(flow, axes, place, since).generate(bound, visit)
 
 
-def _separable_ranges(flow: Any, outer: Loop) -> dict[int, int] | None:
+def _separable_ranges(flow: "ModelFlow", outer: Loop) -> dict[int, int] | None:
     """If a nest of loops over ranges is a spread, the axis for the place of each loop."""
     # A cell that the ranges leave out gets a weight of zero, which only a sum ignores.
     only_sums = all(isinstance(fold, Sum) for fold in flow.model.transition.values())
@@ -145,7 +154,7 @@ def _counted_by(analysis: LoopAnalysis, nest: tuple[Loop, ...], index: Value) ->
 class _Flag:
     """A boolean on the stack, which starts as false."""
 
-    def __init__(self, flow: Any) -> None:
+    def __init__(self, flow: "ModelFlow") -> None:
         self.flow, self.pointer = flow, flow.slot(1)
         self.set(False)
 
@@ -163,12 +172,13 @@ class _RangeSpread:
     that loop stops after its first emit.
     """
 
-    def __init__(self, flow: Any, axes: dict[int, int], outermost: int, since: int) -> None:
+    site: Value
+
+    def __init__(self, flow: "ModelFlow", axes: dict[int, int], outermost: int, since: int) -> None:
         self.flow, self.axes, self.outermost, self.since = flow, axes, outermost, since
         self.emitted, self.known, self.on_grid = (
             {axis: _Flag(flow) for axis in flow.model.axes} for _ in range(3)
         )
-        self.site: Value | None = None
         #: They are on the stack until the end, so that LLVM can keep them in registers.
         self.weights = {axis: flow.slot(self._table_bytes(axis)) for axis in flow.model.axes}
 

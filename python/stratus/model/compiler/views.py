@@ -1,6 +1,6 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 from stratus.grid import AXES
 from stratus.model.compiler import lists
@@ -24,6 +24,9 @@ from stratus.model.compiler.values import (
 from stratus.model.nearby import nearby
 from stratus.model.resolved import Margin, ResolvedModel
 
+if TYPE_CHECKING:
+    from stratus.model.compiler.translate import ModelFlow
+
 KEYWORDS = "write each value as a keyword, as in `emit(k, j, i, t=1)`, and not in a dict."
 
 
@@ -36,7 +39,7 @@ class Fields(View):
     def names(self) -> list[str]:
         return self._names
 
-    def get(self, flow: Any, name: str) -> Any:
+    def get(self, flow: "ModelFlow", name: str) -> Any:
         return flow.scope[f"{self.label}.{name}"]
 
 
@@ -48,12 +51,12 @@ class Cell(Fields):
     def __init__(self, model: ResolvedModel) -> None:
         super().__init__("cell", [*model.state, *AXES, "iteration"])
 
-    def get(self, flow: Any, name: str) -> Any:
+    def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "iteration":
             return flow.scope.frame(Slot.ITERATION)
         return flow.scope[f"centre.{AXES.index(name)}" if name in AXES else f"cell.{name}"]
 
-    def set(self, flow: Any, name: str, value: Any) -> None:
+    def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
         if name not in flow.model.state:
             if name not in self.names():
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
@@ -64,7 +67,7 @@ class Cell(Fields):
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 
 
-def _place(flow: Any, what: str, given: Any, whole: bool) -> list[Value]:
+def _place(flow: "ModelFlow", what: str, given: Any, whole: bool) -> list[Value]:
     """One number for each axis, from separate arguments or from one sequence."""
     ndim = flow.model.ndim
     if len(given) == 1 and isinstance(given[0], Choice):
@@ -94,7 +97,7 @@ class State(View):
     def names(self) -> list[str]:
         return ["interpolate", "iteration", "shape", "parameters"]
 
-    def get(self, flow: Any, name: str) -> Any:
+    def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
@@ -104,14 +107,14 @@ class State(View):
     def _note_read(self, reach: Any) -> None:
         self.read = tuple(map(max, self.read, reach))
 
-    def item(self, flow: Any, index: Any) -> Any:
+    def item(self, flow: "ModelFlow", index: Any) -> Any:
         if isinstance(index, str):
             raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
         self._note_read(self.reach)
         place = _place(flow, "state[...]", [index], whole=True)
         return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
-    def interpolate(self, flow: Any, *given: Any) -> Any:
+    def interpolate(self, flow: "ModelFlow", *given: Any) -> Any:
         if len(given) == 1 and _is_observation(given[0]):
             self._note_read([int(axis in flow.model.axes) for axis in range(3)])
             return _state_cell(flow, flow.scope.interpolate_at_observation())
@@ -120,11 +123,11 @@ class State(View):
         return _state_cell(flow, flow.scope.interpolate_at(place, self.reach, flow.site()))
 
 
-def _state_cell(flow: Any, values: list[Value]) -> Instance:
+def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
-def _values(flow: Any, what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
+def _values(flow: "ModelFlow", what: str, given: dict[str, Any], declared: Any) -> dict[str, Value]:
     for name, value in given.items():
         if name not in declared:
             known = ", ".join(declared) or "nothing"
@@ -142,17 +145,17 @@ class Emitter(View):
     def names(self) -> list[str]:
         return ["spread", "statistics"]
 
-    def get(self, flow: Any, name: str) -> Any:
+    def get(self, flow: "ModelFlow", name: str) -> Any:
         return Intrinsic(getattr(self, name))
 
-    def call(self, flow: Any, /, *index: Any, **given: Any) -> None:
+    def call(self, flow: "ModelFlow", /, *index: Any, **given: Any) -> None:
         place = _place(flow, "emit", index, whole=True)
         flow.emit(place, _values(flow, "transition", given, flow.model.transition))
 
-    def statistics(self, flow: Any, /, **given: Any) -> None:
+    def statistics(self, flow: "ModelFlow", /, **given: Any) -> None:
         flow.scope.count(_values(flow, "statistics", given, flow.model.statistics), flow.site())
 
-    def spread(self, flow: Any, obs: Any, /, *windows: Any, **given: Any) -> None:
+    def spread(self, flow: "ModelFlow", obs: Any, /, *windows: Any, **given: Any) -> None:
         model, scope = flow.model, flow.scope
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
@@ -169,7 +172,7 @@ class Emitter(View):
     call.takes_choices = statistics.takes_choices = True  # type: ignore[attr-defined]
 
 
-def _weigh_in_a_loop(flow: Any, axis: int, window: Any) -> None:
+def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
     scope, reach = flow.scope, flow.model.emit[axis]
 
     def visit(loop: Any) -> None:
@@ -181,7 +184,7 @@ def _weigh_in_a_loop(flow: Any, axis: int, window: Any) -> None:
     flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
 
 
-def _weigh(flow: Any, window: Any, distance: Value) -> Value:
+def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
     """Python calls a window once for each cell, so a window must have no effects."""
     older, assigned = set(flow.variables), len(flow.assignments)
     flow.start_block(flow.block)
@@ -196,7 +199,7 @@ def _weigh(flow: Any, window: Any, distance: Value) -> Value:
 
 
 @intrinsic(nearby, fold=False)
-def cells_near(flow: Any, obs: Any) -> Nearby:
+def cells_near(flow: "ModelFlow", obs: Any) -> Nearby:
     if not _is_observation(obs):
         raise UserCodeError("nearby takes the observation, as in `nearby(obs)`.")
     return NEARBY

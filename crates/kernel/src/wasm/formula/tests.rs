@@ -9,9 +9,10 @@ use stratus_grid::{Dtype, Grid, Origin, Region, RowFormat, Schema};
 use super::*;
 use crate::{Observations, load, load_formulas, load_sandbox};
 
-const FAST_SPECIMENS: [&str; 8] = [
+const FAST_SPECIMENS: [&str; 9] = [
     "storm",
     "storm_in_a_loop",
+    "storm_in_ranges",
     "storm_in_a_helper",
     "storm_without_outliers",
     "storm_with_a_max",

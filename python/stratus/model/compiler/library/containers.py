@@ -253,6 +253,11 @@ class Dict:
         self.key_list.append(key)
         self.value_list.append(value)
 
+    def setdefault(self, key, default=None, /):
+        if key not in self:
+            self[key] = default
+        return self[key]
+
     def keys(self):
         return Items(self.key_list)
 
