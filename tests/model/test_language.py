@@ -72,7 +72,7 @@ def test_a_grid_may_have_one_or_two_dimensions(shape, wraps):
     assert_same_as_python(model, shape, [wraps] * len(shape))
 
 
-def test_a_loop_takes_no_turn_beyond_the_grid():
+def test_a_loop_visits_no_cell_beyond_the_grid():
     model, table = Model({"t": "f8"}, {}, {"t": Sum()}, reach=3), np.arange(4.0)
 
     @model.trigger
@@ -87,7 +87,7 @@ def test_a_loop_takes_no_turn_beyond_the_grid():
     assert_same_as_python(model, (4, 4), [False, False])
 
 
-def test_a_cell_that_is_kept_from_an_earlier_turn_is_not_the_turns_own():
+def test_a_cell_that_is_kept_from_an_earlier_iteration_is_not_taken_for_the_current_one():
     model = Model({"t": "f8"}, {}, {"t": Sum()}, reach=2)
 
     @model.trigger

@@ -184,6 +184,7 @@ GROUPS = {
         *np.arange(m, n, dtype=float)
     """,
     "numbers": """
+        np.median(np.arange(m % 9 + 40) * n % 17)
         np.clip(x, -1, 2); np.clip(m, 0, 3); np.clip(x, None, y); np.clip(m, x, 9); np.max(s)
         np.min(h); np.where(x > 0, m, y); np.fmax(x, y) + 0.0; np.fmin(x, y) + 0.0
         np.heaviside(x, 0.5); np.ptp(k); np.isclose(x, y); np.allclose(s, a); np.nan_to_num(x)

@@ -361,7 +361,7 @@ def run(function, inputs, compiled=True):
 
 @pytest.fixture(autouse=True)
 def _no_cross_check(monkeypatch):
-    """It would turn a wrong answer into an error, which these tests would take for a refusal."""
+    """The cross-check would turn a wrong answer into an error, which would look like a refusal."""
     monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
 
 

@@ -274,7 +274,7 @@ def test_a_value_that_only_leaves_the_grid_is_not_judged():
     assert not run_at_origin(trigger)["t"].values.any()
 
 
-def test_a_turn_that_a_spread_would_not_take_still_raises():
+def test_an_iteration_that_a_spread_would_skip_still_raises():
     def divide(emit, k, j, i):
         _ = 1 / (k + j + i - 4)
         emit(k, j, i, a=slope(k) * slope(j) * slope(i))

@@ -262,18 +262,18 @@ ORDINARY = [
 
 #: The ways to emit. Loops over `nearby` are compiled in several ways, and blocks skip iterations.
 EMITS = [
-    Template("loop", "for $cell in nearby(obs):\n    $turn", weight=4),
-    Template("long loop", "for $cell in nearby(obs):\n    $long_turn", weight=2),
-    Template("two emits", "for $cell in nearby(obs):\n    $turn\n    $turn"),
-    Template("if", "for $cell in nearby(obs):\n    if (i + $I) % 3:\n        $turn"),
+    Template("loop", "for $cell in nearby(obs):\n    $body", weight=4),
+    Template("long loop", "for $cell in nearby(obs):\n    $long_body", weight=2),
+    Template("two emits", "for $cell in nearby(obs):\n    $body\n    $body"),
+    Template("if", "for $cell in nearby(obs):\n    if (i + $I) % 3:\n        $body"),
     Template(
-        "continue", "for $cell in nearby(obs):\n    if i < obs.x:\n        continue\n    $turn"
+        "continue", "for $cell in nearby(obs):\n    if i < obs.x:\n        continue\n    $body"
     ),
     Template(
-        "break", "for $cell in nearby(obs):\n    $turn\n    if i > obs.x + $F:\n        break"
+        "break", "for $cell in nearby(obs):\n    $body\n    if i > obs.x + $F:\n        break"
     ),
-    Template("return", "for $cell in nearby(obs):\n    if i % 7 == $N:\n        return\n    $turn"),
-    Template("inner loop", "for $cell in nearby(obs):\n    for _ in range(2):\n        $turn"),
+    Template("return", "for $cell in nearby(obs):\n    if i % 7 == $N:\n        return\n    $body"),
+    Template("inner loop", "for $cell in nearby(obs):\n    for _ in range(2):\n        $body"),
     Template(
         "counter",
         "n_ = 0\nfor $cell in nearby(obs):\n    n_ += 1\n    emit($cell, a=n_ * $F)",
@@ -281,7 +281,7 @@ EMITS = [
     ),
     Template(
         "used afterwards",
-        "a_ = 0.0\nfor $cell in nearby(obs):\n    a_ = i - obs.x\n    $turn\nemit($centre, a=a_)",
+        "a_ = 0.0\nfor $cell in nearby(obs):\n    a_ = i - obs.x\n    $body\nemit($centre, a=a_)",
     ),
     Template(
         "flag and break",

@@ -103,7 +103,7 @@ def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
             assert simulation.observe(batch).first_iteration == first_iteration
             simulation.run(first_iteration, progress=False)
         simulation.run(script["until"], progress=False)
-        assert len(simulation.blocks()) > 1, "a single block would skip no turn of any loop"
+        assert len(simulation.blocks()) > 1, "a single block would skip no iteration of any loop"
         state, totals = simulation.read(script["until"]), simulation.statistics()
         fields = {name: state[name].values for name in model.state}
         return _Answer(fields, {name: totals[name].values.tolist() for name in model.statistics})

@@ -6,7 +6,7 @@ A template is Python with holes:
   from 0.5 up, and `$n` an integer from 0 to 3. `$F`, `$I`, `$B` and `$N` are deeper, and bounded.
 - `$centre`, `$near`, `$between`: the present cell; a cell and a position that may be read.
   `$x` is the present index along x, `$cell` the targets of a `nearby` loop, `$field` a float field.
-- `$block`, alone on a line: more statements, which are mixed into `out_`. `$turn`: more statements,
+- `$block`, alone on a line: more statements, which are mixed into `out_`. `$body`: more statements,
   and an emit to `$cell`. `$values`: the keywords of an emit.
 - `$factors`: assigns a value for each field. `$weighted`: emits them to `$cell`, times a weight for
   each axis. `$ranges`: the headers of nested loops over `$cell`.
@@ -24,9 +24,9 @@ from dataclasses import dataclass, field, replace
 from random_models import expressions, statements
 from random_models.statements import Template
 
-#: It ends each line of a doubtful statement.
+#: This comment ends each line of a doubtful statement.
 MAY_FAIL = "# may fail:"
-#: One seed in this many has a doubtful statement. They take turns, so each gets as many models.
+#: One seed in this many has a doubtful statement. They are used in order, so equally often.
 DOUBTFUL_EVERY = 4
 
 HEAD = '''\
@@ -132,7 +132,7 @@ class Scope:
 
 @dataclass
 class Writer:
-    """One script in the making."""
+    """Writes one script."""
 
     random: random.Random
     module: list[str] = field(default_factory=list)
@@ -140,8 +140,8 @@ class Writer:
 
     def script(self, seed: int, wanted: str | None) -> str:
         draw = self.random
-        turn, rest = divmod(seed, DOUBTFUL_EVERY)
-        doubtful = None if rest else statements.DOUBTFUL[turn % len(statements.DOUBTFUL)]
+        number, rest = divmod(seed, DOUBTFUL_EVERY)
+        doubtful = None if rest else statements.DOUBTFUL[number % len(statements.DOUBTFUL)]
         doubtful = {t.name: t for t in statements.DOUBTFUL}[wanted] if wanted else doubtful
         needs = doubtful and (doubtful.needs or draw.choice(["trigger", "aggregate"]))
         declaration = self.declare(ordered=needs == "ordered" or draw.random() < 0.12)
@@ -260,7 +260,7 @@ class Writer:
         def finish(code: str) -> str:
             code = self.fill(re.sub(r"\b([A-Za-z]+)_\b", rf"\g<1>{number}", code), scope)
             code = re.sub(
-                r"^( *)\$(block|turn|long_turn)$",
+                r"^( *)\$(block|body|long_body)$",
                 lambda hole: textwrap.indent(self.nested(hole[2], scope, f"out{number}"), hole[1]),
                 code,
                 flags=re.MULTILINE,
@@ -285,13 +285,13 @@ class Writer:
             centre=self.indices,
             read=tuple(a - b for a, b in zip(self.read, self.reach, strict=True)),
         )
-        count = self.random.randint(5, 7) if hole == "long_turn" else self.random.randint(0, 2)
+        count = self.random.randint(5, 7) if hole == "long_body" else self.random.randint(0, 2)
         lines, scope = self.statements(scope, count)
         return "\n".join([*lines, self.fill("emit($cell, $values)", scope)])
 
     def fill(self, code: str, scope: Scope, depth: int = 0) -> str:
         """Fills the holes that are expressions."""
-        holes = r"\$(?!block|turn|long_turn)(\w+)"
+        holes = r"\$(?!block|body|long_body)(\w+)"
         return re.sub(holes, lambda hole: self.hole(hole[1], scope, depth), code)
 
     def hole(self, name: str, scope: Scope, depth: int) -> str:

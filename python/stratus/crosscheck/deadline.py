@@ -19,11 +19,11 @@ _LIBRARIES = (
 
 
 class OutOfTime(BaseException):
-    """It is no `Exception`, so that it is not taken for a failure of the model."""
+    """Not a subclass of `Exception`, so that it is not taken for a failure of the model."""
 
 
 def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
-    """Gives a function that calls another, and raises `OutOfTime` in it once the time is up.
+    """Returns `limited(work, *arguments)`, which raises `OutOfTime` once the time is up.
 
     The time is this thread's processor time, so a busy machine checks as much as an idle one.
     A library's code is never interrupted, since it may hold a lock or be half imported.
@@ -42,7 +42,7 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
 
     def on_call(frame: FrameType, *_: Any) -> Any:
         file = frame.f_code.co_filename
-        # One line of the user's can make many calls of this, as `emit.spread` does.
+        # One line of the user's can emit many transitions, as `emit.spread` does.
         if frame.f_code is receiving:
             tick()
         return None if file.startswith(_LIBRARIES) and file not in own else tick

@@ -20,17 +20,19 @@ from stratus.errors import ModelError
 from stratus.model import Sum
 from stratus.model.plain import Index
 
-#: A value below this share of the largest that was emitted is a zero with a rounding error.
+#: A total below this share of the largest emitted value counts as zero.
 NOISE = 1e-15
 #: A cell is aggregated again if rounding changes one of its totals by this share.
 MIN_TOTAL_ERROR = 1e-6
-#: A loss must move a field by this share of its largest change, and this share of its value.
+#: An error matters if it exceeds both these shares of a field's largest change and largest value.
 SHARE_OF_CHANGE, SHARE_OF_VALUE = 1e-3, 1e-6
-#: How many cells of each trial are aggregated again; how many are drawn to confirm a loss, and how
-#: many of those are computed.
-MAX_SUSPECTS, DRAWN_CELLS, CONFIRMING_CELLS = 16, 64, 12
+#: How many cells of each trial are aggregated again.
+MAX_SUSPECTS = 16
+#: To confirm an error, this many cells are drawn, and the most remote of them are computed.
+DRAWN_CELLS, CONFIRMING_CELLS = 64, 12
+#: If time runs out on a cell that is this remote, the error is reported without confirmation.
 MIN_REMOTENESS = 0.8
-#: A quantum is suggested only if its sum can hold this many of the largest value.
+#: A quantum is suggested only if its sum can hold this many times the largest value.
 MIN_HEADROOM = 1000
 
 
@@ -46,8 +48,7 @@ class _Loss(NamedTuple):
 
 
 def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None:
-    """The text of a warning, if one is due. If time runs out while a remote cell is being
-    computed, the loss that one observation alone showed is reported."""
+    """The text of a warning, or `None` if rounding changes no cell that was tried."""
     trials = [trial for trial in trials if trial.new and not trial.failure]
     first = [trial for trial in trials if trial.iteration == sample.iteration]
     alone = [trial for trial in first if len(trial.rows) == 1 and not trial.moved]
@@ -132,9 +133,11 @@ def _describe(sample: Sample, loss: _Loss, least: dict[str, float]) -> str | Non
 
 
 def _remote_cells(sample: Sample, offsets: list[np.ndarray]) -> Iterator[tuple[Trial, float]]:
-    """Trials of single cells, each with all its observations. The cells lie at these offsets from
-    an observation, and are those to which no other observation is much nearer. Each comes with
-    the squared distance to its nearest observation, as a share of the squared offset."""
+    """Trials of single cells that are far from every observation, each with its remoteness.
+
+    A cell lies at one of `offsets` from some observation. Its remoteness is the squared distance to
+    its nearest observation, divided by the squared offset. A trial has all that reach the cell.
+    """
     shape, periodic = np.array(sample.grid.shape), np.array(sample.grid.periodic)
     candidates = {}
     for row in sample.random.integers(len(sample.rows), size=DRAWN_CELLS):

@@ -1,4 +1,4 @@
-"""`nearby`, as Python itself runs it. The compiler knows this function, and makes a loop of it."""
+"""`nearby`, as plain Python runs it. The compiler replaces it; see `compiler.nearby_loops`."""
 
 from typing import Any
 

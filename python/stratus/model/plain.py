@@ -26,8 +26,10 @@ Batches = Sequence[tuple[int, np.ndarray]]
 
 
 class _Surroundings:
-    """The cells within some reach of a centre. Its methods run for every emit, so they use `map`,
-    which makes no Python calls."""
+    """The cells within some reach of a centre.
+
+    The methods run for every emit, so they use `map`, which is faster than a comprehension.
+    """
 
     def __init__(self, grid: Grid, centre: Index, reach: Sequence[int]) -> None:
         self.grid, self.centre, self.reach = grid, centre, tuple(reach[-len(centre) :])
@@ -118,7 +120,7 @@ class _Emit:
 
 
 class Step:
-    """One iteration. Of `cells` it needs only `shape`, `ndim` and single cells by index."""
+    """One iteration. `cells` needs only `shape`, `ndim`, and indexing of single cells."""
 
     def __init__(self, model: Model, grid: Grid, cells: Any, iteration: int) -> None:
         self.model, self.grid, self.cells = model, grid, cells

@@ -5,8 +5,7 @@ from typing import NamedTuple
 
 
 class Site(NamedTuple):
-    """It prints in the manner of a traceback. Only the user's own process can find the text of a
-    notebook's line, so the compiler passes on just the numbers."""
+    """A line, and a note on what fails there. It prints as an entry of a traceback does."""
 
     file: str
     line: int

@@ -9,10 +9,10 @@ define linkonce_odr <4 x float> @narrow_pair(<2 x double> %pair) alwaysinline {
   ret <4 x float> %narrow
 }
 
-; A Gaussian weight calls `exp` for every cell. This does the arithmetic of the host's (fdlibm's)
-; in the same order, without leaving the module or guessing at a branch. It leaves to the host what
-; is tiny, huge or NaN, and a sliver round ln(2) / 2 where fdlibm rounds `k` another way. Until
-; now it was LLVM's intrinsic, which the optimiser can hoist out of a loop.
+; A Gaussian weight calls `exp` for every cell, and a call to the host is slow. This function does
+; the same arithmetic as the host's (fdlibm's), in the same order. It still calls the host for tiny,
+; huge and NaN arguments, and near ln(2) / 2, where fdlibm rounds `k` differently. During
+; optimisation the call is LLVM's intrinsic instead, which can be hoisted out of a loop.
 define linkonce_odr double @inline_exp(double %x) alwaysinline {
   %bits = bitcast double %x to i64
   %unsigned = shl i64 %bits, 1
