@@ -11,7 +11,7 @@ _TOTALS = ("planning_s", "declared_late", "declared_dead")
 _REPORT_S = 1.0
 
 
-class Tally:
+class NodeCounters:
     """The increase in each node's counters. A node that dies keeps its last reported values."""
 
     def __init__(self, site: Site, restarted: Collection[int]) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 
 import stratus
 from bench import check, faults, figures, job
-from bench.counters import Tally
+from bench.counters import NodeCounters
 from bench.faults import Fault, FaultInjector
 from bench.job import Box
 from bench.ranks import Ranks
@@ -116,25 +116,25 @@ class Day:
         if scenario.slow_node:
             self._injector.slow(self._slow_node)
         usage = ranks.gather_lists(site.usage())
-        tally = Tally(site, restarted) if ranks.leads else None
+        counters = NodeCounters(site, restarted) if ranks.leads else None
 
         job.say(f"starting cycle {cycle + 1}")
         ranks.barrier()
         timing = figures.Timing(start=time.monotonic())
         ranks.broadcast()
         self._ingest(senders, scenario, timing)
-        if tally is None:
+        if counters is None:
             self._injector.inflict(())
         else:
-            self._iterate(cycle, scenario, tally, timing)
+            self._iterate(cycle, scenario, counters, timing)
         ranks.broadcast()
         self._clocks.append((timing.start, time.monotonic()))
 
         self._injector.resume()
         usages = usage, ranks.gather_lists(site.usage())
-        if tally is not None:
-            tally.finish()
-            self.record.cycles.append(figures.cycle(self._storm, cycle, timing, tally, usages))
+        if counters is not None:
+            counters.finish()
+            self.record.cycles.append(figures.cycle(self._storm, cycle, timing, counters, usages))
             # Print each cycle now, so that an interrupted run still gives some results.
             job.say(f"cycle {cycle + 1}: {json.dumps(figures.rounded(self.record.cycles[-1]))}")
             self._keep_answer(cycle)
@@ -151,7 +151,7 @@ class Day:
         timing.ingested_s = timing.elapsed_s()
 
     def _iterate(
-        self, cycle: int, scenario: Scenario, tally: Tally, timing: figures.Timing
+        self, cycle: int, scenario: Scenario, counters: NodeCounters, timing: figures.Timing
     ) -> None:
         sim, before = self._sim, cycle * job.ITERATIONS
         until = max(first for first, _, _ in timing.acks) + job.ITERATIONS - 1
@@ -160,12 +160,12 @@ class Day:
         calm_s = self.record.cycles[0]["median_iteration_s"] if self.record.cycles else 0
         # A `with` block would wait for the other threads for ever if the cycle stalled.
         pool = ThreadPoolExecutor()
-        schedule = faults.schedule(scenario, sim, before, tally, calm_s)
+        schedule = faults.schedule(scenario, sim, before, counters, calm_s)
         inflicted = pool.submit(self._injector.inflict, schedule)
         windowed = self._args.check == "windows"
         sampled = pool.submit(check.sample, sim, self._storm, cycle) if windowed else None
         followed = pool.submit(self._follow, before, timing)
-        marked = pool.submit(self._mark, before + 1, tally)
+        marked = pool.submit(self._mark, before + 1, counters)
         pool.shutdown(wait=False)
         sim.wait(until, timeout_s=self._args.timeout_s)
         timing.cycle_s = timing.elapsed_s()
@@ -174,9 +174,9 @@ class Day:
         timing.faults += inflicted.result()
         self._sampled = (sampled.result() if sampled else None) or []
 
-    def _mark(self, first: int, tally: Tally) -> None:
+    def _mark(self, first: int, counters: NodeCounters) -> None:
         self._sim.wait(first)
-        tally.mark_first_commit()
+        counters.mark_first_commit()
 
     def _follow(self, before: int, timing: figures.Timing) -> None:
         """Records each commit's time. Commits that are seen together get evenly spaced times."""

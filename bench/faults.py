@@ -9,7 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from bench import job, throttle
-from bench.counters import Tally
+from bench.counters import NodeCounters
 from bench.ranks import Ranks
 from bench.scenarios import FAULT_ITERATION, LONG_PAUSE_S, LOST_BLOCK_ITERATION, Scenario
 from bench.site import Site
@@ -23,25 +23,29 @@ class Fault(NamedTuple):
 
 
 def schedule(
-    scenario: Scenario, sim: Simulation, before: int, tally: Tally, calm_iteration_s: float
+    scenario: Scenario,
+    sim: Simulation,
+    before: int,
+    counters: NodeCounters,
+    calm_iteration_s: float,
 ) -> Iterator[Fault]:
     """Yields each fault when it is due, for the cycle that follows iteration `before`."""
     if scenario.fault == "pause-each":
-        order = np.random.default_rng(before).permutation(tally.nodes)
+        order = np.random.default_rng(before).permutation(counters.nodes)
         for done in range(job.ITERATIONS):
             sim.wait(before + done)
             yield Fault([int(order[done % len(order)])], 2 * calm_iteration_s)
     elif scenario.fault == "kill-holders":
         sim.wait(before + LOST_BLOCK_ITERATION - 5)
-        holders = tally.holders_of_costliest_block(sim.name)
+        holders = counters.holders_of_costliest_block(sim.name)
         sim.wait(before + LOST_BLOCK_ITERATION)
         yield Fault(holders)
     elif scenario.fault is not None:
         # Fetch the status early: in a large cluster that takes a few iterations.
         sim.wait(before + FAULT_ITERATION - 5)
-        tally.refresh()
+        counters.refresh()
         sim.wait(before + FAULT_ITERATION)
-        node = tally.leader if scenario.fault == "kill-leader" else tally.busiest()
+        node = counters.leader if scenario.fault == "kill-leader" else counters.busiest()
         yield Fault([node], LONG_PAUSE_S if scenario.fault == "pause-busiest" else None)
 
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from bench import job
-from bench.counters import Tally
+from bench.counters import NodeCounters
 from bench.users import Experiment
 from stratus.synthetic import SyntheticStorm
 
@@ -42,7 +42,11 @@ def start_up(idle: Sequence[dict], load_s: float) -> dict:
 
 
 def cycle(
-    storm: SyntheticStorm, number: int, timing: Timing, tally: Tally, usages: tuple[list, list]
+    storm: SyntheticStorm,
+    number: int,
+    timing: Timing,
+    counters: NodeCounters,
+    usages: tuple[list, list],
 ) -> dict:
     iterations_s = np.diff(timing.commits_s)
     firsts = {first for first, _, _ in timing.acks}
@@ -53,10 +57,10 @@ def cycle(
         "iterations_ms": [round(1000 * taken_s) for taken_s in iterations_s],
         "batches_on_time": firsts == {number * job.ITERATIONS + 1},
         "faults": len(timing.faults),
-        "time_s": _time(timing, tally),
-        **_traffic(storm, tally),
-        **_balance(storm, tally),
-        **_resources(*usages, tally.leader, timing.cycle_s),
+        "time_s": _time(timing, counters),
+        **_traffic(storm, counters),
+        **_balance(storm, counters),
+        **_resources(*usages, counters.leader, timing.cycle_s),
     }
     if timing.killed_s is not None:
         found["acknowledgments"] = _acknowledgments(timing.acks, timing.killed_s)
@@ -86,44 +90,44 @@ def rounded(value):
     return round(value, 4) if isinstance(value, float) else value
 
 
-def _time(timing: Timing, tally: Tally) -> dict:
+def _time(timing: Timing, counters: NodeCounters) -> dict:
     """Where the time went. The first three entries add up to the cycle; the rest overlap them."""
-    spent = {name[:-2]: tally.each(name) for name in tally.names() if name.endswith("_s")}
+    spent = {name[:-2]: counters.each(name) for name in counters.names() if name.endswith("_s")}
     return {
         "ingest": timing.ingested_s,
         "first_iteration": timing.commits_s[0] - timing.ingested_s,
         "other_iterations": timing.cycle_s - timing.commits_s[0],
-        "planning": tally.totals.get("planning_s"),
+        "planning": counters.totals.get("planning_s"),
         "mean_node": {name: float(np.mean(each)) for name, each in spent.items()},
         "worst_node": {name: max(each) for name, each in spent.items()},
     }
 
 
-def _traffic(storm: SyntheticStorm, tally: Tally) -> dict:
-    flows = [name for name in tally.names() if name.endswith("_bytes") and name not in _LEVELS]
+def _traffic(storm: SyntheticStorm, counters: NodeCounters) -> dict:
+    flows = [name for name in counters.names() if name.endswith("_bytes") and name not in _LEVELS]
     return {
-        "halo_bytes_per_iteration": sum(tally.each("halo_bytes")) // job.ITERATIONS,
+        "halo_bytes_per_iteration": sum(counters.each("halo_bytes")) // job.ITERATIONS,
         "naive_shuffle_bytes_per_iteration": storm.observations * job.NAIVE_SHUFFLE_BYTES,
-        "bytes": {name.removesuffix("_bytes"): sum(tally.each(name)) for name in flows},
-        "migrated_share": sum(tally.each("migrated_bytes")) / job.state_bytes(storm),
+        "bytes": {name.removesuffix("_bytes"): sum(counters.each(name)) for name in flows},
+        "migrated_share": sum(counters.each("migrated_bytes")) / job.state_bytes(storm),
     }
 
 
-def _balance(storm: SyntheticStorm, tally: Tally) -> dict:
+def _balance(storm: SyntheticStorm, counters: NodeCounters) -> dict:
     def beyond(counter: str, needed: int) -> float:
-        return sum(tally.each(counter)) / (needed * job.ITERATIONS) - 1
+        return sum(counters.each(counter)) / (needed * job.ITERATIONS) - 1
 
     return {
-        "work_max_over_mean": _max_over_mean(tally.each_after_first_commit("step_s")),
-        "flushed_max_over_mean": _max_over_mean(tally.each_after_first_commit("flushed_bytes")),
+        "work_max_over_mean": _max_over_mean(counters.each_after_first_commit("step_s")),
+        "flushed_max_over_mean": _max_over_mean(counters.each_after_first_commit("flushed_bytes")),
         "whole_cycle": {
-            "work_max_over_mean": _max_over_mean(tally.each("step_s")),
-            "flushed_max_over_mean": _max_over_mean(tally.each("flushed_bytes")),
+            "work_max_over_mean": _max_over_mean(counters.each("step_s")),
+            "flushed_max_over_mean": _max_over_mean(counters.each("flushed_bytes")),
         },
         "repeated_cells_share": beyond("cells", math.prod(storm.shape)),
         "repeated_observations_share": beyond("observations", storm.observations),
-        "declared_late": tally.totals.get("declared_late"),
-        "declared_dead": tally.totals.get("declared_dead"),
+        "declared_late": counters.totals.get("declared_late"),
+        "declared_dead": counters.totals.get("declared_dead"),
     }
 
 

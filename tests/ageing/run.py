@@ -18,7 +18,7 @@ HERD = 1000
 NODES = 5
 MAX_GROWTH = 1.2
 #: What a node reads at its start varies by less than this with the records that happen to be live.
-#: Each of three nodes gains over a hundred times as much of the archive.
+#: Each of three nodes gains over a hundred times as much of the batch table.
 NOISE = {"bytes_read_before_joining": 1e6}
 
 

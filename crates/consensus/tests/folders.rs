@@ -34,9 +34,9 @@ impl StateMachine for Tail {
 }
 
 #[derive(Clone, Default)]
-struct Switchboard(Arc<RwLock<BTreeMap<SocketAddr, Consensus>>>);
+struct Network(Arc<RwLock<BTreeMap<SocketAddr, Consensus>>>);
 
-impl Transport for Switchboard {
+impl Transport for Network {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
         let node = self.0.read().expect("unpoisoned").get(&to).cloned();
         Ok(node.ok_or(io::ErrorKind::ConnectionRefused)?.handle(request).await)
@@ -45,7 +45,7 @@ impl Transport for Switchboard {
 
 struct Cluster {
     root: tempfile::TempDir,
-    nodes: Switchboard,
+    nodes: Network,
     sender: mpsc::UnboundedSender<(u16, Event)>,
     events: mpsc::UnboundedReceiver<(u16, Event)>,
 }
@@ -63,7 +63,7 @@ impl Cluster {
         tracing_subscriber::fmt().with_env_filter(EnvFilter::from_default_env()).try_init().ok();
         let (sender, events) = mpsc::unbounded_channel();
         let root = tempfile::tempdir().expect("a scratch folder");
-        Self { root, nodes: Switchboard::default(), sender, events }
+        Self { root, nodes: Network::default(), sender, events }
     }
 
     fn folder(&self, node: u16) -> PathBuf {

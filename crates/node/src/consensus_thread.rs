@@ -9,7 +9,9 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
-use stratus_consensus::{Config, Consensus, Event as News, Folder, StateMachine, Transport};
+use stratus_consensus::{
+    Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
+};
 use stratus_protocol::{Event, Log, Term};
 use stratus_rpc::{Arrival, Inbound, Lane, Link};
 use tokio::runtime::{Builder, Handle};
@@ -46,7 +48,7 @@ impl ConsensusThread {
         link: Link,
         cluster_identity: ClusterIdentity,
         arrivals: mpsc::Receiver<Arrival>,
-    ) -> io::Result<(Consensus, mpsc::Receiver<News>)> {
+    ) -> io::Result<(Consensus, mpsc::Receiver<ConsensusEvent>)> {
         let starting =
             Consensus::start::<Replica>(config, folder, Voters(link, cluster_identity.clone()));
         let (consensus, news) = self.runtime.spawn(starting).await??;
@@ -111,13 +113,15 @@ impl Transport for Voters {
 }
 
 /// Converts a consensus event into a protocol event.
-pub(crate) fn event(news: News) -> Event {
+pub(crate) fn event(news: ConsensusEvent) -> Event {
     match news {
-        News::Leading { term, snapshot, .. } => Event::Leading { term: Term(term), snapshot },
-        News::Applied { command, .. } => Event::Applied(command),
-        News::LostLeadership => Event::LostLeadership,
-        News::LeaderIs(leader) => Event::LeaderIs(leader),
-        News::ReadyVoters(voters) => Event::ReadyVoters(voters),
-        News::ConfiguredVoters(voters) => Event::ConfiguredVoters(voters),
+        ConsensusEvent::Leading { term, snapshot, .. } => {
+            Event::Leading { term: Term(term), snapshot }
+        }
+        ConsensusEvent::Applied { command, .. } => Event::Applied(command),
+        ConsensusEvent::LostLeadership => Event::LostLeadership,
+        ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),
+        ConsensusEvent::ReadyVoters(voters) => Event::ReadyVoters(voters),
+        ConsensusEvent::ConfiguredVoters(voters) => Event::ConfiguredVoters(voters),
     }
 }

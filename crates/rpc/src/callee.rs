@@ -21,7 +21,7 @@ use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
 use crate::socket::Socket;
 use crate::tls::CONSENSUS_NAME;
-use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+use crate::{LinkError, MAX_MESSAGE_BYTES, Payload};
 
 /// While this many arrivals wait, connections stop reading and TCP holds the senders back.
 const MAX_ARRIVALS: usize = 256;
@@ -84,7 +84,7 @@ impl Responder {
     /// Sends the response, if the caller is still waiting.
     pub fn answer(mut self, answer: impl Into<Payload>) {
         let answer = answer.into();
-        if answer.remaining() <= MESSAGE_BYTES_MAX {
+        if answer.remaining() <= MAX_MESSAGE_BYTES {
             self.answer = Some(answer);
         } else {
             tracing::error!(bytes = answer.remaining(), "a response is too large for a link");

@@ -17,7 +17,7 @@ use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
 use crate::socket::{self, Socket};
 use crate::tls::{CONSENSUS_NAME, NODE_NAME};
-use crate::{LinkError, MESSAGE_BYTES_MAX, Payload};
+use crate::{LinkError, MAX_MESSAGE_BYTES, Payload};
 
 type CallResult = Result<Bytes, LinkError>;
 pub(crate) type Caller = Connection<oneshot::Sender<CallResult>>;
@@ -67,7 +67,7 @@ impl Caller {
     pub fn call(self: &Arc<Self>, call: CallId, request: Payload) -> Call {
         let (sender, outcome) = oneshot::channel();
         self.post(|state| {
-            let refusal = if request.remaining() > MESSAGE_BYTES_MAX {
+            let refusal = if request.remaining() > MAX_MESSAGE_BYTES {
                 Some(LinkError::TooLarge(request.remaining()))
             } else if state.open.len() >= MAX_CALLS {
                 Some(LinkError::Busy)

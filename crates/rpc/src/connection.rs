@@ -11,7 +11,7 @@ use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::LinkError;
-use crate::frame::{CLASSES, CallId, FRAME_BYTES_MAX};
+use crate::frame::{CLASSES, CallId, MAX_FRAME_BYTES};
 use crate::outbox::Outbox;
 use crate::socket::Activity;
 
@@ -19,7 +19,7 @@ use crate::socket::Activity;
 pub(crate) const MAX_CALLS: usize = 16_384;
 
 /// Lets rustls encrypt all the frames of one write before it makes a system call.
-pub(crate) const TLS_BUFFER_BYTES: Option<usize> = Some((CLASSES + 1) * FRAME_BYTES_MAX);
+pub(crate) const TLS_BUFFER_BYTES: Option<usize> = Some((CLASSES + 1) * MAX_FRAME_BYTES);
 
 /// One end of a connection. `T` is what it keeps for each open call.
 pub(crate) struct Connection<T> {
@@ -91,7 +91,7 @@ impl<T> Connection<T> {
                 return error;
             }
             // Yield, so that a socket that is always ready cannot starve the control lane.
-            if bytes >= FRAME_BYTES_MAX {
+            if bytes >= MAX_FRAME_BYTES {
                 tokio::task::yield_now().await;
             }
         }

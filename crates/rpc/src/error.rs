@@ -17,12 +17,12 @@ pub enum LinkError {
     #[error("{0}")]
     Foreign(String),
     /// The peer is alive, but dropped the request.
-    #[error("the peer did not answer the question")]
+    #[error("the peer did not respond to the request")]
     Unanswered,
     /// Too many calls to this peer are outstanding, and this one was not sent.
     #[error("too many calls to the peer are outstanding")]
     Busy,
-    /// The request is over [`crate::MESSAGE_BYTES_MAX`], and was not sent.
+    /// The request is over [`crate::MAX_MESSAGE_BYTES`], and was not sent.
     #[error("a message of {0} bytes is too large for a link")]
     TooLarge(usize),
     /// A local failure, such as too many open files. It says nothing about the peer.

@@ -10,17 +10,17 @@ use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 /// The longest request or response.
-pub const MESSAGE_BYTES_MAX: usize = 1 << 30;
+pub const MAX_MESSAGE_BYTES: usize = 1 << 30;
 
 /// The longest body of a frame, and so about the most that a short message waits for.
-pub(crate) const FRAME_BYTES_MAX: usize = 256 << 10;
+pub(crate) const MAX_FRAME_BYTES: usize = 256 << 10;
 
-const CLASS_BYTES_MAX: [usize; 4] = [64 << 10, 1 << 20, 16 << 20, MESSAGE_BYTES_MAX];
-pub(crate) const CLASSES: usize = CLASS_BYTES_MAX.len();
+const MAX_CLASS_BYTES: [usize; 4] = [64 << 10, 1 << 20, 16 << 20, MAX_MESSAGE_BYTES];
+pub(crate) const CLASSES: usize = MAX_CLASS_BYTES.len();
 const HEADER_BYTES: usize = 17;
 
 pub(crate) fn class(message_bytes: usize) -> usize {
-    CLASS_BYTES_MAX.partition_point(|&max| max < message_bytes)
+    MAX_CLASS_BYTES.partition_point(|&max| max < message_bytes)
 }
 
 /// Names a call within its connection.
@@ -64,7 +64,7 @@ impl Header {
         let call = CallId(bytes.get_u64_le());
         let message_bytes = bytes.get_u32_le() as usize;
         let frame_bytes = bytes.get_u32_le() as usize;
-        if message_bytes > MESSAGE_BYTES_MAX || frame_bytes > FRAME_BYTES_MAX {
+        if message_bytes > MAX_MESSAGE_BYTES || frame_bytes > MAX_FRAME_BYTES {
             return Err(malformed("it is too long"));
         }
         Ok(Self { kind, call, message_bytes, frame_bytes })
@@ -103,7 +103,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     pub async fn next(&mut self) -> io::Result<Message> {
         loop {
             // Yield, so that a socket that is always ready cannot starve the control lane.
-            if self.bytes_since_yield >= FRAME_BYTES_MAX {
+            if self.bytes_since_yield >= MAX_FRAME_BYTES {
                 self.bytes_since_yield = 0;
                 tokio::task::yield_now().await;
             }

@@ -46,7 +46,7 @@ pub use authority::{Authority, IdentityError, Issued};
 pub use callee::{Arrival, Inbound, Responder, Ticket};
 pub use caller::{Call, Lane};
 pub use error::LinkError;
-pub use frame::MESSAGE_BYTES_MAX;
+pub use frame::MAX_MESSAGE_BYTES;
 pub use link::{Config, Link, Traffic};
 pub use payload::Payload;
 pub use tls::provider;

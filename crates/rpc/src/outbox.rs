@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Buf;
 
 use crate::Payload;
-use crate::frame::{CLASSES, CallId, FRAME_BYTES_MAX, Header, Kind, class};
+use crate::frame::{CLASSES, CallId, Header, Kind, MAX_FRAME_BYTES, class};
 
 struct Outgoing {
     call: CallId,
@@ -71,7 +71,7 @@ impl Outbox {
             frames.push(signal(Kind::Cancel, call));
         }
         for queue in &mut self.classes {
-            let turn_end = frames.remaining() + FRAME_BYTES_MAX;
+            let turn_end = frames.remaining() + MAX_FRAME_BYTES;
             while frames.remaining() < turn_end
                 && let Some(Outgoing { call, message_bytes, rest }) = queue.front_mut()
             {

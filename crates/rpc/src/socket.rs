@@ -12,13 +12,13 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 
-use crate::frame::FRAME_BYTES_MAX;
+use crate::frame::MAX_FRAME_BYTES;
 
 /// The listen backlog. Every node of a large cluster may call a new leader at the same moment.
 const BACKLOG: u32 = 4096;
 
 /// The size of one read: a frame plus its TLS overhead.
-const READ_AHEAD_BYTES: usize = FRAME_BYTES_MAX + (8 << 10);
+const READ_AHEAD_BYTES: usize = MAX_FRAME_BYTES + (8 << 10);
 
 thread_local! {
     /// A read buffer that a socket borrows while it has unread bytes, so idle sockets need none.
@@ -82,7 +82,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         // Keep the kernel's send queue short: its bytes cannot be reordered or withdrawn.
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * FRAME_BYTES_MAX as u32)?;
+        socket2::SockRef::from(&stream).set_tcp_notsent_lowat(2 * MAX_FRAME_BYTES as u32)?;
         Ok(Self { stream, meter, activity, read_ahead: Vec::new(), consumed: 0 })
     }
 

@@ -137,7 +137,7 @@ impl World {
             self.marks.insert("a process ended during a write");
             let disk = self[process.id.host].disk.clone();
             let failure = disk.failure();
-            disk.fail(Some(Failure::HaltAfter(self.rng.u32(..4))));
+            disk.fail(Some(Failure::StopAfter(self.rng.u32(..4))));
             drop(process.store.write(&process.disk_queue.records));
             disk.fail(failure);
         }

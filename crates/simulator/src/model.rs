@@ -141,7 +141,7 @@ impl Rule {
         origin: u64,
     ) -> u64 {
         let mut hash = mix(self.salt ^ if self.ordered { origin } else { 0 }, value.into());
-        around(grid, nearest, self.reach.read, |cell, _| hash = absorb(hash, state(cell)));
+        around(grid, nearest, self.reach.read, |cell, _| hash = hash_cell(hash, state(cell)));
         hash
     }
 
@@ -162,7 +162,7 @@ impl Rule {
         out: &mut Vec<u8>,
     ) {
         let mut hash = mix(self.salt ^ iteration, total);
-        around(grid, cell, self.reach.neighbours, |cell, _| hash = absorb(hash, state(cell)));
+        around(grid, cell, self.reach.neighbours, |cell, _| hash = hash_cell(hash, state(cell)));
         let mask = if self.salt & 1 == 0 { u32::MAX } else { 0xfff };
         for &word in state(cell).as_chunks().0 {
             hash = mix(hash, 1);
@@ -171,7 +171,7 @@ impl Rule {
     }
 }
 
-fn absorb(hash: u64, cell: &[u8]) -> u64 {
+fn hash_cell(hash: u64, cell: &[u8]) -> u64 {
     cell.as_chunks().0.iter().fold(hash, |hash, &word| mix(hash, u32::from_le_bytes(word).into()))
 }
 

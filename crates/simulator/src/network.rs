@@ -34,11 +34,11 @@ struct Call {
     op: Op,
     to: HostId,
     lane: Lane,
-    stage: Stage,
+    stage: CallState,
     heard_at: Duration,
 }
 
-enum Stage {
+enum CallState {
     Asking(Bytes),
     Waiting(ProcessId),
     Answering(Result<Bytes, LinkError>),
@@ -86,7 +86,7 @@ impl World {
     }
 
     pub(crate) fn ask(&mut self, from: ProcessId, op: Op, to: HostId, lane: Lane, parts: &[Bytes]) {
-        let (ticket, stage) = (self.network.new_ticket(), Stage::Asking(parts.concat().into()));
+        let (ticket, stage) = (self.network.new_ticket(), CallState::Asking(parts.concat().into()));
         self.network.calls.insert(ticket, Call { from, op, to, lane, stage, heard_at: self.now });
         self.network.tickets.insert((from, op), ticket);
         self.send(ticket);
@@ -130,7 +130,8 @@ impl World {
             let op = self.network.calls[&ticket].op;
             self.cancel_call(id, op);
         }
-        for ticket in self.calls_where(|call| matches!(call.stage, Stage::Waiting(at) if at == id))
+        for ticket in
+            self.calls_where(|call| matches!(call.stage, CallState::Waiting(at) if at == id))
         {
             self.reply(ticket, Err(LinkError::Closed));
         }
@@ -157,7 +158,7 @@ impl World {
 
     fn reply(&mut self, ticket: Ticket, result: Result<Bytes, LinkError>) {
         if let Some(call) = self.network.calls.get_mut(&ticket) {
-            call.stage = Stage::Answering(result);
+            call.stage = CallState::Answering(result);
             self.send(ticket);
         }
     }
@@ -167,7 +168,7 @@ impl World {
             return;
         };
         let bytes = match stage {
-            Stage::Asking(message) | Stage::Answering(Ok(message)) => message.len() as u32,
+            CallState::Asking(message) | CallState::Answering(Ok(message)) => message.len() as u32,
             _ => 0,
         };
         let carrying = self[from.host].slowness.link_byte.max(self[to].slowness.link_byte) * bytes;
@@ -181,14 +182,17 @@ impl World {
         let Some(call) = self.network.calls.get(&ticket) else { return };
         let (from, to) = (call.from.host, call.to);
         match &call.stage {
-            Stage::Asking(message) if self.carries(from, to) => {
+            CallState::Asking(message) if self.carries(from, to) => {
                 let Some(callee) = self[to].process.as_ref().map(|process| process.id) else {
                     return self.reply(ticket, Err(LinkError::Closed));
                 };
                 self.tell(callee, Event::PeerRequested { ticket, message: message.clone() });
-                self.network.calls.entry(ticket).and_modify(|it| it.stage = Stage::Waiting(callee));
+                self.network
+                    .calls
+                    .entry(ticket)
+                    .and_modify(|it| it.stage = CallState::Waiting(callee));
             }
-            Stage::Answering(result) if self[to].powered && self.carries(to, from) => {
+            CallState::Answering(result) if self[to].powered && self.carries(to, from) => {
                 self.end_call(ticket, Some(result.clone()));
             }
             _ => _ = self.network.held.insert(ticket),
@@ -200,7 +204,7 @@ impl World {
             return;
         };
         self.network.tickets.remove(&(from, op));
-        if let Stage::Waiting(callee) = stage {
+        if let CallState::Waiting(callee) = stage {
             let delay = if self.linked(from.host, to) { Duration::ZERO } else { SILENCE };
             self.after(delay, move |world| world.tell(callee, Event::Abandoned(ticket)));
         }

@@ -25,7 +25,7 @@ pub enum Failure {
     /// Reads fail.
     Reads,
     /// After this many more writes and flushes nothing happens any more, as if the process died.
-    HaltAfter(u32),
+    StopAfter(u32),
 }
 
 /// A handle on a simulated disk: clones share it, and [`SimulatedDisk::copy`] does not.
@@ -159,12 +159,12 @@ impl State {
 
     fn restart(&mut self) {
         self.phantom.clear();
-        self.failure.take_if(|failure| matches!(failure, Failure::HaltAfter(_)));
+        self.failure.take_if(|failure| matches!(failure, Failure::StopAfter(_)));
     }
 
     fn count_towards_halt(&mut self) -> io::Result<()> {
-        if let Some(Failure::HaltAfter(left)) = &mut self.failure {
-            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("halted"))?;
+        if let Some(Failure::StopAfter(left)) = &mut self.failure {
+            *left = left.checked_sub(1).ok_or_else(|| io::Error::other("stopped"))?;
         }
         Ok(())
     }

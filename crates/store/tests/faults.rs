@@ -47,8 +47,8 @@ fn what_was_confirmed_survives_any_mix_of_failures_and_power_cuts() {
                     confirmed.remove(&name);
                 }
                 8 => {
-                    let halt = Failure::HaltAfter(rng.u32(..4));
-                    disk.fail(rng.choice([Failure::Flushes, Failure::Writes, halt]));
+                    let stop = Failure::StopAfter(rng.u32(..4));
+                    disk.fail(rng.choice([Failure::Flushes, Failure::Writes, stop]));
                 }
                 9 => disk.set_capacity(rng.u64(10..400) * PAGE),
                 10 => {

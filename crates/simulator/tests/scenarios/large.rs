@@ -19,7 +19,9 @@ fn the_leader_of_many_has_no_blocks_and_neither_has_its_successor() {
         });
         assert!(scene.member(leader).is_schedulable());
         scene.world.kill(leader);
-        scene.world.until("another leads", |it| it.leader().is_some_and(|heir| heir != leader));
+        scene
+            .world
+            .until("another leads", |it| it.leader().is_some_and(|successor| successor != leader));
     }
 }
 

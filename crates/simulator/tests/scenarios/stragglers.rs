@@ -46,7 +46,9 @@ fn a_slow_leader_of_many_sheds_its_work_at_once_and_its_office_only_later() {
         scene.world.pass(SECOND / 2);
         assert_eq!(scene.member(leader).health, NodeHealth::Degraded(Cause::Slow));
         assert_eq!(scene.world.leader(), Some(leader));
-        scene.world.until("it hands over", |it| it.leader().is_some_and(|heir| heir != leader));
+        scene
+            .world
+            .until("it hands over", |it| it.leader().is_some_and(|successor| successor != leader));
     });
 }
 
