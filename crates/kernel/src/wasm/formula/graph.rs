@@ -103,9 +103,7 @@ impl Graph {
     pub fn apply(&mut self, operation: Operation, operands: [Id; 3]) -> Id {
         match operands.map(|id| self.node(id)) {
             [Node::Constant(a), Node::Constant(b), Node::Constant(c)] => {
-                let mut result = [0];
-                operation.apply(&mut result, &[a], &[b], &[c], &self.tables);
-                self.constant(result[0])
+                self.constant(operation.evaluate([a, b, c], &self.tables))
             }
             nodes if nodes.iter().any(|it| matches!(it, Node::Unknown | Node::Place(_))) => UNKNOWN,
             _ => self.add(Node::Apply(operation, operands)),

@@ -44,25 +44,22 @@ macro_rules! operations {
         }
 
         impl Operation {
-            /// Applies the operation to each lane. Unused operands are not read.
+            /// The result for one item. Unused operands are ignored.
             #[inline(always)]
-            #[allow(unused_variables)]
-            pub fn apply<const N: usize>(
-                self,
-                out: &mut [u64; N],
-                a: &[u64; N],
-                b: &[u64; N],
-                c: &[u64; N],
-                $tables: &[u8],
-            ) {
+            pub fn evaluate(self, [$a, $b, $c]: [u64; 3], $tables: &[u8]) -> u64 {
                 match self {
-                    $(Operation::$name => for lane in 0..N {
-                        let ($a, $b, $c) = (a[lane], b[lane], c[lane]);
-                        out[lane] = $value;
-                    },)*
-                    Operation::Call(function) => for lane in 0..N {
-                        out[lane] = if c[lane] == 0 { 0 } else { function.call(a[lane], b[lane]) };
-                    },
+                    $(Operation::$name => $value,)*
+                    Operation::Call(_) if $c == 0 => 0,
+                    Operation::Call(function) => function.call($a, $b),
+                }
+            }
+
+            /// Calls `work` with a constant, so that each operation gets its own loop.
+            #[inline(always)]
+            pub fn specialise(self, work: impl FnOnce(Operation)) {
+                match self {
+                    $(Operation::$name => work(Operation::$name),)*
+                    Operation::Call(function) => work(Operation::Call(function)),
                 }
             }
         }

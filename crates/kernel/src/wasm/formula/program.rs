@@ -46,15 +46,11 @@ impl Column {
     }
 }
 
-/// Operands and results are the numbers of columns. No result shares a column with an operand.
 enum Instruction {
-    Apply {
-        operation: Operation,
-        result: u16,
-        operands: [u16; 3],
-    },
-    /// By its number among the program's divisions.
-    DivideTotals(u16),
+    /// One operation for several tasks. Each has the first lanes of four columns: the result's, and
+    /// then the operands'.
+    Apply(Operation, Vec<[usize; 4]>),
+    DivideTotals(Division),
 }
 
 /// Several totals over one divisor.
@@ -66,7 +62,6 @@ struct Division {
 
 pub(super) struct Program {
     instructions: Vec<Instruction>,
-    divisions: Vec<Division>,
     /// The column of each node that has one.
     places: Vec<Option<usize>>,
     inputs: Vec<(Source, usize)>,
@@ -108,18 +103,17 @@ fn fuse(tasks: &[Task], uses: &[usize]) -> Vec<Task> {
     fused.into_values().collect()
 }
 
-/// Reorders tasks so that none directly follows one that it depends on, where possible. Such a task
-/// would wait for the store of its operand.
-fn interleave(tasks: &mut [Task]) {
-    const LOOKAHEAD: usize = 16;
-    for next in 1..tasks.len() {
-        let is_free = |&index: &usize| {
-            !tasks[next - 1..index].iter().any(|it| tasks[index].2.contains(&it.0))
-        };
-        if let Some(index) = (next..tasks.len().min(next + LOOKAHEAD)).find(is_free) {
-            tasks[next..=index].rotate_right(1);
-        }
+/// Reorders tasks into runs of one operation, each of which becomes one instruction. A run has every
+/// task with that operation whose operands are ready, such as one step of all 15 weights.
+fn batch(mut tasks: Vec<Task>, nodes: usize) -> Vec<Task> {
+    let (mut is_pending, mut order) = (vec![false; nodes], Vec::new());
+    tasks.iter().for_each(|task| is_pending[task.0.0 as usize] = true);
+    while let Some(&(_, operation, _)) = tasks.first() {
+        let (start, is_ready) = (order.len(), |id: &Id| !is_pending[id.0 as usize]);
+        order.extend(tasks.extract_if(.., |it| it.1 == operation && it.2.iter().all(is_ready)));
+        order[start..].iter().for_each(|task| is_pending[task.0.0 as usize] = false);
     }
+    order
 }
 
 /// Whether a task divides the total of a sum.
@@ -144,7 +138,6 @@ impl Program {
             Vec::from_iter((0..graph.len() as u32).map(Id).filter(|id| needed[id.0 as usize]));
         let mut program = Program {
             instructions: Vec::new(),
-            divisions: Vec::new(),
             places: vec![None; graph.len()],
             inputs: Vec::new(),
             constants: vec![0],
@@ -167,8 +160,7 @@ impl Program {
             }
         }
         let uses = count_uses(graph.len(), &tasks, results);
-        let mut tasks = fuse(&tasks, &uses);
-        interleave(&mut tasks);
+        let tasks = batch(fuse(&tasks, &uses), graph.len());
 
         let (mut uses, mut free) = (count_uses(graph.len(), &tasks, results), Vec::new());
         let mut divisions = tasks.clone();
@@ -185,35 +177,28 @@ impl Program {
             }
         }
         program.fails = fails.map(|id| program.column(id));
-        program.validate();
         Ok(program)
-    }
-
-    /// Checks what the unchecked accesses in [`run`](Self::run) rely on.
-    fn validate(&self) {
-        for instruction in &self.instructions {
-            if let Instruction::Apply { result, operands, .. } = instruction {
-                let exists = |&column: &u16| usize::from(column) < self.constants.len();
-                assert!(exists(result) && operands.iter().all(exists), "a column is missing");
-                assert!(!operands.contains(result), "an instruction overwrites its operand");
-            }
-        }
     }
 
     /// If `task` is one of several `divisions` with the same divisor, one instruction does them all.
     fn add_instruction(&mut self, task: Task, divisions: &[Task], free: &mut Vec<usize>) {
         let (id, operation, operands @ [_, divisor, _]) = task;
         let shared = Vec::from_iter(divisions.iter().copied().filter(|it| it.2[1] == divisor));
-        let instruction = if shared.len() > 1 && shared.contains(&task) {
+        if shared.len() > 1 && shared.contains(&task) {
             let part = |(id, _, [total, ..]): Task| (self.column(total), self.place(id, 0, free));
             let parts = shared.into_iter().map(part).collect();
-            self.divisions.push(Division { divisor: self.column(divisor), parts });
-            Instruction::DivideTotals(self.divisions.len() as u16 - 1)
-        } else {
-            let operands = operands.map(|id| self.column(id) as u16);
-            Instruction::Apply { operation, result: self.place(id, 0, free) as u16, operands }
-        };
-        self.instructions.push(instruction);
+            let division = Division { divisor: self.column(divisor), parts };
+            return self.instructions.push(Instruction::DivideTotals(division));
+        }
+        let ([a, b, c], result) = (operands.map(|id| self.column(id)), self.place(id, 0, free));
+        // `run` relies on these checks.
+        assert!([a, b, c].iter().all(|&operand| operand != result));
+        assert!([result, a, b, c].iter().all(|&column| column < self.constants.len()));
+        let lanes = [result, a, b, c].map(|column| column * LANES);
+        match self.instructions.last_mut() {
+            Some(Instruction::Apply(last, tasks)) if *last == operation => tasks.push(lanes),
+            _ => self.instructions.push(Instruction::Apply(operation, vec![lanes])),
+        }
     }
 
     fn place(&mut self, id: Id, constant: u64, free: &mut Vec<usize>) -> usize {
@@ -256,28 +241,41 @@ impl Program {
     ) -> Option<&'a Column> {
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
         for instruction in &self.instructions {
-            match *instruction {
-                Instruction::Apply { operation, result, operands: [a, b, c] } => {
-                    let first = columns.as_mut_ptr();
-                    // SAFETY: `validate` checked that the columns exist, and that the result is not
-                    // an operand.
-                    let (result, a, b, c) = unsafe {
-                        (
-                            &mut *first.add(result.into()),
-                            &*first.add(a.into()),
-                            &*first.add(b.into()),
-                            &*first.add(c.into()),
-                        )
-                    };
-                    operation.apply(&mut result.0, &a.0, &b.0, &c.0, &self.tables);
-                }
-                Instruction::DivideTotals(number) => {
-                    divide_totals(s, columns, &self.divisions[usize::from(number)])
-                }
+            match instruction {
+                Instruction::DivideTotals(division) => divide_totals(s, columns, division),
+                Instruction::Apply(operation, tasks) => operation.specialise(
+                    #[inline(always)]
+                    |operation| {
+                        let first = columns.as_mut_ptr().cast::<u64>();
+                        for &[result, a, b, c] in tasks {
+                            let column = |lane: usize| first.wrapping_add(lane).cast::<Column>();
+                            // SAFETY: the columns exist, and the result is not an operand.
+                            let (result, a, b, c) = unsafe {
+                                (&mut *column(result), &*column(a), &*column(b), &*column(c))
+                            };
+                            apply(operation, result, a, b, c, &self.tables);
+                        }
+                    },
+                ),
             }
         }
         let fails = &columns[self.fails?];
         (fails.0.iter().fold(0, |a, b| a | b) != 0).then_some(fails)
+    }
+}
+
+/// As parameters, the references tell the compiler that the columns do not overlap.
+#[inline(always)]
+fn apply(
+    operation: Operation,
+    out: &mut Column,
+    a: &Column,
+    b: &Column,
+    c: &Column,
+    tables: &[u8],
+) {
+    for lane in 0..LANES {
+        out.0[lane] = operation.evaluate([a.0[lane], b.0[lane], c.0[lane]], tables);
     }
 }
 
