@@ -11,7 +11,6 @@ from pathlib import Path
 import stratus
 from random_models import interpreters, sweep
 from random_models.verdict import judge
-from random_models.writer import write
 from stratus import binary
 
 
@@ -22,6 +21,7 @@ def _arguments() -> argparse.Namespace:
     add("--from", dest="first", type=int, default=secrets.randbelow(10**9), help="default: random")
     add("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     add("--doubtful", metavar="NAME", help="put this doubtful statement in every model")
+    add("--fast", action="store_true", help="write only models that suit the fast path")
     add("--every-python", action="store_true", help="share the seeds among the installed versions")
     add("--max-failures", type=int, default=20, help="stop after this many")
     add("--limit-s", type=float, default=float("inf"), help="start no model after this long")
@@ -55,7 +55,7 @@ def _run_under_every_python(arguments: argparse.Namespace) -> bool:
 def main() -> bool:
     arguments = _arguments()
     if arguments.print:
-        print(write(arguments.first, arguments.doubtful))
+        print(sweep.script_of(arguments.first, arguments))
         return True
     if arguments.every_python:
         return _run_under_every_python(arguments)

@@ -12,6 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import stratus
+from random_models.fast_writer import write_fast
 from random_models.shrink import shrink
 from random_models.verdict import BOTH_FAILED, REFUSED, Verdict, judge
 from random_models.writer import write
@@ -30,8 +31,12 @@ def _judge(script: str, cluster: stratus.Cluster) -> Verdict:
         return Verdict("a crash", f"{error!r}\n{traceback.format_exc()}")
 
 
+def script_of(seed: int, arguments: argparse.Namespace) -> str:
+    return write_fast(seed) if arguments.fast else write(seed, arguments.doubtful)
+
+
 def _try_seed(seed: int, folder: Path, arguments: argparse.Namespace) -> Verdict:
-    cluster, script = _connect(folder), write(seed, arguments.doubtful)
+    cluster, script = _connect(folder), script_of(seed, arguments)
     verdict = _judge(script, cluster)
     if verdict.is_defect:
         path = arguments.out / f"seed_{seed}.py"

@@ -6,6 +6,7 @@ import pytest
 
 import stratus
 from random_models import statements, sweep
+from random_models.fast_writer import write_fast
 from random_models.shrink import shrink
 from random_models.verdict import AGREED, REFUSED, Verdict, judge
 from random_models.writer import MAY_FAIL, Writer, write
@@ -23,6 +24,23 @@ def test_python_the_reference_and_a_cluster_agree(seed, cluster, tmp_path, monke
     verdict = judge(write(seed), cluster)
     again = f"PYTHONPATH=tests python -m random_models --from {seed} --models 1"
     assert not verdict.is_defect, f"At {verdict.outcome}: {verdict.detail}\nTo reduce it: {again}"
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_fast_path_agrees_with_the_sandbox(seed, cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("STRATUS_CACHE", str(tmp_path))
+    verdict = judge(write_fast(seed), cluster)
+    again = f"PYTHONPATH=tests python -m random_models --fast --from {seed} --models 1"
+    assert verdict.outcome == AGREED, f"{verdict}\nTo reduce it: {again}"
+
+
+def test_most_models_written_for_the_fast_path_take_it(tmp_path):
+    taken = 0
+    for seed in range(20):
+        (path := tmp_path / f"model_{seed}.py").write_text(write_fast(seed))
+        script = runpy.run_path(str(path))
+        taken += bool(script["model"].fast_path(len(script["shape"])))
+    assert taken >= 15
 
 
 def test_every_template_is_drawn_and_makes_valid_python(monkeypatch):

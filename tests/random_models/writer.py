@@ -172,7 +172,7 @@ class Writer:
         extra = draw.choices(["f4", "f4", "f4", "f8", "i4", "i8"], k=draw.randint(0, 4))
         fields = [("t", "f8"), *zip("uvwq", extra, strict=False)]
         self.state = dict(draw.sample(fields, len(fields)))
-        # Only sums whose quanta are powers of two take the fast paths.
+        # Sums whose quanta are powers of two have their own loops in the kernel.
         folds = ["Ordered()"] if ordered else FOLDS[:3] if draw.random() < 0.6 else FOLDS
         names = ["a", "size"] if ordered else ["a", "b", "c", "d", "e"][: draw.randint(1, 5)]
         self.transition = {name: draw.choice(folds) for name in names}
@@ -314,17 +314,16 @@ class Writer:
     def expression(self, kind: str, scope: Scope, depth: int) -> str:
         draw = self.random
         if depth > 0:
-            choices = {
-                "f": expressions.FLOATS,
-                "i": expressions.INTEGERS,
-                "b": expressions.BOOLEANS,
-            }
-            return self.fill(draw.choice(choices[kind]), scope, depth - draw.choice([1, 1, 2]))
+            code = draw.choice(self.expression_choices(kind))
+            return self.fill(code, scope, depth - draw.choice([1, 1, 2]))
         if kind == "b":
             return self.fill(draw.choice(["($f > 0.25)", "($i % 3 == 1)"]), scope)
         if draw.random() < 0.15:
             return draw.choice(["0.1", "(-2.5)", "3.0"] if kind == "f" else ["1", "(-7)", "0"])
         return draw.choice([*scope.floats, *scope.results] if kind == "f" else scope.integers)
+
+    def expression_choices(self, kind: str) -> list[str]:
+        return {"f": expressions.FLOATS, "i": expressions.INTEGERS, "b": expressions.BOOLEANS}[kind]
 
     def place(self, name: str, scope: Scope) -> str:
         """The holes that depend on the declaration."""

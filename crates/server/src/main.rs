@@ -2,6 +2,7 @@
 
 mod allocator;
 mod cluster_folder;
+mod explain;
 mod http_listener;
 mod logs;
 mod reference;
@@ -44,6 +45,9 @@ enum Command {
     /// Step small regions of a model, for the client's cross-check against plain Python.
     #[command(hide = true)]
     Sample,
+    /// Say what keeps a model off the fast path, for `Model.fast_path`.
+    #[command(hide = true)]
+    Explain,
 }
 
 fn main() -> ExitCode {
@@ -57,6 +61,7 @@ fn main() -> ExitCode {
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
+        Command::Explain => explain::run(),
         Command::Sample => sample::run(),
     };
     match outcome {

@@ -17,6 +17,7 @@ from stratus.errors import ModelError, SpeedWarning
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.folds import Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
+from stratus.model.site import Site
 
 if TYPE_CHECKING:
     from stratus.model.compiler.translate import Translation
@@ -41,6 +42,8 @@ class CompiledModel:
     source: dict[str, Any] = field(repr=False, compare=False)
     #: A hash of the Python that it came from, and of the compiler.
     key: str = field(repr=False, compare=False)
+    #: For the trigger and the aggregate, the lines that can keep it off the fast path.
+    obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
@@ -90,7 +93,9 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
     }
-    return CompiledModel(model, lifetime, translation.read, module, source, key)
+    return CompiledModel(
+        model, lifetime, translation.read, module, source, key, translation.obstacles
+    )
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:

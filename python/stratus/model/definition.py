@@ -13,6 +13,7 @@ import numpy as np
 from stratus.errors import ModelError
 from stratus.grid import AXES
 from stratus.model.compiled import CompiledModel, cache_key, compile_model
+from stratus.model.fast_path import FastPath, examine
 from stratus.model.folds import Fold, Ordered, Sum
 from stratus.model.resolved import Margin, ResolvedModel
 
@@ -127,6 +128,13 @@ class Model:
         is frozen as it is now.
         """
         return compile_model(self.resolve(ndim), self.lifetime, **self._code())
+
+    def fast_path(self, ndim: int = 3) -> FastPath:
+        """Whether nodes take the fast path for this model, and if not, which lines prevent it.
+
+        Print the result, or use it as a boolean. Both paths give the same bits.
+        """
+        return examine(self.compile(ndim))
 
     def cache_key(self, ndim: int = 3) -> str:
         """The `key` that `compile` would give now. It changes with anything that the code uses."""

@@ -24,6 +24,20 @@ ORDERED = " With `Ordered` fields, have one `emit` that every iteration reaches.
 TOO_LARGE = _SINGLY + "Use a shorter reach, fewer fields, or `emit.spread`."
 NOT_NEARBY = _SINGLY + "Loop over `nearby(obs)`, or use `emit.spread`."
 
+# What keeps a model off the fast path.
+ONLY_SPREADS = "The fast path takes only `emit.spread`, or a loop that is equivalent to it."
+ONLY_INTERPOLATE = "The fast path reads only `state.interpolate(obs)` and the aggregated cell."
+NO_INDICES = "The fast path does not have the index of the aggregated cell."
+FIXED_LOOPS = "The fast path takes a loop only if its length is constant."
+NO_ARRAYS = "The fast path takes a list or an array only if its length and indices are constant."
+
+
+def single_emits(functions: list[Function]) -> Iterator[Site]:
+    """The emits that log one transition at a time."""
+    for function in functions:
+        emits = (it.detail for it in instructions(function.blocks) if it.op == "emit")
+        yield from (emit.line._replace(note=ONLY_SPREADS) for emit in emits)
+
 
 def slow_emits(model: ResolvedModel, functions: list[Function]) -> Iterator[tuple[Site, str]]:
     """The emits that send transitions to many cells one at a time, each with advice."""

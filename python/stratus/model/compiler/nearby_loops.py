@@ -12,7 +12,7 @@ import contextlib
 from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
-from stratus.model.compiler import spreads
+from stratus.model.compiler import advice, spreads
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.boxes import Box, close_boxes, plan_boxes
 from stratus.model.compiler.errors import Unreachable
@@ -149,6 +149,7 @@ class _Nest:
         start, self.end, unfilled = len(flow.function.blocks) - 1, None, iter(self.boxes)
 
         def fill(_index: list[Value], values: dict[str, Value]) -> None:
+            flow.note_obstacle(advice.ONLY_SPREADS)
             next(unfilled).fill(scope, offsets, values)
 
         with contextlib.suppress(Unreachable), flow.emitting_by(fill if self.boxes else None):

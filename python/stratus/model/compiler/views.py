@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING, Any
 
 from stratus.grid import AXES
-from stratus.model.compiler import lists
+from stratus.model.compiler import advice, lists
 from stratus.model.compiler.abi import Slot
 from stratus.model.compiler.arithmetic import as_float, as_index
 from stratus.model.compiler.errors import UserCodeError
@@ -54,6 +54,8 @@ class Cell(Fields):
     def get(self, flow: "ModelFlow", name: str) -> Any:
         if name == "iteration":
             return flow.scope.frame(Slot.ITERATION)
+        if name in AXES:
+            flow.note_obstacle(advice.NO_INDICES)
         return flow.scope[f"centre.{AXES.index(name)}" if name in AXES else f"cell.{name}"]
 
     def set(self, flow: "ModelFlow", name: str, value: Any) -> None:
@@ -111,6 +113,7 @@ class State(View):
         if isinstance(index, str):
             raise UserCodeError("a field is an attribute of a cell, as in `state[k, j, i].t`.")
         self._note_read(self.reach)
+        flow.note_obstacle(advice.ONLY_INTERPOLATE)
         place = _place(flow, "state[...]", [index], whole=True)
         return _state_cell(flow, flow.scope.read(place, self.reach, flow.site()))
 
@@ -119,6 +122,7 @@ class State(View):
             self._note_read([int(axis in flow.model.axes) for axis in range(3)])
             return _state_cell(flow, flow.scope.interpolate_at_observation())
         self._note_read(self.reach)
+        flow.note_obstacle(advice.ONLY_INTERPOLATE)
         place = _place(flow, "state.interpolate", given, whole=False)
         return _state_cell(flow, flow.scope.interpolate_at(place, self.reach, flow.site()))
 

@@ -1,0 +1,64 @@
+"""`Model.fast_path` says whether a model has formulas, and names the line if it does not."""
+
+import linecache
+
+import numpy as np
+import pytest
+
+from model import specimens
+from stratus import Model, Sum
+
+TABLE = np.linspace(0, 1, 8)
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "storm",
+        "storm_in_a_loop",
+        "storm_in_a_helper",
+        "storm_without_outliers",
+        "storm_with_a_max",
+        "tabulated",
+    ],
+)
+def test_the_storm_and_its_variants_take_the_fast_path(name):
+    assert repr(specimens.SPECIMENS[name].fast_path()) == "The model takes the fast path."
+
+
+def cited(model):
+    found = model.fast_path()
+    assert not found
+    return [linecache.getline(site.file, site.line).strip() for site in found.lines]
+
+
+@pytest.mark.filterwarnings("ignore::stratus.SpeedWarning")
+def test_a_declaration_that_needs_the_sandbox_is_named():
+    assert "`Ordered`" in specimens.ordered.fast_path().reason
+
+
+def test_an_emit_that_is_not_a_spread_is_named():
+    assert cited(specimens.bell) == ["emit(k, j, i, pull=w * miss, weight=w)"]
+
+
+def test_a_read_of_another_cell_is_named():
+    (line,) = cited(specimens.storm_with_a_stencil)
+    assert "state[cell.z, cell.y, cell.x + 1]" in line
+
+
+def test_a_loop_whose_length_depends_on_the_data_is_named():
+    model = Model({"t": "f4"}, {"value": "f4"}, {"t": Sum()}, reach=1)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        size = obs.value * TABLE[int(obs.x) % 8]
+        while size > 1:
+            size /= 2
+        emit.spread(obs, lambda distance: 1.0, t=size)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = total.t
+
+    assert "its trigger has a loop" in model.fast_path().reason
+    assert cited(model) in (["while size > 1:"], ["size /= 2"])

@@ -1,0 +1,54 @@
+"""Writes random models that use only what the fast path takes.
+
+Few of `writer`'s models take the fast path. A cluster computes these with formulas, and the
+reference runs them in the sandbox, so their verdicts compare the two paths.
+"""
+
+import random
+from dataclasses import replace
+
+from random_models import statements
+from random_models.statements import Template
+from random_models.writer import Scope, Writer
+
+#: An expression with one of these reads another cell, uses a cell's index, or makes a list.
+_NEEDS_SANDBOX = ("$near", "$between", "$x", "np.mean", "np.polyval", "math.dist")
+_NAMES = {"expression", "integer", "branch", "branches", "swap", "walrus", "assert", "helper"}
+_STATEMENTS = [template for template in statements.ORDINARY if template.name in _NAMES]
+_SPREAD = "emit.spread(obs, window_, $values)"
+_EMITS = [
+    Template("spread", _SPREAD, "window_ = $window", weight=3),
+    Template("conditional spread", f"if $B:\n    {_SPREAD}", "window_ = $window", weight=2),
+    Template("tabulated window", _SPREAD, "window_ = lambda d: TABLE[int(d)]"),
+    Template("separable loop", "$factors\nfor $cell in nearby(obs):\n    $weighted"),
+    Template("statistics", "emit.statistics(count=1, value=$F)"),
+]
+
+
+class FastWriter(Writer):
+    def declare(self, ordered: bool) -> str:
+        return super().declare(ordered=False)
+
+    def statements(
+        self, scope: Scope, count: int, doubtful: Template | None = None
+    ) -> tuple[list[str], Scope]:
+        if "aggregate" in scope.offers:
+            scope = replace(
+                scope, integers=tuple(n for n in scope.integers if n not in scope.centre)
+            )
+        elif "trigger" in scope.offers:
+            fields = (f"state.interpolate(obs).{name}" for name in self.state)
+            scope = replace(scope, floats=(*scope.floats, *fields))
+        return super().statements(scope, count)
+
+    def choose(self, templates: list[Template], scope: Scope) -> Template:
+        return super().choose(_EMITS if templates is statements.EMITS else _STATEMENTS, scope)
+
+    def expression_choices(self, kind: str) -> list[str]:
+        choices = super().expression_choices(kind)
+        return [code for code in choices if not any(part in code for part in _NEEDS_SANDBOX)]
+
+
+def write_fast(seed: int) -> str:
+    """The script of a seed."""
+    return FastWriter(random.Random(seed)).script(seed, None)
