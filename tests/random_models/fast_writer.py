@@ -29,6 +29,9 @@ class FastWriter(Writer):
     def declare(self, ordered: bool) -> str:
         return super().declare(ordered=False)
 
+    def trigger(self, doubtful: Template | None) -> str:
+        return super().trigger(None)
+
     def statements(
         self, scope: Scope, count: int, doubtful: Template | None = None
     ) -> tuple[list[str], Scope]:

@@ -1,4 +1,5 @@
-//! Decodes a chain of iterations a tile at a time, so that only its end ever leaves the cache.
+//! Decodes a chain of iterations one tile at a time. Only the last iterations are written to memory;
+//! the others never leave the cache.
 
 use std::collections::VecDeque;
 
@@ -21,7 +22,8 @@ pub enum DecodeError {
     MissingHistory,
 }
 
-/// The inverse of [`encode`](crate::encode), given the same `previous`, or more of it.
+/// The inverse of [`encode`](crate::encode). `previous` must have at least the iterations that the
+/// encoder had.
 pub fn decode(
     bytes: &Bytes,
     region: Region,
@@ -31,8 +33,8 @@ pub fn decode(
     Ok(decode_chain(std::slice::from_ref(bytes), region, schema, previous)?.swap_remove(0))
 }
 
-/// Decodes consecutive iterations, oldest first, which follow those in `previous`. Returns what
-/// `previous` would be for the iteration after them.
+/// Decodes consecutive iterations, given oldest first, which follow those in `previous`. Returns
+/// the last few iterations, newest first, as the next iteration needs them.
 pub fn decode_chain(
     chain: &[Bytes],
     region: Region,
@@ -58,14 +60,14 @@ pub fn decode_chain(
 
 /// One iteration of a chain.
 enum Link<'a> {
-    /// The cells of one that needs no past.
+    /// An iteration that does not depend on earlier ones.
     Whole(Bytes),
     /// The tiles that have not been decoded, and the order of their predictors.
     Coded(Unpacker<'a>, usize),
 }
 
 impl<'a> Link<'a> {
-    /// For an iteration that has `depth` known ones before it.
+    /// `depth` is the number of earlier iterations that are available.
     fn new(
         bytes: &'a Bytes,
         region: Region,
@@ -89,7 +91,7 @@ impl<'a> Link<'a> {
     }
 }
 
-/// The last few iterations of `links`, newest first.
+/// Decodes `links`, and returns the last few iterations, newest first.
 fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<Vec<u8>>> {
     if links.is_empty() {
         return Some(Vec::new());
@@ -97,7 +99,8 @@ fn follow(mut links: Vec<Link>, schema: &Schema, known: &[Cells]) -> Option<Vec<
     let (mut tiles, raw_bytes) = (Tiles::new(schema), known[0].bytes().len());
     let kept = links.len().min(MAX_PAST);
     let mut made = Vec::from_iter((0..kept).map(|_| vec![0; raw_bytes]));
-    // A tile of the iterations that are not kept. Each reuses the room of one that is too old.
+    // One tile for each iteration that is not returned. A tile is reused once no later iteration
+    // needs it.
     let mut passing = vec![Vec::new(); (links.len() - kept).min(MAX_PAST + 1)];
     for tile in tiles.within(0..raw_bytes).rev() {
         passing.iter_mut().for_each(|room| room.resize(tile.len(), 0));

@@ -1,4 +1,4 @@
-//! Codes a block a tile at a time, as its cells are made.
+//! Encodes a block one tile at a time, while its cells are being computed.
 
 use bytes::Bytes;
 use stratus_grid::{Cells, Region, Schema};
@@ -25,25 +25,27 @@ pub struct Encoder<'a> {
 }
 
 impl<'a> Encoder<'a> {
-    /// For the cells of `region`, which `previous` holds in the iterations before, newest first.
+    /// `previous` holds the cells of `region` in earlier iterations, newest first.
     pub fn new(region: Region, schema: &'a Schema, previous: &'a [Cells]) -> Encoder<'a> {
         let raw_bytes = region.volume() * schema.bytes();
         let fits = |past: &Cells| past.region() == region && past.bytes().len() == raw_bytes;
         let previous = &previous[..previous.len().min(MAX_PAST)];
         assert!(previous.iter().all(fits), "another block's past");
-        // Room for the usual size, so that it seldom has to move.
+        // Reserves the typical coded size, so that the buffer seldom has to grow.
         let room_bytes = raw_bytes / [usize::MAX, 1, 2, 4][previous.len().min(3)];
         let (tiles, packer) = (Tiles::new(schema), Packer::with_capacity(room_bytes));
         Encoder { schema, previous, raw_bytes, done_bytes: 0, tiles, packer }
     }
 
-    /// Codes what it can of `so_far`: all the cells that have been made, from the first on.
+    /// Codes every complete tile in `so_far`, which holds all the cells computed until now.
     pub fn advance(&mut self, so_far: &[u8]) {
-        if !self.may_pay() {
+        if !self.may_be_shorter() {
             return;
         }
         for tile in self.tiles.within(self.done_bytes..self.raw_bytes) {
-            let Some(values) = so_far.get(tile.clone()).filter(|_| self.may_pay()) else { return };
+            let Some(values) = so_far.get(tile.clone()).filter(|_| self.may_be_shorter()) else {
+                return;
+            };
             let (previous, order) = (self.previous, self.previous.len() - 1);
             let past = std::array::from_fn(|age| &previous[age.min(order)].bytes()[tile.clone()]);
             self.tiles.encode(values, past, order, &mut self.packer);
@@ -51,7 +53,7 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    fn may_pay(&self) -> bool {
+    fn may_be_shorter(&self) -> bool {
         !self.previous.is_empty() && self.packer.len() + 1 < self.raw_bytes
     }
 
@@ -63,7 +65,7 @@ impl<'a> Encoder<'a> {
             return coded.map_or_else(|| cells.bytes().clone(), Bytes::from);
         }
         self.advance(cells.bytes());
-        if !self.may_pay() {
+        if !self.may_be_shorter() {
             return cells.bytes().clone();
         }
         self.packer.push_bytes(&[self.previous.len() as u8 - 1]);

@@ -1,5 +1,5 @@
-//! Chooses a field's predictor from a sample of a tile. The choice is sent with the tile, so this
-//! file is no part of the format.
+//! Fits a field's predictor to a sample of a tile, by least squares. The predictor is stored with
+//! the tile, so this file is not part of the format.
 
 use std::array::from_fn;
 
@@ -8,10 +8,10 @@ use crate::predict::{MAX_PAST, ORDER, Past, Predictor, ResidualWidth, guess, wid
 
 const SAMPLES: usize = 64;
 
-/// A change whose part that newer changes do not explain is below this fraction gets no weight.
+/// A change gets no weight if newer changes explain all but this fraction of it.
 const MIN_PIVOT: f64 = 1e-13;
 
-/// A predictor that leaves no more than this for each value is not worth improving on.
+/// If the plain fit needs at most this many bits for each value, the robust fit is not tried.
 const GOOD_BITS: i16 = 4;
 
 type Column<T> = [T; SAMPLES];
@@ -61,7 +61,8 @@ impl<const N: usize> Sample<N> {
         changes
     }
 
-    /// The bits that the sample would take, and the predictor with the spread that suits it best.
+    /// The predictor with these weights and the best residual width, and the bits that the sample
+    /// would take with it.
     #[inline(always)]
     fn with_weights<T: Number<N>>(&self, weights: [f64; ORDER]) -> (i16, Predictor<N>) {
         let weights = weights.map(T::weight_bytes);
@@ -74,8 +75,8 @@ impl<const N: usize> Sample<N> {
             lengths[n] = 64 - u64::from_le_bytes(residual).leading_zeros() as i16;
             exponents[n] = T::exponent(guess) as i16;
         }
-        let (bits, spread) = best_spread(&lengths, &exponents);
-        (bits, Predictor { weights, spread })
+        let (bits, residual_width) = best_width(&lengths, &exponents);
+        (bits, Predictor { weights, residual_width })
     }
 }
 
@@ -125,9 +126,10 @@ fn dot(a: &Column<f64>, b: &Column<f64>) -> f64 {
     sums.iter().sum()
 }
 
-/// Searches near the mean error, taken as relative and then as absolute.
+/// Tries widths near the mean error, as relative and as absolute errors. Returns the fewest bits,
+/// and the width that gives them.
 #[inline(always)]
-fn best_spread(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, ResidualWidth) {
+fn best_width(lengths: &Column<i16>, exponents: &Column<i16>) -> (i16, ResidualWidth) {
     let (mut length_sum, mut error_sum, mut normal) = (0, 0, 0);
     for (&length, &exponent) in lengths.iter().zip(exponents) {
         length_sum += i32::from(length);

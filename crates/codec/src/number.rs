@@ -1,8 +1,8 @@
 //! The arithmetic of prediction, for each type of field.
 //!
-//! Floats are extrapolated as floats, which stays smooth across zero and across powers of two.
-//! IEEE arithmetic gives every machine the same guess, except for the bits of a NaN, which is
-//! therefore never guessed. A residual is a difference of bit patterns, so nothing is rounded.
+//! Floats are extrapolated as floats, which is smooth across zero and across powers of two. IEEE
+//! arithmetic gives the same prediction on every machine, except for the bits of a NaN, so a NaN is
+//! never used as a prediction. A residual is a difference of bit patterns, so it is exact.
 
 use std::ops::{Add, Mul};
 

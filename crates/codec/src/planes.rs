@@ -1,7 +1,7 @@
-//! Codes a block that has no past, by taking its planes for iterations.
+//! Codes a block that has no earlier iteration, by treating its planes as iterations.
 //!
-//! Each plane is predicted from those after it, because the last one pushed is the first popped.
-//! In a block that is one cell deep, rows stand for planes.
+//! Each plane is predicted from the planes after it, because the decoder pops the last plane first.
+//! A block with only one plane uses its rows instead.
 
 use std::array::from_fn;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::pack::{Packer, Unpacker};
 use crate::predict::{ORDER, Past};
 use crate::tile::Tiles;
 
-/// Marks such a record, in place of the order of its predictors.
+/// Marks a record that is coded by planes. It takes the place of the order of the predictors.
 pub const PLANES: u8 = 0x80;
 
 /// Smaller planes would not pay for fitting their predictors.
@@ -59,7 +59,8 @@ fn within_planes(tiles: &Tiles, end: usize, plane_bytes: usize) -> Vec<Range<usi
         .collect()
 }
 
-/// The cells beyond `tile` in the next few planes, where `after` starts with the first of them.
+/// The cells at the position of `tile` in the next few planes, and the order of prediction that
+/// they allow. `after` starts at that position in the next plane.
 fn planes_after<'a>(after: &'a [u8], tile: &Range<usize>, plane_bytes: usize) -> (Past<'a>, usize) {
     let order = ((after.len() - tile.len()) / plane_bytes).min(ORDER);
     (from_fn(|age| &after[age.min(order) * plane_bytes..][..tile.len()]), order)

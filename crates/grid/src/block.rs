@@ -6,14 +6,14 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-/// A cell's path from the root of the tree, first turn in the highest bit.
+/// A cell's path from the root of the tree. The highest bit is the first choice of half.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(pub u64);
 
-/// A key prefix. Blocks order by their first key, a block before its own halves.
+/// A key prefix. Blocks are ordered by their first key, and a block comes before its own halves.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Block(
-    /// The path from the root, behind a leading one bit.
+    /// The path from the root, after a leading one bit that marks its length.
     std::num::NonZeroU64,
 );
 

@@ -50,7 +50,7 @@ impl Cells {
         self.bytes.len() / self.region.volume()
     }
 
-    /// Each run along x of `part`, which lies within these cells, with its first cell.
+    /// Each row of `part`, with the row's first cell. `part` must lie within these cells.
     pub fn runs(&self, part: Region) -> impl Iterator<Item = (crate::Cell, &[u8])> {
         assert!(self.region.encloses(&part), "{part} is not within {}", self.region);
         let cell_bytes = self.cell_bytes();

@@ -1,4 +1,4 @@
-//! A fingerprint of cells that does not depend on how they are divided into blocks.
+//! A hash of cells that does not depend on how they are divided into blocks.
 
 use std::fmt;
 use std::iter::Sum;

@@ -1,4 +1,4 @@
-//! A grid's shape, and the tree that the shape fixes.
+//! A grid's shape, and the binary tree that the shape determines.
 
 use std::array::from_fn;
 
@@ -24,7 +24,7 @@ pub struct ShapeError([u32; 3]);
 pub struct Grid {
     shape: [u32; 3],
     periodic: [bool; 3],
-    /// For each axis, the bits of a key that halve it.
+    /// For each axis, a mask of the key bits that choose a half along that axis.
     turns: [u64; 3],
 }
 
@@ -76,7 +76,7 @@ impl Grid {
         Key((0..3).map(|axis| self.key_bits(axis, cell[axis])).sum())
     }
 
-    /// What an index along one axis adds to a key. Sorting tabulates this.
+    /// The bits that an index along one axis contributes to a key. A sort can put them in a table.
     pub fn key_bits(&self, axis: usize, index: u32) -> u64 {
         let mut turns = self.turns[axis];
         let scaled = (u64::from(index) + 1) << turns.count_ones();
@@ -128,8 +128,8 @@ impl Grid {
         cells == self.whole().volume()
     }
 
-    /// Which items of `layout` meet `region`, and where. The layout's blocks are disjoint and in
-    /// key order. The cost follows the size of the answer, not of the layout.
+    /// The items of `layout` that overlap `region`, each with the overlap. The layout's blocks must
+    /// be disjoint and in key order. The time is proportional to the size of the result.
     pub fn overlaps<T>(
         &self,
         layout: &[T],

@@ -1,15 +1,15 @@
-//! What lies within some distance of a region, on a grid whose axes may wrap.
+//! The cells within a margin of a region, on a grid whose axes may be periodic.
 
 use std::array::from_fn;
 
 use crate::{Grid, Margin, Region};
 
-/// A box of the grid, and where a region that was grown past a periodic edge sees it.
+/// A box of the grid, as it appears to a region that has been grown past a periodic edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Image {
     /// The cells, inside the grid.
     pub region: Region,
-    /// Added to a cell's indices, gives its place as seen from the grown region.
+    /// Adding this to a cell's indices gives its position in the grown region.
     pub offset: [i64; 3],
 }
 
@@ -17,8 +17,8 @@ pub struct Image {
 type Stretch = (u32, u32, i64);
 
 impl Grid {
-    /// `region` grown by `margin`, as boxes of the grid. Round an axis that is thinner than the
-    /// margin, a cell has several images.
+    /// `region` grown by `margin`, as boxes of the grid. If the grown region is longer than a
+    /// periodic axis, a cell has several images.
     pub fn images(&self, region: &Region, margin: Margin) -> Vec<Image> {
         combine(from_fn(|axis| self.stretches(region, margin, axis)))
     }

@@ -38,13 +38,13 @@ impl Origin {
         self.0 as u32 & 0xff_ffff
     }
 
-    /// The form in which it starts a row.
+    /// Its encoding at the start of a row.
     pub fn to_bytes(self) -> [u8; Origin::BYTES] {
         self.0.to_le_bytes()
     }
 }
 
-/// Finds observations' places on a grid.
+/// The layout of a row, and the grid on which its position lies.
 #[derive(Clone, Copy, Debug)]
 pub struct RowFormat {
     grid: Grid,

@@ -74,7 +74,7 @@ impl Region {
         uncovered.is_empty()
     }
 
-    /// Appends up to six boxes that hold its cells outside `inner`, which it encloses.
+    /// Appends up to six boxes that cover this region outside `inner`, which it must enclose.
     fn push_difference(mut self, inner: Region, out: &mut Vec<Region>) {
         for axis in 0..3 {
             let (mut below, mut above) = (self, self);
@@ -92,7 +92,8 @@ impl Region {
         }
     }
 
-    /// Adds it to a list, joining boxes wherever one box is no larger than the two.
+    /// Adds this region to `boxes`. Two boxes are merged if their hull has no more cells than they
+    /// have together.
     pub fn join_into(mut self, boxes: &mut Vec<Region>) {
         let pays = |a: &Region, b: &Region| a.hull(b).volume() <= a.volume() + b.volume();
         while let Some(position) = boxes.iter().position(|old| pays(old, &self)) {

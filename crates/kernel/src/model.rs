@@ -1,4 +1,4 @@
-//! A compiled model: what the engine has to know about it, and its code.
+//! A compiled model: its declaration and its code.
 
 use std::array::from_fn;
 use std::fmt::Display;
@@ -10,7 +10,7 @@ use stratus_grid::{Margin, Schema};
 /// The longest reach along one axis, in cells.
 pub(crate) const MAX_REACH: u32 = 128;
 
-/// How far a model looks and acts, in cells along each axis.
+/// How far a model reads and emits, in cells along each axis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// From an observation's nearest cell to the cells that its trigger emits to.
@@ -33,7 +33,7 @@ impl Reach {
 pub struct Statistic {
     /// What the model calls it.
     pub name: String,
-    /// It is counted in multiples of this.
+    /// Each value is rounded to a multiple of this.
     pub quantum: f64,
 }
 
@@ -60,7 +60,7 @@ pub struct TransitionField {
     pub fold: Fold,
 }
 
-/// What failures need in order to speak of the model as its user wrote it.
+/// The user's source lines, which failures cite.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// Each place where the module can fail, by the number that the module gives it.
@@ -73,13 +73,13 @@ pub struct Source {
 }
 
 impl Source {
-    /// A number for each of the user's axes, as in `(y=2, x=5)`.
+    /// Formats indices for the axes that the user's grid has, as in `(y=2, x=5)`.
     pub fn place(&self, numbers: [impl Display; 3]) -> String {
         let axes = ["z", "y", "x"].iter().zip(numbers).skip(self.missing_axes.min(2).into());
         format!("({})", Vec::from_iter(axes.map(|(axis, n)| format!("{axis}={n}"))).join(", "))
     }
 
-    /// A site, on lines of its own, to end a message with.
+    /// A site's source lines, to append to a message.
     pub fn cite(&self, site: u32) -> String {
         self.sites.get(site as usize).map_or_else(String::new, |lines| format!("\n{lines}"))
     }
@@ -96,7 +96,7 @@ pub struct Model {
     pub observation: Schema,
     /// A transition's fields.
     pub transition: Vec<TransitionField>,
-    /// How far it looks and acts.
+    /// How far it reads and emits.
     pub reach: Reach,
     /// The number of iterations that a batch takes part in; `None` for all that follow.
     pub lifetime: Option<u64>,

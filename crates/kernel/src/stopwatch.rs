@@ -1,5 +1,5 @@
-//! How a thread's steps divided their time. Trigger and aggregate alternate plane by plane, so
-//! nobody outside could tell them apart.
+//! How a thread's step time divides between trigger and aggregate. The two alternate plane by
+//! plane, so a caller cannot time them.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -16,7 +16,7 @@ pub struct PhaseTimes {
 }
 
 impl PhaseTimes {
-    /// What this thread has spent since it last asked.
+    /// Returns and resets the times of this thread.
     pub fn take() -> PhaseTimes {
         SPENT.take()
     }

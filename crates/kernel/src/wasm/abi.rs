@@ -25,7 +25,7 @@ use crate::model::MAX_REACH;
 /// Eight bytes of a module's memory.
 pub(super) type Word = [u8; 8];
 
-/// Rises with every change to this contract. Any other version's module would misread its frame.
+/// Must be raised at every change to this contract. A module of another version is refused.
 pub(super) const VERSION: u32 = 2;
 
 /// The most items in one call of `trigger`.
@@ -37,7 +37,7 @@ pub(super) mod slot {
     pub const PROGRESS: usize = 0;
     pub const ITERATION: usize = 1;
     pub const SHAPE: usize = 2;
-    /// The edges of the grid. Those of a periodic axis are beyond any index.
+    /// The first and last index of each axis. On a periodic axis they lie beyond any reach.
     pub const FIRST_INDEX: usize = 5;
     pub const LAST_INDEX: usize = 8;
     pub const REGION_LOW: usize = 11;
@@ -72,7 +72,8 @@ pub(super) mod record {
     pub const BOX_PADDING_WORDS: usize = 7;
     /// A loop may fill several boxes at once, so the log must have this much room past its limit.
     pub const MAX_BOXES_BYTES: usize = 1 << 20;
-    /// Stands for a field that was left out, where zero would not do. No arithmetic makes it.
+    /// The value of a `Min` or `Max` field that a transition leaves out. No arithmetic produces
+    /// this NaN.
     pub const ABSENT: u64 = 0x7ff8_5354_5241_5455;
 }
 

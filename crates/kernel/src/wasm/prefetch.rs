@@ -1,6 +1,6 @@
 //! Hints that bring memory into the cache while the processor is busy with arithmetic.
 
-/// Asks for the `bytes` from `start`, which need not be valid.
+/// Prefetches `bytes` bytes from `start` on. The addresses need not be valid.
 #[inline(always)]
 pub(super) fn prefetch(start: *const u8, bytes: usize) {
     #[cfg(target_arch = "x86_64")]

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use stratus_grid::{Cells, Grid, Margin, Region};
 
+use super::lane::round_small;
 use crate::{Failure, Input, Model};
 
 /// Each image of a cell is copied, and each image of an observation is triggered.
@@ -38,4 +39,38 @@ pub(super) fn check_input(model: &Model, input: &Input<'_>) -> Result<(), Failur
     let has_cell_size = |cells: &Cells| cells.cell_bytes() == model.state.bytes();
     assert!(input.state.iter().all(has_cell_size), "the state belongs to another model");
     Ok(())
+}
+
+/// Where a region sees an observation along y and x.
+pub(super) struct Images {
+    /// The length of each axis if it is periodic, and otherwise zero.
+    pub periods: [i64; 2],
+    /// The offset of each image from the [first](first_image). There are several only if the region
+    /// and its reach are longer than a periodic axis.
+    pub offsets: Vec<[i64; 2]>,
+}
+
+impl Images {
+    /// `None` if the reach is as long as a periodic axis.
+    pub fn new(grid: &Grid, region: &Region, reach: Margin) -> Option<Images> {
+        let along = |axis: usize| {
+            let (length, span) = (grid.shape()[axis], region.extent()[axis] + 2 * reach[axis]);
+            match grid.periodic()[axis] {
+                true => (reach[axis] < length).then(|| (length.into(), span.div_ceil(length))),
+                false => Some((0, 1)),
+            }
+        };
+        let ((y_period, ys), (x_period, xs)) = (along(1)?, along(2)?);
+        let row = |y| (0..xs).map(move |x| [i64::from(y) * y_period, i64::from(x) * x_period]);
+        Some(Images { periods: [y_period, x_period], offsets: (0..ys).flat_map(row).collect() })
+    }
+}
+
+/// The index nearest to `position`, counted from `low`. On a periodic axis it is moved by one
+/// period if needed, to the first image at or after `-reach`.
+#[inline(always)]
+pub(super) fn first_image(position: f64, low: i64, reach: i64, period: i64) -> i64 {
+    let index = round_small((position + 0.5).floor()) - low;
+    let index = if index < -reach { index + period } else { index };
+    if index >= period - reach { index - period } else { index }
 }

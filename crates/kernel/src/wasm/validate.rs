@@ -1,4 +1,4 @@
-//! What a module from a client must satisfy before it is compiled.
+//! Validates a module from a client, before it is compiled.
 
 use wasmtime::wasmparser::{Parser, Payload, TypeRef};
 
@@ -10,7 +10,8 @@ const MAX_DATA_PAGES: u64 = 256;
 pub(super) const MAX_TABLE_ENTRIES: u64 = 1024;
 const MAX_CODE_BYTES: u32 = 1 << 20;
 
-/// Whether a module is valid, keeps nothing of its own, and asks only for what the host gives.
+/// Checks that a module is valid, defines no memory or globals, and imports only what the host
+/// offers.
 pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     wasmtime::Module::validate(engine(), module).map_err(|error| format!("{error:#}"))?;
     check_version(module)?;

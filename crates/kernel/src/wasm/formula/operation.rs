@@ -14,11 +14,6 @@ impl Function {
         let names = &math::NAMES[..math::ON_DOUBLES.len()];
         names.iter().position(|&known| known == name).map(|index| Function(index as u8))
     }
-
-    #[inline(always)]
-    fn call(self, a: u64, b: u64) -> u64 {
-        math::ON_DOUBLES[usize::from(self.0)](float(a), float(b)).to_bits()
-    }
 }
 
 #[inline(always)]
@@ -50,7 +45,9 @@ macro_rules! operations {
                 match self {
                     $(Operation::$name => $value,)*
                     Operation::Call(_) if $c == 0 => 0,
-                    Operation::Call(function) => function.call($a, $b),
+                    Operation::Call(Function(index)) => {
+                        math::ON_DOUBLES[usize::from(index)](float($a), float($b)).to_bits()
+                    }
                 }
             }
 
@@ -71,6 +68,8 @@ operations! { |a, b, c, tables|
     Subtract => (float(a) - float(b)).to_bits(),
     Multiply => (float(a) * float(b)).to_bits(),
     Divide => (float(a) / float(b)).to_bits(),
+    MultiplyAdd => float(a).mul_add(float(b), float(c)).to_bits(),
+    ScaleByPowerOfTwo => libm::ldexp(float(a), b as i32).to_bits(),
     Root => float(a).sqrt().to_bits(),
     Floor => float(a).floor().to_bits(),
     Ceiling => float(a).ceil().to_bits(),

@@ -295,10 +295,8 @@ fn divide_totals<const N: usize, S: Simd<N>>(s: S, columns: &mut [Column], divis
     /// The vectors whose divisors and inverses stay in registers.
     const KEPT: usize = 4;
     let Division { divisor, ref parts } = *division;
-    if columns[divisor].0.iter().fold(0, |all, bits| all | bits.wrapping_sub(MIN_DIVISOR))
-        & UNUSUAL_DIVISOR
-        != 0
-    {
+    let is_unusual = |bits: &u64| bits.wrapping_sub(MIN_DIVISOR) & UNUSUAL_DIVISOR;
+    if columns[divisor].0.iter().fold(0, |any, bits| any | is_unusual(bits)) != 0 {
         for &(total, quotient) in parts {
             for index in 0..LANES / N {
                 let result = s.divide(columns[total].get(s, index), columns[divisor].get(s, index));

@@ -18,21 +18,18 @@ pub(super) struct Layout {
 impl Layout {
     /// For records that have `lead_bytes` before their fields.
     pub fn new(schema: &Schema, lead_bytes: usize, column: impl Fn(usize) -> usize) -> Layout {
-        let mut layout =
-            Layout { stride: lead_bytes + schema.bytes(), quads: vec![], singles: vec![] };
+        let (mut quads, mut singles) = (Vec::new(), Vec::new());
         let mut fields = schema.offsets().enumerate();
         while let Some((number, (field, offset))) = fields.next() {
             let quad = schema.0.get(number..number + QUAD);
             if quad.is_some_and(|quad| quad.iter().all(|field| field.dtype == Dtype::F4)) {
-                layout
-                    .quads
-                    .push((lead_bytes + offset, std::array::from_fn(|n| column(number + n))));
+                quads.push((lead_bytes + offset, std::array::from_fn(|n| column(number + n))));
                 fields.nth(QUAD - 2);
             } else {
-                layout.singles.push((lead_bytes + offset, field.dtype, column(number)));
+                singles.push((lead_bytes + offset, field.dtype, column(number)));
             }
         }
-        layout
+        Layout { stride: lead_bytes + schema.bytes(), quads, singles }
     }
 
     /// Loads `N` records from each of `firsts` into one vector of each column, and prefetches
@@ -102,13 +99,8 @@ impl Layout {
                 prefetch(first.wrapping_add(lead_bytes + *offset * N), N * 4 * QUAD);
                 // SAFETY: each of the records has these fields, and a column has this vector.
                 unsafe {
-                    let lane = index * N;
-                    let fields = [
-                        s.load(a.add(lane)),
-                        s.load(b.add(lane)),
-                        s.load(c.add(lane)),
-                        s.load(d.add(lane)),
-                    ];
+                    let (a, b) = (s.load(a.add(index * N)), s.load(b.add(index * N)));
+                    let fields = [a, b, s.load(c.add(index * N)), s.load(d.add(index * N))];
                     s.store_records(first.add(*offset), stride, fields);
                 }
             }

@@ -56,13 +56,13 @@ impl Clipped<'_> {
         // SAFETY: the caller's guarantee.
         unsafe {
             match (kind, span) {
-                (Kind::Quad, 3) => self.add_quads::<N, 3, S>(s, count),
-                (Kind::Quad, 5) if S::CELLS == 1 => self.add_quads::<N, 5, S>(s, count),
-                (Kind::Quad, 1) => self.add_quads::<N, 1, S>(s, count),
-                (Kind::Quad, 2) => self.add_quads::<N, 2, S>(s, count),
-                (Kind::Quad, 4) => self.add_quads::<N, 4, S>(s, count),
-                (Kind::Quad, 6) if S::CELLS == 1 => self.add_quads::<N, 6, S>(s, count),
-                (Kind::Quad, 7) if S::CELLS == 1 => self.add_quads::<N, 7, S>(s, count),
+                (Kind::Quad, 3) => self.add_quads::<N, 3, _>(s, count),
+                (Kind::Quad, 5) if N == 4 => self.add_quads::<N, 5, _>(s, count),
+                (Kind::Quad, 1) => self.add_quads::<N, 1, _>(s, count),
+                (Kind::Quad, 2) => self.add_quads::<N, 2, _>(s, count),
+                (Kind::Quad, 4) => self.add_quads::<N, 4, _>(s, count),
+                (Kind::Quad, 6) if N == 4 => self.add_quads::<N, 6, _>(s, count),
+                (Kind::Quad, 7) if N == 4 => self.add_quads::<N, 7, _>(s, count),
                 (Kind::Quad, _) => unreachable!("a row of a spread fits in a line"),
                 (Kind::Sum, _) => self.add_singles(s, count, Kind::Sum, quantum),
                 (Kind::DividedSum, _) => self.add_singles(s, count, Kind::DividedSum, quantum),
@@ -87,14 +87,14 @@ impl Clipped<'_> {
         // SAFETY: the caller's guarantee.
         unsafe {
             match count {
-                1 => self.add_one::<N, SPAN, S>(s),
-                2 => self.add_several::<N, SPAN, 2, S>(s),
-                3 => self.add_several::<N, SPAN, 3, S>(s),
-                4 => self.add_several::<N, SPAN, 4, S>(s),
-                5 | 9 | 10 => self.add_several::<N, SPAN, 5, S>(s),
-                7 | 13 | 14 => self.add_several::<N, SPAN, 7, S>(s),
-                8 | 15 | 16 => self.add_several::<N, SPAN, 8, S>(s),
-                _ => self.add_several::<N, SPAN, 6, S>(s),
+                1 => self.add_one::<N, SPAN, _>(s),
+                2 => self.add_several::<N, SPAN, 2, _>(s),
+                3 => self.add_several::<N, SPAN, 3, _>(s),
+                4 => self.add_several::<N, SPAN, 4, _>(s),
+                5 | 9 | 10 => self.add_several::<N, SPAN, 5, _>(s),
+                7 | 13 | 14 => self.add_several::<N, SPAN, 7, _>(s),
+                8 | 15 | 16 => self.add_several::<N, SPAN, 8, _>(s),
+                _ => self.add_several::<N, SPAN, 6, _>(s),
             }
         }
     }
@@ -133,12 +133,12 @@ impl Clipped<'_> {
         // SAFETY: the caller's guarantee.
         unsafe {
             match count {
-                1 => self.add_lines::<N, 1, S>(s, kind, quantum),
-                2 => self.add_lines::<N, 2, S>(s, kind, quantum),
-                3 => self.add_lines::<N, 3, S>(s, kind, quantum),
-                4 | 7 | 8 => self.add_lines::<N, 4, S>(s, kind, quantum),
-                5 | 9 | 10 => self.add_lines::<N, 5, S>(s, kind, quantum),
-                _ => self.add_lines::<N, 6, S>(s, kind, quantum),
+                1 => self.add_lines::<N, 1, _>(s, kind, quantum),
+                2 => self.add_lines::<N, 2, _>(s, kind, quantum),
+                3 => self.add_lines::<N, 3, _>(s, kind, quantum),
+                4 | 7 | 8 => self.add_lines::<N, 4, _>(s, kind, quantum),
+                5 | 9 | 10 => self.add_lines::<N, 5, _>(s, kind, quantum),
+                _ => self.add_lines::<N, 6, _>(s, kind, quantum),
             }
         }
     }
@@ -203,10 +203,8 @@ impl Clipped<'_> {
                 let face = s.splat(*face.add(item).cast());
                 for part in 0..(SPAN * S::CELLS).div_ceil(N) {
                     let lane = item * LINE_LANES + part * N;
-                    s.store(
-                        weights.cast::<u64>().add(lane),
-                        s.multiply(face, s.load(self.along_x.add(lane))),
-                    );
+                    let products = s.multiply(face, s.load(self.along_x.add(lane)));
+                    s.store(weights.cast::<u64>().add(lane), products);
                 }
             }
             // Forces the weights through memory. A load repeats a weight for each field at no cost,
@@ -230,14 +228,13 @@ impl Clipped<'_> {
             }
             for (z, plane) in self.planes.iter().enumerate() {
                 for y in 0..self.rows {
-                    self.weigh::<N, SPAN, COUNT, S>(s, self.face(z, y), weights);
+                    self.weigh::<N, SPAN, COUNT, _>(s, self.face(z, y), weights);
                     let row = self.totals.add(plane + y * self.row_lanes);
                     for n in 0..SPAN {
                         let mut total = s.load(row.add(n * N));
                         for (item, &value) in values.iter().enumerate() {
-                            let weight = s.for_each_field(
-                                weights.cast::<u64>().add(item * LINE_LANES + n * S::CELLS),
-                            );
+                            let lane = item * LINE_LANES + n * S::CELLS;
+                            let weight = s.for_each_field(weights.cast::<u64>().add(lane));
                             total = s.accumulate(total, s.multiply(weight, value));
                         }
                         s.store(row.add(n * N), total);

@@ -2,6 +2,7 @@
 
 use std::array::from_fn;
 use std::cmp::Reverse;
+use std::slice::from_raw_parts;
 
 use stratus_grid::{Cell, Cells, Region};
 
@@ -42,32 +43,20 @@ struct Part<'a> {
 /// For each observation, its *cube*: the eight cells that it is interpolated from.
 pub(super) struct Cubes {
     lows: [Column; 3],
-    corners: Corners,
-    /// Copies of the cubes that span several parts.
-    copies: Vec<u8>,
-    results: Vec<[u64; QUAD]>,
-}
-
-struct Corners {
-    /// The address of the first cell, and the bytes to the next along z and along y.
+    /// The address of the first cell, and the bytes to the next cell along z and along y.
     first: Column,
     next: [Column; 2],
-    /// How far the observation lies from the first, along each axis.
+    /// How far the observation lies from the first cell, along each axis.
     fractions: [Column; 3],
+    /// Copies of the cubes that span several parts.
+    copies: Vec<u8>,
 }
 
 impl Cubes {
     pub fn new(model: &Model) -> Cubes {
-        Cubes {
-            lows: [Column::ZEROS; 3],
-            corners: Corners {
-                first: Column::ZEROS,
-                next: [Column::ZEROS; 2],
-                fractions: [Column::ZEROS; 3],
-            },
-            copies: vec![0; LANES * 8 * model.state.bytes() + SMALL_CELL_BYTES],
-            results: vec![[0; QUAD]; LANES],
-        }
+        let copies = vec![0; LANES * 8 * model.state.bytes() + SMALL_CELL_BYTES];
+        let zeros = Column::ZEROS;
+        Cubes { lows: [zeros; 3], first: zeros, next: [zeros; 2], fractions: [zeros; 3], copies }
     }
 }
 
@@ -124,20 +113,19 @@ impl<'a> OldState<'a> {
             let least = f64::from(region.low[axis]);
             let most = f64::from(region.high[axis] - 1) - f64::from(u8::from(self.has_next[axis]));
             for lane in 0..LANES {
-                let (position, floor) =
-                    (positions[axis].float(lane), positions[axis].float(lane).floor());
-                let low = if floor < last { floor } else { last };
+                let position = positions[axis].float(lane);
+                let low = if position.floor() < last { position.floor() } else { last };
                 cubes.lows[axis].0[lane] = low.to_bits();
-                cubes.corners.fractions[axis].0[lane] = (position - low).to_bits();
+                cubes.fractions[axis].0[lane] = (position - low).to_bits();
                 offsets[lane] += (low - least) * stride;
                 outside[lane] |= u64::from(!((least <= low) & (low <= most)));
             }
         }
         let start = self.main.bytes().as_ptr().expose_provenance() as u64;
-        for (first, &offset) in cubes.corners.first.0.iter_mut().zip(&offsets) {
+        for (first, &offset) in cubes.first.0.iter_mut().zip(&offsets) {
             *first = start.wrapping_add(round_small(offset) as u64);
         }
-        for (axis, next) in cubes.corners.next.iter_mut().enumerate() {
+        for (axis, next) in cubes.next.iter_mut().enumerate() {
             next.0.fill(if self.has_next[axis] { strides[axis] as u64 } else { 0 });
         }
         let mut left = (0..LANES).fold(0, |all, lane| all | outside[lane] << lane);
@@ -187,9 +175,9 @@ impl<'a> OldState<'a> {
                     scattered.push(found);
                 }
             }
-            cubes.corners.first.0[lane] = first.expose_provenance() as u64;
+            cubes.first.0[lane] = first.expose_provenance() as u64;
             for axis in 0..2 {
-                cubes.corners.next[axis].0[lane] = strides[axis] as u64 * u64::from(next[axis]);
+                cubes.next[axis].0[lane] = strides[axis] as u64 * u64::from(next[axis]);
             }
         }
         // A copy of a constant size needs no call. The next copy overwrites any excess bytes.
@@ -213,30 +201,22 @@ impl<'a> OldState<'a> {
     pub unsafe fn interpolate<S: Simd<QUAD>>(
         &self,
         s: S,
-        cubes: &mut Cubes,
+        cubes: &Cubes,
         count: usize,
         fields: &Layout,
         columns: &mut [Column],
     ) {
-        let (next_x, axes) = (if self.has_next[2] { self.cell_bytes } else { 0 }, self.axes);
+        let mut results = [[0; QUAD]; LANES];
         for &(offset, places) in &fields.quads {
-            let results = &mut cubes.results[..LANES];
             // SAFETY: the cubes were located, and each of their cells has these fields.
-            unsafe {
-                match axes {
-                    [true, true, _] => cubes.corners.interpolate(
-                        s,
-                        (offset, next_x),
-                        [true; 3],
-                        &mut results[..count],
-                    ),
-                    _ => {
-                        cubes.corners.interpolate(s, (offset, next_x), axes, &mut results[..count])
-                    }
-                }
-            }
-            let last = results[count - 1];
-            results[count..].fill(last);
+            self.each_cube(
+                s,
+                cubes,
+                count,
+                &mut results,
+                #[inline(always)]
+                |cell| unsafe { s.load_narrow(cell.add(offset)) },
+            );
             for (index, [a, b, c, d]) in results.as_chunks().0.iter().enumerate() {
                 // SAFETY: each is a whole vector.
                 let rows = unsafe {
@@ -249,80 +229,55 @@ impl<'a> OldState<'a> {
             }
         }
         for &(offset, dtype, column) in &fields.singles {
-            for lane in 0..count {
-                let first = cubes.corners.first.0[lane] as usize + offset;
-                let (next_z, next_y) = (
-                    cubes.corners.next[0].0[lane] as usize,
-                    cubes.corners.next[1].0[lane] as usize,
-                );
-                let along = |axis: usize, a: f64, b: f64| {
-                    a + cubes.corners.fractions[axis].float(lane) * (b - a)
-                };
-                let read = |at| {
-                    // SAFETY: the cube was located, and each of its cells has this field.
-                    dtype.read(unsafe {
-                        std::slice::from_raw_parts(
-                            std::ptr::with_exposed_provenance(at),
-                            dtype.bytes(),
-                        )
-                    })
-                };
-                let row = |at| along(2, read(at), read(at + next_x));
-                let face =
-                    |at| if self.axes[1] { along(1, row(at), row(at + next_y)) } else { row(at) };
-                let value = if self.axes[0] {
-                    along(0, face(first), face(first + next_z))
-                } else {
-                    face(first)
-                };
-                columns[column].0[lane] = value.to_bits();
-            }
-            let last = columns[column].0[count - 1];
-            columns[column].0[count..].fill(last);
+            // SAFETY: the cubes were located, and each of their cells has this field.
+            let field =
+                |cell: *const u8| unsafe { from_raw_parts(cell.add(offset), dtype.bytes()) };
+            self.each_cube(
+                s,
+                cubes,
+                count,
+                &mut results,
+                #[inline(always)]
+                |cell| s.splat(dtype.read(field(cell))),
+            );
+            columns[column].0 = results.map(|lanes| lanes[0]);
         }
     }
-}
 
-impl Corners {
-    /// # Safety
-    ///
-    /// It reads four float32 at `offset` in each cell.
+    /// Interpolates what `read` returns for the cells of each cube.
     #[inline(always)]
-    unsafe fn interpolate<S: Simd<QUAD>>(
+    fn each_cube<S: Simd<QUAD>>(
         &self,
         s: S,
-        (offset, next_x): (usize, usize),
-        axes: [bool; 3],
-        results: &mut [[u64; QUAD]],
+        cubes: &Cubes,
+        count: usize,
+        results: &mut [[u64; QUAD]; LANES],
+        read: impl Fn(*const u8) -> S::Vector,
     ) {
-        for (lane, result) in results.iter_mut().enumerate().take(LANES) {
-            let first =
-                std::ptr::with_exposed_provenance::<u8>(self.first.0[lane] as usize + offset);
-            let (next_z, next_y) = (self.next[0].0[lane] as usize, self.next[1].0[lane] as usize);
-            let mut faces = [s.splat(0.0); 2];
-            for (z, face) in faces.iter_mut().enumerate().take(1 + usize::from(axes[0])) {
-                let mut rows = [s.splat(0.0); 2];
-                for (y, row) in rows.iter_mut().enumerate().take(1 + usize::from(axes[1])) {
-                    let first = first.wrapping_add(z * next_z + y * next_y);
-                    // SAFETY: the caller's guarantee.
-                    let (a, b) =
-                        unsafe { (s.load_narrow(first), s.load_narrow(first.add(next_x))) };
-                    *row = between(s, a, b, self.fractions[2].float(lane));
-                }
-                *face = if axes[1] {
-                    between(s, rows[0], rows[1], self.fractions[1].float(lane))
-                } else {
-                    rows[0]
-                };
+        let next_x = if self.has_next[2] { self.cell_bytes } else { 0 };
+        for (lane, result) in results.iter_mut().enumerate().take(count) {
+            let first = std::ptr::with_exposed_provenance::<u8>(cubes.first.0[lane] as usize);
+            let (next_z, next_y) = (cubes.next[0].0[lane] as usize, cubes.next[1].0[lane] as usize);
+            let [along_z, along_y, along_x] = &cubes.fractions;
+            let mut rows = [s.splat(0.0); 4];
+            for (row, offset) in rows.iter_mut().zip([0, next_y, next_z, next_z + next_y]) {
+                let cell = first.wrapping_add(offset);
+                *row = between(s, read(cell), read(cell.wrapping_add(next_x)), along_x.float(lane));
             }
-            let values = if axes[0] {
-                between(s, faces[0], faces[1], self.fractions[0].float(lane))
-            } else {
-                faces[0]
-            };
-            // SAFETY: that is a whole vector.
-            unsafe { s.store(result.as_mut_ptr(), values) };
+            // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
+            let [mut lower, b, mut upper, d] = rows;
+            if self.axes[1] {
+                lower = between(s, lower, b, along_y.float(lane));
+                upper = between(s, upper, d, along_y.float(lane));
+            }
+            if self.axes[0] {
+                lower = between(s, lower, upper, along_z.float(lane));
+            }
+            // SAFETY: the result is a whole vector.
+            unsafe { s.store(result.as_mut_ptr(), lower) };
         }
+        let last = results[count - 1];
+        results[count..].fill(last);
     }
 }
 

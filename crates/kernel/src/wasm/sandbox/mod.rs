@@ -8,7 +8,6 @@
 mod fold;
 mod instance;
 mod interpolation;
-mod items;
 mod plane_ring;
 
 use std::ops::Range;
@@ -24,12 +23,13 @@ use super::prefetch::prefetch;
 use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
-use crate::{Failure, Input, Model, Observations, Outcome, PartSink, PhaseTimes, Totals};
+use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
 use fold::{MAX_PATCH_CELLS, name_observation};
 use instance::{Instance, Stop};
-use items::Items;
 use plane_ring::PlaneRing;
 
+/// How far ahead rows are prefetched. That is more than one call's rows, so they arrive in time.
+const LEAD_BYTES: usize = 4096;
 /// An instance that a step has made larger than this is dropped afterwards.
 const MAX_IDLE_BYTES: usize = 256 << 20;
 
@@ -133,7 +133,9 @@ struct Sweep<'a> {
     /// The addresses of a call's items, and of the cells that it makes.
     items: usize,
     output: usize,
-    staged: Items<'a>,
+    row_bytes: usize,
+    /// How many items have been written for the next call of `trigger`.
+    staged: usize,
 }
 
 impl<'a> Sweep<'a> {
@@ -159,16 +161,7 @@ impl<'a> Sweep<'a> {
         instance.set(slot::REGION_HIGH, input.region.high.map(i64::from));
         instance.set(slot::ITEMS, [items as i64]);
         instance.set(slot::WINDOW_ROW_BYTES, [window.row_bytes() as i64]);
-        Ok(Sweep {
-            model,
-            instance,
-            finite,
-            input,
-            window,
-            items,
-            output,
-            staged: Items::new(row_bytes),
-        })
+        Ok(Sweep { model, instance, finite, input, window, items, output, row_bytes, staged: 0 })
     }
 
     fn set_plane_table(&mut self, z: i64, reach: u32) {
@@ -190,7 +183,7 @@ impl<'a> Sweep<'a> {
             for (cell, rows) in run.in_plane(z.rem_euclid(shape[0].into()) as u32) {
                 for y in images(cell[1], &span[1], shape[1]) {
                     for x in images(cell[2], &span[2], shape[2]) {
-                        self.stage([z, y, x], run, rows.clone())?;
+                        self.stage([z, y, x], run.bytes_of(rows.clone()))?;
                     }
                 }
             }
@@ -200,15 +193,21 @@ impl<'a> Sweep<'a> {
 
     /// Makes items of rows that share a nearest cell, and triggers them whenever there are enough.
     #[inline(always)]
-    fn stage(
-        &mut self,
-        cell: [i64; 3],
-        source: &'a Observations,
-        mut rows: Range<usize>,
-    ) -> Result<(), Failure> {
+    fn stage(&mut self, cell @ [_, y, x]: [i64; 3], mut rows: &[u8]) -> Result<(), Failure> {
+        let (size, header) = (self.row_bytes, (x << 32 | y & 0xffff_ffff).to_le_bytes());
+        prefetch(rows.as_ptr().wrapping_add(LEAD_BYTES), rows.len());
         while !rows.is_empty() {
-            self.staged.take(cell, source, &mut rows);
-            if self.staged.count() == MAX_ITEMS {
+            let taken;
+            (taken, rows) = rows.split_at(rows.len().min((MAX_ITEMS - self.staged) * size));
+            let (memory, collector) = self.instance.parts();
+            collector.add_items(cell, taken.chunks(size).map(Origin::of));
+            let items = &mut memory[self.items + self.staged * size..][..taken.len()];
+            items.copy_from_slice(taken);
+            for item in items.chunks_mut(size) {
+                item[..Origin::BYTES].copy_from_slice(&header);
+                self.staged += 1;
+            }
+            if self.staged == MAX_ITEMS {
                 self.trigger_staged()?;
             }
         }
@@ -217,12 +216,10 @@ impl<'a> Sweep<'a> {
 
     #[inline(never)]
     fn trigger_staged(&mut self) -> Result<(), Failure> {
-        if self.staged.count() == 0 {
+        if self.staged == 0 {
             return Ok(());
         }
-        self.instance.set(slot::COUNT, [self.staged.count() as i64]);
-        let (memory, collector) = self.instance.parts();
-        self.staged.write(&mut memory[self.items..], collector);
+        self.instance.set(slot::COUNT, [std::mem::take(&mut self.staged) as i64]);
         let triggered = self.instance.trigger();
         let collector = self.instance.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));

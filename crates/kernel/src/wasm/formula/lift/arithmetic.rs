@@ -59,7 +59,7 @@ fn describe(operator: &Operator<'_>) -> Option<(Lanes, Lanes, Rule)> {
     use Operator as Op;
     use Rule::*;
     let same = |lanes, rule| (lanes, lanes, rule);
-    let compare = |lanes: Lanes, operation, swap, negate| {
+    let compare = |lanes: Lanes, (operation, swap, negate)| {
         (lanes, if lanes.1 == 1 { I32 } else { lanes }, Compare(operation, swap, negate))
     };
     macro_rules! floats {
@@ -73,11 +73,13 @@ fn describe(operator: &Operator<'_>) -> Option<(Lanes, Lanes, Rule)> {
             }
         };
     }
+    // Each row has the 64-bit instruction, the 32-bit one, and perhaps one on two 64-bit lanes.
     macro_rules! pairs {
-        ($make:expr, $narrow:expr; $($a:ident $b:ident => ($($rest:expr),*),)*) => {
+        ($make:expr, $narrow:expr; $($a:ident $b:ident $($c:ident)? => $rule:expr,)*) => {
             match operator {
-                $(Op::$a => return Some($make(WIDE, $($rest),*)),
-                Op::$b => return Some($make($narrow, $($rest),*)),)*
+                $(Op::$a => return Some($make(WIDE, $rule)),
+                Op::$b => return Some($make($narrow, $rule)),
+                $(Op::$c => return Some($make(WIDE_X2, $rule)),)?)*
                 _ => {}
             }
         };
@@ -96,58 +98,44 @@ fn describe(operator: &Operator<'_>) -> Option<(Lanes, Lanes, Rule)> {
         F64Neg F64x2Neg F32Neg F32x4Neg => Masked(Xor, SIGN),
     }
     pairs! { compare, F32;
-        F64Lt F32Lt => (Less, false, false),
-        F64Gt F32Gt => (Less, true, false),
-        F64Le F32Le => (AtMost, false, false),
-        F64Ge F32Ge => (AtMost, true, false),
-        F64Eq F32Eq => (Equal, false, false),
-        F64Ne F32Ne => (Equal, false, true),
+        F64Lt F32Lt F64x2Lt => (Less, false, false),
+        F64Gt F32Gt F64x2Gt => (Less, true, false),
+        F64Le F32Le F64x2Le => (AtMost, false, false),
+        F64Ge F32Ge F64x2Ge => (AtMost, true, false),
+        F64Eq F32Eq F64x2Eq => (Equal, false, false),
+        F64Ne F32Ne F64x2Ne => (Equal, false, true),
     }
     pairs! { compare, I32;
-        I64Eq I32Eq => (SameBits, false, false),
-        I64Ne I32Ne => (SameBits, false, true),
-        I64LtS I32LtS => (LessSigned, false, false),
-        I64GtS I32GtS => (LessSigned, true, false),
-        I64GeS I32GeS => (LessSigned, false, true),
-        I64LeS I32LeS => (LessSigned, true, true),
+        I64Eq I32Eq I64x2Eq => (SameBits, false, false),
+        I64Ne I32Ne I64x2Ne => (SameBits, false, true),
+        I64LtS I32LtS I64x2LtS => (LessSigned, false, false),
+        I64GtS I32GtS I64x2GtS => (LessSigned, true, false),
+        I64GeS I32GeS I64x2GeS => (LessSigned, false, true),
+        I64LeS I32LeS I64x2LeS => (LessSigned, true, true),
         I64LtU I32LtU => (LessUnsigned, false, false),
         I64GtU I32GtU => (LessUnsigned, true, false),
         I64GeU I32GeU => (LessUnsigned, false, true),
         I64LeU I32LeU => (LessUnsigned, true, true),
     }
     pairs! { same, I32;
-        I64Add I32Add => (Integer(AddIntegers)),
-        I64Sub I32Sub => (Integer(SubtractIntegers)),
-        I64Mul I32Mul => (Integer(MultiplyIntegers)),
-        I64DivS I32DivS => (Integer(DivideSigned)),
-        I64DivU I32DivU => (Integer(DivideUnsigned)),
-        I64RemS I32RemS => (Integer(RemainderSigned)),
-        I64RemU I32RemU => (Integer(RemainderUnsigned)),
-        I64Extend8S I32Extend8S => (ExtendFrom(8)),
-        I64Extend16S I32Extend16S => (ExtendFrom(16)),
-        I64And I32And => (Integer(And)),
-        I64Or I32Or => (Integer(Or)),
-        I64Xor I32Xor => (Integer(Xor)),
-        I64Shl I32Shl => (Integer(ShiftLeft)),
-        I64ShrU I32ShrU => (Integer(ShiftRight)),
-        I64ShrS I32ShrS => (Integer(ShiftRightSigned)),
+        I64Add I32Add I64x2Add => Integer(AddIntegers),
+        I64Sub I32Sub I64x2Sub => Integer(SubtractIntegers),
+        I64Mul I32Mul I64x2Mul => Integer(MultiplyIntegers),
+        I64DivS I32DivS => Integer(DivideSigned),
+        I64DivU I32DivU => Integer(DivideUnsigned),
+        I64RemS I32RemS => Integer(RemainderSigned),
+        I64RemU I32RemU => Integer(RemainderUnsigned),
+        I64Extend8S I32Extend8S => ExtendFrom(8),
+        I64Extend16S I32Extend16S => ExtendFrom(16),
+        I64And I32And V128And => Integer(And),
+        I64Or I32Or V128Or => Integer(Or),
+        I64Xor I32Xor V128Xor => Integer(Xor),
+        I64Shl I32Shl => Integer(ShiftLeft),
+        I64ShrU I32ShrU => Integer(ShiftRight),
+        I64ShrS I32ShrS => Integer(ShiftRightSigned),
     }
     Some(match operator {
-        Op::F64x2Lt => compare(WIDE_X2, Less, false, false),
-        Op::F64x2Gt => compare(WIDE_X2, Less, true, false),
-        Op::F64x2Le => compare(WIDE_X2, AtMost, false, false),
-        Op::F64x2Ge => compare(WIDE_X2, AtMost, true, false),
-        Op::F64x2Eq => compare(WIDE_X2, Equal, false, false),
-        Op::F64x2Ne => compare(WIDE_X2, Equal, false, true),
-        Op::I64x2LtS => compare(WIDE_X2, LessSigned, false, false),
-        Op::I64x2GtS => compare(WIDE_X2, LessSigned, true, false),
-        Op::I64x2GeS => compare(WIDE_X2, LessSigned, false, true),
-        Op::I64x2LeS => compare(WIDE_X2, LessSigned, true, true),
-        Op::I64x2Eq => compare(WIDE_X2, SameBits, false, false),
-        Op::I64x2Ne => compare(WIDE_X2, SameBits, false, true),
         Op::F64Copysign => same(WIDE, Binary(CopySign)),
-        Op::I64x2Add => same(WIDE_X2, Integer(AddIntegers)),
-        Op::I64x2Sub => same(WIDE_X2, Integer(SubtractIntegers)),
         Op::I64TruncSatF64S => same(WIDE, Unary(ToInteger)),
         Op::I32TruncSatF64S => (WIDE, I32, Unary(ToInteger32)),
         Op::I64TruncSatF32S => (F32, WIDE, Unary(ToInteger)),
@@ -157,12 +145,8 @@ fn describe(operator: &Operator<'_>) -> Option<(Lanes, Lanes, Rule)> {
         Op::I64ExtendI32S | Op::I64Extend32S => (I32, WIDE, ExtendSigned),
         Op::F64ConvertI32S => (I32, WIDE, SignedToFloat),
         Op::F64ConvertI32U => (I32, WIDE, Unary(ToFloat)),
-        Op::V128And => same(WIDE_X2, Integer(And)),
-        Op::V128Or => same(WIDE_X2, Integer(Or)),
-        Op::V128Xor => same(WIDE_X2, Integer(Xor)),
         Op::V128Not => same(WIDE_X2, Masked(Xor, u64::MAX)),
         Op::V128Bitselect => same(WIDE_X2, SelectBits),
-        Op::I64x2Mul => same(WIDE_X2, Integer(MultiplyIntegers)),
         Op::F64x2PMin => same(WIDE_X2, SecondIfLess(false)),
         Op::F64x2PMax => same(WIDE_X2, SecondIfLess(true)),
         Op::F64PromoteF32 => (F32, WIDE, Convert),
@@ -185,7 +169,8 @@ pub(super) fn known(bytes: &[u8]) -> Value {
 /// The instructions that only move bytes.
 fn rearrange(operator: &Operator<'_>, stack: &mut Vec<Value>) -> Option<Value> {
     use Operator as Op;
-    let lane =
+    let mut pop = || stack.pop();
+    let extract =
         |vector: Value, lane: u8, size: usize| Some(padded(vector.chunks(size).nth(lane.into())?));
     let replace = |(new, mut vector): (Value, Value), lane: u8, size: usize| {
         vector.chunks_mut(size).nth(lane.into())?.copy_from_slice(&new[..size]);
@@ -198,25 +183,21 @@ fn rearrange(operator: &Operator<'_>, stack: &mut Vec<Value>) -> Option<Value> {
         Op::F32Const { value } => Some(known(&value.bits().to_le_bytes())),
         Op::F64Const { value } => Some(known(&value.bits().to_le_bytes())),
         Op::V128Const { value } => Some(known(value.bytes())),
-        Op::I64ReinterpretF64 | Op::F64ReinterpretI64 => stack.pop(),
-        Op::I32ReinterpretF32 | Op::F32ReinterpretI32 => stack.pop(),
-        Op::I32WrapI64 => lane(stack.pop()?, 0, 4),
-        Op::F64x2Splat | Op::I64x2Splat => splat(stack.pop()?, 8),
-        Op::F32x4Splat | Op::I32x4Splat => splat(stack.pop()?, 4),
-        Op::F64x2ExtractLane { lane: n } | Op::I64x2ExtractLane { lane: n } => {
-            lane(stack.pop()?, n, 8)
-        }
-        Op::F32x4ExtractLane { lane: n } | Op::I32x4ExtractLane { lane: n } => {
-            lane(stack.pop()?, n, 4)
-        }
+        Op::I64ReinterpretF64 | Op::F64ReinterpretI64 => pop(),
+        Op::I32ReinterpretF32 | Op::F32ReinterpretI32 => pop(),
+        Op::I32WrapI64 => extract(pop()?, 0, 4),
+        Op::F64x2Splat | Op::I64x2Splat => splat(pop()?, 8),
+        Op::F32x4Splat | Op::I32x4Splat => splat(pop()?, 4),
+        Op::F64x2ExtractLane { lane } | Op::I64x2ExtractLane { lane } => extract(pop()?, lane, 8),
+        Op::F32x4ExtractLane { lane } | Op::I32x4ExtractLane { lane } => extract(pop()?, lane, 4),
         Op::F64x2ReplaceLane { lane } | Op::I64x2ReplaceLane { lane } => {
-            replace((stack.pop()?, stack.pop()?), lane, 8)
+            replace((pop()?, pop()?), lane, 8)
         }
         Op::F32x4ReplaceLane { lane } | Op::I32x4ReplaceLane { lane } => {
-            replace((stack.pop()?, stack.pop()?), lane, 4)
+            replace((pop()?, pop()?), lane, 4)
         }
         Op::I8x16Shuffle { lanes } => {
-            let (second, first) = (stack.pop()?, stack.pop()?);
+            let (second, first) = (pop()?, pop()?);
             Some(lanes.map(|n| [first, second].as_flattened()[usize::from(n % 32)]))
         }
         _ => None,

@@ -158,7 +158,9 @@ impl<'a> Machine<'a> {
             Operator::BrIf { .. } | Operator::BrTable { .. } => {
                 format!("emits transitions that are not a spread, {NO_FORMULA}")
             }
-            Operator::Call { .. } => "makes a list or an array, or calls itself".into(),
+            Operator::Call { .. } => {
+                "makes a list or an array, is recursive, or calls a float32 function".into()
+            }
             _ if Access::of(operator).is_some() => {
                 "reads the state at an index, or indexes a list or an array of its own".into()
             }
@@ -294,15 +296,21 @@ impl<'a> Machine<'a> {
                 state.stack.push(known(&(address::INTERPOLATED + 8 * first).to_le_bytes()));
                 Some(())
             }
-            (name, count @ (1 | 2)) => {
-                let function = Operation::Call(Function::named(name)?);
-                let b = if count == 2 { self.pop(state, Form::Wide)? } else { ZERO };
-                let a = self.pop(state, Form::Wide)?;
-                let result = self.values.graph.apply(function, [a, b, state.path.0]);
+            (name, count) => {
+                let mut operands = [ZERO, ZERO, state.path.0];
+                for (n, operand) in operands.get_mut(..count)?.iter_mut().enumerate().rev() {
+                    let form = if (name, n) == ("ldexp", 1) { Form::Integer32 } else { Form::Wide };
+                    *operand = self.pop(state, form)?;
+                }
+                let operation = match name {
+                    "fma" => Operation::MultiplyAdd,
+                    "ldexp" => Operation::ScaleByPowerOfTwo,
+                    _ => Operation::Call(Function::named(name)?),
+                };
+                let result = self.values.graph.apply(operation, operands);
                 state.stack.push(self.values.write(result, Form::Wide));
                 Some(())
             }
-            _ => None,
         }
     }
 

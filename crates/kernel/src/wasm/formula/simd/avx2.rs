@@ -31,7 +31,6 @@ impl Simd<4> for Avx2 {
         multiply(a, b) => _mm256_mul_pd(a, b);
         divide(a, b) => _mm256_div_pd(a, b);
         and(a, b) => _mm256_and_pd(a, b);
-        or(a, b) => _mm256_or_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
         add_product(c, a, b) => _mm256_fmadd_pd(a, b, c);
         subtract_product(c, a, b) => _mm256_fnmadd_pd(a, b, c);
@@ -121,15 +120,6 @@ impl Simd<4> for Avx2 {
             let odd = _mm256_shuffle_ps::<0b11_01_11_01>(front, back);
             _mm256_storeu2_m128(first.add(2 * stride).cast(), first.cast(), even);
             _mm256_storeu2_m128(first.add(3 * stride).cast(), first.add(stride).cast(), odd);
-        }
-    }
-
-    #[inline(always)]
-    fn lanes_set(self, vector: __m256d) -> u64 {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe {
-            let clear = _mm256_cmpeq_epi64(bits(vector), _mm256_setzero_si256());
-            _mm256_movemask_pd(_mm256_castsi256_pd(clear)) as u64 ^ 0b1111
         }
     }
 

@@ -60,7 +60,6 @@ impl Simd<8> for Avx512 {
         multiply(a, b) => _mm512_mul_pd(a, b);
         divide(a, b) => _mm512_div_pd(a, b);
         and(a, b) => _mm512_and_pd(a, b);
-        or(a, b) => _mm512_or_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
         add_product(c, a, b) => _mm512_fmadd_pd(a, b, c);
         subtract_product(c, a, b) => _mm512_fnmadd_pd(a, b, c);
@@ -143,30 +142,16 @@ impl Simd<8> for Avx512 {
     unsafe fn store_records(self, first: *mut u8, stride: usize, [a, b, c, d]: [__m512d; QUAD]) {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe {
-            let front = _mm512_insertf32x8::<1>(
-                _mm512_castps256_ps512(_mm512_cvtpd_ps(a)),
-                _mm512_cvtpd_ps(b),
-            );
-            let back = _mm512_insertf32x8::<1>(
-                _mm512_castps256_ps512(_mm512_cvtpd_ps(c)),
-                _mm512_cvtpd_ps(d),
-            );
-            let places =
-                _mm512_setr_epi32(0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27);
-            self.store_four(first, stride, _mm512_permutex2var_ps(front, places, back));
-            let places = _mm512_add_epi32(places, _mm512_set1_epi32(4));
-            self.store_four(
-                first.add(4 * stride),
-                stride,
-                _mm512_permutex2var_ps(front, places, back),
-            );
+            let front = _mm512_castps256_ps512(_mm512_cvtpd_ps(a));
+            let back = _mm512_castps256_ps512(_mm512_cvtpd_ps(c));
+            let front = _mm512_insertf32x8::<1>(front, _mm512_cvtpd_ps(b));
+            let back = _mm512_insertf32x8::<1>(back, _mm512_cvtpd_ps(d));
+            let low = _mm512_setr_epi32(0, 8, 16, 24, 1, 9, 17, 25, 2, 10, 18, 26, 3, 11, 19, 27);
+            let high = _mm512_add_epi32(low, _mm512_set1_epi32(4));
+            for (first, places) in [(first, low), (first.add(4 * stride), high)] {
+                self.store_four(first, stride, _mm512_permutex2var_ps(front, places, back));
+            }
         }
-    }
-
-    #[inline(always)]
-    fn lanes_set(self, vector: __m512d) -> u64 {
-        // SAFETY: `self` exists only if the processor has the instructions.
-        unsafe { _mm512_test_epi64_mask(bits(vector), bits(vector)).into() }
     }
 
     /// Three rounds of separating the even words of two rows from the odd ones.

@@ -144,15 +144,10 @@ pub(super) trait Simd<const N: usize>: Copy {
 
     fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
-    fn or(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     /// `a` where the top bit of `choice` is set, and `b` elsewhere.
     fn choose(self, choice: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
-    /// A bit for each lane that has any bit set.
-    fn lanes_set(self, vector: Self::Vector) -> u64;
 
     /// The greater of two numbers, where -0.0 is less than 0.0; or `a`, if `b` is a quiet NaN.
     fn greater(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;

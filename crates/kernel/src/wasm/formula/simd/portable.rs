@@ -33,7 +33,6 @@ impl Simd<4> for Portable {
         multiply(a, b) => a * b;
         divide(a, b) => a / b;
         and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
-        or(a, b) => f64::from_bits(a.to_bits() | b.to_bits());
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
         add_product(c, a, b) => a.mul_add(b, c);
         subtract_product(c, a, b) => (-a).mul_add(b, c);
@@ -95,11 +94,6 @@ impl Simd<4> for Portable {
             // SAFETY: the caller guarantees that the memory is valid.
             unsafe { *first.add(n * stride).cast() = record.map(|it| (it as f32).to_le_bytes()) }
         }
-    }
-
-    #[inline(always)]
-    fn lanes_set(self, vector: Vector) -> u64 {
-        (0..4).map(|n| u64::from(vector[n].to_bits() != 0) << n).sum()
     }
 
     #[inline(always)]
