@@ -70,6 +70,7 @@ proptest! {
                 samples: &samples,
                 measurements: &[],
                 previous: None,
+min_gain: 1.0,
             };
             let mut plans = 0;
             let after = |previous: &Option<Plan>| {

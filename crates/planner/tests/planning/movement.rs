@@ -59,6 +59,16 @@ fn a_node_that_leaves_joins_slows_or_recovers_moves_about_its_share() {
     }
 }
 
+#[test]
+fn a_plan_is_kept_unless_a_new_one_has_the_gain_that_is_asked_for() {
+    let (weather, mut nodes) = (Weather::stand_in(Shape::Storm(0), 2), nodes(16));
+    let old = next(&weather, &nodes, None);
+    nodes[1].speed = 0.7;
+    let problem = Problem { previous: Some(&old), ..weather.problem(&nodes) };
+    let is_replaced = [1.2, 1.6].map(|min_gain| plan(&Problem { min_gain, ..problem }).is_some());
+    assert_eq!(is_replaced, [true, false]);
+}
+
 /// Runs twenty rounds of measuring and planning, where the truth is the usual cost times `bias`
 /// of the block's x. Returns the number of new plans, and the last one's true imbalance.
 fn follow_measurements(count: usize, bias: impl Fn(u32) -> f64) -> (usize, f64) {

@@ -91,6 +91,7 @@ impl Weather {
             samples: &self.samples,
             measurements: &[],
             previous: None,
+            min_gain: 1.0,
         }
     }
 }
