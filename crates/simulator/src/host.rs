@@ -136,6 +136,12 @@ impl World {
         self[host].process.as_ref().is_some_and(|it| it.node.ledger().index == self.ledger().index)
     }
 
+    /// How many decoded blocks and parcels the node on `host` has in memory.
+    pub fn cached_values(&self, host: HostId) -> usize {
+        let held = self[host].process.iter().flat_map(|process| process.node.values_held());
+        held.filter(|&(kind, _)| kind == "decoded values").map(|(_, count)| count).sum()
+    }
+
     /// How long the node on `host` would let its driver hold events back.
     pub fn max_batch_delay(&self, host: HostId) -> Duration {
         self[host].process.as_ref().map(|it| it.node.max_batch_delay()).unwrap_or_default()
