@@ -261,3 +261,19 @@ def test_an_old_id_counts_once_in_a_simulation_and_in_a_fork_that_outlives_it(cl
     again = fork.observe(CASE.batch(1), id="old-7")
     assert again.first_iteration == 121
     assert list(fork.batches()) == [*acks[:7], *acks[8:], again]
+
+
+def test_a_forks_history_and_the_reference_agree_when_it_leaves_out_a_live_batch(cluster, name):
+    parent = cluster.simulation(name, nudging(), CASE.initial)
+    tables = {"kept": CASE.batch(0), "left-out": CASE.batch(1)}
+    for batch, table in tables.items():
+        parent.observe(table, id=batch)
+    parent.run(2)
+    fork = parent.fork(f"{name}-fork", without=["left-out"])
+    fork.run(5)
+    first, *later = fork.history(start=2).commits
+    assert first.digest == parent.history().commits[-1].digest
+    assert later[0].inputs == ("kept",)
+    batches = [(ack.first_iteration, tables[ack.id]) for ack in fork.batches()]
+    expected = stratus.reference(nudging(), fork.read(2), batches, until=5, start=2)
+    assert [commit.digest for commit in later] == expected.attrs["digests"][-3:]
