@@ -127,3 +127,20 @@ fn a_report_that_a_relay_still_holds_does_not_revive_a_killed_node() {
         }
     });
 }
+
+#[test]
+fn a_failed_relay_does_not_use_up_the_time_by_which_a_report_may_be_late() {
+    each_seed(|seed| {
+        let mut scene = running(seed, 12, RELAYS);
+        scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
+        scene.world.pass(2 * SECOND + SECOND / 23 * (seed % 6) as u32);
+        let ((relay, users), leader) = (group(&scene), scene.world.leader().unwrap());
+        let before = times_late(&scene, &users);
+        scene.world.set_paused(relay, true);
+        scene.world.cut(&users, &[leader]);
+        scene.world.pass(SECOND * 3 / 8);
+        scene.world.mend(&users, &[leader]);
+        scene.world.pass(2 * SECOND);
+        assert_eq!(times_late(&scene, &users), before);
+    });
+}
