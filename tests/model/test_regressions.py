@@ -74,6 +74,10 @@ def flag_cleared(t):
     return int(t) & ~Quality.BAD
 
 
+def flag_inverted(t):
+    return ~(int(t) & Quality.BAD)
+
+
 def list_reversed(t):
     values = [t, 2.0, 3.0, 4.0]
     values[::-1] = values
@@ -107,6 +111,11 @@ def assert_agrees(function):
 )
 def test_it_gives_pythons_answer(function):
     assert_agrees(function)
+
+
+def test_inverting_a_flag_that_is_computed_is_refused():
+    with pytest.raises(ModelError, match="`~`"):
+        assert_agrees(flag_inverted)
 
 
 def test_a_namedtuple_with_its_own_constructor_is_refused():

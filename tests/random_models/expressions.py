@@ -27,7 +27,11 @@ FLOATS = [
     *("coarse(math.exp(-$p))", "coarse(math.exp($s / 8))", "coarse(math.log($p))"),
     *("coarse(math.sin($s))", "coarse(math.cos($s))", "coarse(math.tanh($f))"),
     *("coarse(math.hypot($s, $s))", "coarse(math.atan2($p, $p))", "coarse(math.log10($p))"),
-    *("coarse(math.hypot($s, $s, $s))", "coarse(math.dist(($s, $n), ($s, $s)))", "round($s, 2)"),
+    *(
+        "coarse(math.hypot($s, $s, $s))",
+        "coarse(math.dist(($s, $n), ($s, $s)))",
+        "round(float($s), 2)",
+    ),
     *("coarse(math.log($p, 3))", "math.prod(($s, $s, $n))", "float(np.clip($f, -1, $p))"),
     *("coarse(np.mean([$s, $s, $n]))", "float(np.polyval(LIST, $s)) / 64", "LIST[$n]"),
     *("TABLE[$n]", "TABLE[-1 - $n]", "MATRIX[$n, $n]", "STENCIL[$i % 9]", "SETTINGS.gain"),

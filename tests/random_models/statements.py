@@ -332,6 +332,7 @@ DOUBTFUL = [
     Template("index", "out_ = TABLE[$I // 3]"),
     Template("list index", "out_ = [1.0, 2.0, 3.0][$N]"),
     Template("tuple index", "out_ = STENCIL[$I // 2]"),
+    Template("digits of either kind", "out_ = round(TABLE[$N] if $B else $F, 2)"),
     Template("missing key", "out_ = ERRORS[$N]"),
     Template("best of nothing", "out_ = max(n for n in range($N))"),
     Template("generator used twice", "a_ = (n for n in range(3))\nout_ = sum(a_) + sum(a_)"),

@@ -149,11 +149,10 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> A
         raise narrow_refusal(dtype)
     dtype = "i8" if dtype == "b1" else dtype
     result = narrow(_on_integers(flow, symbol, a, b, dtype, origin), dtype)
-    if symbol in "&|^" and any(
-        is_constant(it) and type_of(flow, it).origin is Origin.EITHER for it in (a, b)
-    ):
+    is_flag = symbol in ("&", "|", "^") and any(type.may_be_flag for type in types)
+    if is_flag:
         flow.require(result >= 0, "ValueError: a combination of flags is negative")
-    return typed(result, NumberType(dtype, origin))
+    return typed(result, NumberType(dtype, origin, may_be_flag=is_flag))
 
 
 def _float_type(symbol: str, dtype: str, origin: Origin, *operands: NumberType) -> NumberType:
@@ -287,7 +286,7 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
     if function is operator.invert:
         if type.dtype[0] == "f":
             raise UserCodeError("`~` needs an integer or a boolean, not a float.")
-        if type.origin is Origin.EITHER:
+        if type.may_be_flag or (type.dtype == "b1" and type.origin is Origin.EITHER):
             raise UserCodeError(
                 "`~` of this value differs between its types. Use `int(...)` or `not`."
             )

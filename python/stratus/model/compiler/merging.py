@@ -162,6 +162,7 @@ def _join_family(flow: "Flow", a: Any, b: Any) -> Type:
         a.origin if a.origin is b.origin else Origin.EITHER,
         dtype == "f8" and any(it.may_be_integer or it.dtype != "f8" for it in (a, b)),
         a.doubtful_zero or b.doubtful_zero,
+        a.may_be_flag or b.may_be_flag,
     )
 
 

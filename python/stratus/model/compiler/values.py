@@ -46,6 +46,8 @@ class NumberType:
     may_be_integer: bool = False
     #: So it may be -0.0 where Python has 0, as `-max(x, 0)` may.
     doubtful_zero: bool = False
+    #: This integer may be an `enum.IntFlag`, for which `~` means something else.
+    may_be_flag: bool = False
 
     @property
     def ir_type(self) -> str:
@@ -82,14 +84,10 @@ def number_type(value: Any) -> NumberType | None:
     if isinstance(value, np.generic):
         dtype = value.dtype.str[1:]
         return NumberType(dtype, Origin.NUMPY) if dtype in NUMPY_DTYPES else None
+    if isinstance(value, enum.IntFlag):
+        return NumberType("i8", may_be_flag=True)
     if isinstance(value, int):
-        # `~` means something else for a flag, so it is refused as for a number of unknown origin.
-        flag = isinstance(value, enum.Flag)
-        return (
-            NumberType("i8", Origin.EITHER)
-            if flag
-            else PYTHON_TYPES[BOOL if type(value) is bool else I64]
-        )
+        return PYTHON_TYPES[BOOL if type(value) is bool else I64]
     return PYTHON_TYPES[F64] if isinstance(value, float) else None
 
 
