@@ -20,7 +20,8 @@ pub(super) enum Source {
     Observation(usize),
     Interpolated(usize),
     Cell(usize),
-    Total(usize),
+    Sum(usize),
+    Extreme(usize),
     Slot(usize),
 }
 
@@ -103,7 +104,7 @@ impl Graph {
     pub fn apply(&mut self, operation: Operation, operands: [Id; 3]) -> Id {
         match operands.map(|id| self.node(id)) {
             [Node::Constant(a), Node::Constant(b), Node::Constant(c)] => {
-                self.constant(operation.evaluate([a, b, c], &self.tables))
+                self.constant(operation.apply([&[a], &[b], &[c]], &self.tables)[0])
             }
             nodes if nodes.iter().any(|it| matches!(it, Node::Unknown | Node::Place(_))) => UNKNOWN,
             _ => self.add(Node::Apply(operation, operands)),

@@ -3,18 +3,7 @@
 //! Every value has 64 bits. A float32 is widened to float64, an int32 is zero-extended, and a
 //! boolean is 0 or 1. No operation can fail, because both sides of every branch are computed.
 
-use crate::wasm::math;
-
-/// A math function that a module imports.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) struct Function(u8);
-
-impl Function {
-    pub fn named(name: &str) -> Option<Function> {
-        let names = &math::NAMES[..math::ON_DOUBLES.len()];
-        names.iter().position(|&known| known == name).map(|index| Function(index as u8))
-    }
-}
+use crate::wasm::math::ON_DOUBLES;
 
 #[inline(always)]
 fn float(bits: u64) -> f64 {
@@ -34,30 +23,27 @@ macro_rules! operations {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
         pub(super) enum Operation {
             $($(#[$about])* $name,)*
-            /// A math function of `a` and `b`. It is slow, so it is called only where `c` is true.
-            Call(Function),
+            /// One of [`ON_DOUBLES`], applied to `a` and `b` only where `c` is true, because it is
+            /// slow.
+            Call(usize),
         }
 
         impl Operation {
-            /// The result for one item. Unused operands are ignored.
+            /// Applies the operation to each lane. Unused operands are not read.
             #[inline(always)]
-            pub fn evaluate(self, [$a, $b, $c]: [u64; 3], $tables: &[u8]) -> u64 {
+            #[allow(unused_variables)]
+            pub fn apply<const N: usize>(self, [a, b, c]: [&[u64; N]; 3], $tables: &[u8]) -> [u64; N] {
+                let mut out = [0; N];
                 match self {
-                    $(Operation::$name => $value,)*
-                    Operation::Call(_) if $c == 0 => 0,
-                    Operation::Call(Function(index)) => {
-                        math::ON_DOUBLES[usize::from(index)](float($a), float($b)).to_bits()
-                    }
+                    $(Operation::$name => for lane in 0..N {
+                        let ($a, $b, $c) = (a[lane], b[lane], c[lane]);
+                        out[lane] = $value;
+                    },)*
+                    Operation::Call(index) => for lane in (0..N).filter(|&lane| c[lane] != 0) {
+                        out[lane] = ON_DOUBLES[index](float(a[lane]), float(b[lane])).to_bits();
+                    },
                 }
-            }
-
-            /// Calls `work` with a constant, so that each operation gets its own loop.
-            #[inline(always)]
-            pub fn specialise(self, work: impl FnOnce(Operation)) {
-                match self {
-                    $(Operation::$name => work(Operation::$name),)*
-                    Operation::Call(function) => work(Operation::Call(function)),
-                }
+                out
             }
         }
     };
@@ -88,20 +74,6 @@ operations! { |a, b, c, tables|
     FromFloat32Bits => f64::from(f32::from_bits(a as u32)).to_bits(),
     UnsignedToFloat => (a as f64).to_bits(),
 
-    // Two operations, each rounded. Combining them saves a store and a load of a column.
-    AddThenAdd => ((float(a) + float(b)) + float(c)).to_bits(),
-    AddThenSubtract => ((float(a) + float(b)) - float(c)).to_bits(),
-    AddThenTakeFrom => (float(c) - (float(a) + float(b))).to_bits(),
-    AddThenMultiply => ((float(a) + float(b)) * float(c)).to_bits(),
-    SubtractThenAdd => ((float(a) - float(b)) + float(c)).to_bits(),
-    SubtractThenSubtract => ((float(a) - float(b)) - float(c)).to_bits(),
-    SubtractThenTakeFrom => (float(c) - (float(a) - float(b))).to_bits(),
-    SubtractThenMultiply => ((float(a) - float(b)) * float(c)).to_bits(),
-    MultiplyThenAdd => (float(a) * float(b) + float(c)).to_bits(),
-    MultiplyThenSubtract => (float(a) * float(b) - float(c)).to_bits(),
-    MultiplyThenTakeFrom => (float(c) - float(a) * float(b)).to_bits(),
-    MultiplyThenMultiply => (float(a) * float(b) * float(c)).to_bits(),
-
     And => a & b,
     Or => a | b,
     Xor => a ^ b,
@@ -125,28 +97,4 @@ operations! { |a, b, c, tables|
     Select => if a != 0 { b } else { c },
     /// The eight bytes at index `a` of the module's tables.
     LookUp => look_up(tables, a),
-}
-
-impl Operation {
-    /// One operation that does `self` and then `next`. The result of `self` is the second operand
-    /// of `next` if `is_second`, and otherwise the first.
-    pub fn followed_by(self, next: Operation, is_second: bool) -> Option<Operation> {
-        use Operation::*;
-        let [add, subtract, take_from, multiply] = match self {
-            Add => [AddThenAdd, AddThenSubtract, AddThenTakeFrom, AddThenMultiply],
-            Subtract => {
-                [SubtractThenAdd, SubtractThenSubtract, SubtractThenTakeFrom, SubtractThenMultiply]
-            }
-            Multiply => {
-                [MultiplyThenAdd, MultiplyThenSubtract, MultiplyThenTakeFrom, MultiplyThenMultiply]
-            }
-            _ => return None,
-        };
-        match next {
-            Add => Some(add),
-            Subtract => Some(if is_second { take_from } else { subtract }),
-            Multiply => Some(multiply),
-            _ => None,
-        }
-    }
 }

@@ -1,11 +1,13 @@
 //! A formula as a list of instructions, each of which computes a whole column of items.
 //!
-//! Dispatching an instruction costs little beside computing a column, so the list is interpreted.
+//! On x86-64 most programs are also [assembled](super::native). The list is then interpreted only
+//! for a column in which an item fails or has an unusual value.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::graph::{Graph, Id, Node, Source};
+#[cfg(target_arch = "x86_64")]
+use super::native::{Code, Lowering};
 use super::operation::Operation;
 use super::simd::Simd;
 
@@ -46,22 +48,9 @@ impl Column {
     }
 }
 
-enum Instruction {
-    /// One operation for several tasks. Each has the first lanes of four columns: the result's, and
-    /// then the operands'.
-    Apply(Operation, Vec<[usize; 4]>),
-    DivideTotals(Division),
-}
-
-/// Several totals over one divisor.
-struct Division {
-    divisor: usize,
-    /// Each total, and the column for its quotient.
-    parts: Vec<(usize, usize)>,
-}
-
 pub(super) struct Program {
-    instructions: Vec<Instruction>,
+    /// An operation, the column of its result, and the columns of its operands.
+    instructions: Vec<(Operation, usize, [usize; 3])>,
     /// The column of each node that has one.
     places: Vec<Option<usize>>,
     inputs: Vec<(Source, usize)>,
@@ -70,6 +59,9 @@ pub(super) struct Program {
     /// The column that is not zero for an item that fails.
     fails: Option<usize>,
     tables: Arc<[u8]>,
+    /// The code for AVX2 and for AVX-512, if every operation has any.
+    #[cfg(target_arch = "x86_64")]
+    native: [Option<Code>; 2],
 }
 
 /// The column for inputs that the formula does not use.
@@ -78,60 +70,9 @@ pub(super) const SPARE: usize = 0;
 /// A node that is to be computed, and from what.
 type Task = (Id, Operation, [Id; 3]);
 
-fn count_uses(nodes: usize, tasks: &[Task], results: &[Id]) -> Vec<usize> {
-    let mut uses = vec![0; nodes];
-    tasks.iter().flat_map(|task| &task.2).chain(results).for_each(|id| uses[id.0 as usize] += 1);
-    uses
-}
-
-/// Combines a task with the only task that uses its result, where an operation does both.
-fn fuse(tasks: &[Task], uses: &[usize]) -> Vec<Task> {
-    let mut fused: BTreeMap<Id, Task> = BTreeMap::new();
-    for &task @ (id, next, operands) in tasks {
-        let pair = |side: usize| {
-            let &(first, operation, [a, b, _]) = fused.get(&operands[side])?;
-            let both =
-                operation.followed_by(next, side == 1).filter(|_| uses[first.0 as usize] == 1)?;
-            Some((first, (id, both, [a, b, operands[1 - side]])))
-        };
-        let task = pair(0).or(pair(1)).map_or(task, |(first, both)| {
-            fused.remove(&first);
-            both
-        });
-        fused.insert(id, task);
-    }
-    fused.into_values().collect()
-}
-
-/// Reorders tasks into runs of one operation, each of which becomes one instruction. A run has every
-/// task with that operation whose operands are ready, such as one step of all 15 weights.
-fn batch(mut tasks: Vec<Task>, nodes: usize) -> Vec<Task> {
-    let (mut is_pending, mut order) = (vec![false; nodes], Vec::new());
-    tasks.iter().for_each(|task| is_pending[task.0.0 as usize] = true);
-    while let Some(&(_, operation, _)) = tasks.first() {
-        let (start, is_ready) = (order.len(), |id: &Id| !is_pending[id.0 as usize]);
-        order.extend(tasks.extract_if(.., |it| it.1 == operation && it.2.iter().all(is_ready)));
-        order[start..].iter().for_each(|task| is_pending[task.0.0 as usize] = false);
-    }
-    order
-}
-
-/// Whether a task divides the total of a sum.
-fn divides_sum(graph: &Graph, task: &Task, is_sum: impl Fn(usize) -> bool) -> bool {
-    let (_, operation, [dividend, ..]) = *task;
-    matches!(graph.node(dividend), Node::Input(Source::Total(field)) if is_sum(field))
-        && operation == Operation::Divide
-}
-
 impl Program {
-    /// `fails` is nonzero for an item that fails, and `is_sum` tells which totals are sums. An error
-    /// is the reason for an [`Obstacle`](super::Obstacle).
-    pub fn new(
-        graph: &Graph,
-        results: &[Id],
-        fails: Option<Id>,
-        is_sum: impl Fn(usize) -> bool,
-    ) -> Result<Program, String> {
+    /// `fails` is nonzero for an item that fails. An error is the reason for an obstacle.
+    pub fn new(graph: &Graph, results: &[Id], fails: Option<Id>) -> Result<Program, String> {
         let results = &Vec::from_iter(results.iter().copied().chain(fails));
         let needed = graph.needed_by(results.iter().copied());
         let ids =
@@ -143,6 +84,8 @@ impl Program {
             constants: vec![0],
             fails: None,
             tables: graph.tables.clone(),
+            #[cfg(target_arch = "x86_64")]
+            native: [None, None],
         };
         let mut tasks = Vec::new();
         if ids.len() > MAX_NODES {
@@ -159,17 +102,12 @@ impl Program {
                 Node::Place(_) | Node::Unknown => return Err(NO_FORMULA.into()),
             }
         }
-        let uses = count_uses(graph.len(), &tasks, results);
-        let tasks = batch(fuse(&tasks, &uses), graph.len());
-
-        let (mut uses, mut free) = (count_uses(graph.len(), &tasks, results), Vec::new());
-        let mut divisions = tasks.clone();
-        divisions.retain(|task| divides_sum(graph, task, &is_sum));
-        for &task in &tasks {
-            if program.places[task.0.0 as usize].is_none() {
-                program.add_instruction(task, &divisions, &mut free);
-            }
-            for operand in task.2 {
+        let (mut uses, mut free) = (vec![0; graph.len()], Vec::new());
+        tasks.iter().flat_map(|it| &it.2).chain(results).for_each(|id| uses[id.0 as usize] += 1);
+        for &(id, operation, operands) in &tasks {
+            let result = program.place(id, 0, &mut free);
+            program.instructions.push((operation, result, operands.map(|id| program.column(id))));
+            for operand in operands {
                 uses[operand.0 as usize] -= 1;
                 if uses[operand.0 as usize] == 0 && matches!(graph.node(operand), Node::Apply(..)) {
                     free.push(program.column(operand));
@@ -177,28 +115,42 @@ impl Program {
             }
         }
         program.fails = fails.map(|id| program.column(id));
+        #[cfg(target_arch = "x86_64")]
+        for (index, lanes) in [4, 8].into_iter().enumerate() {
+            program.native[index] = program.assemble(lanes, graph, &tasks, results, fails);
+        }
         Ok(program)
     }
 
-    /// If `task` is one of several `divisions` with the same divisor, one instruction does them all.
-    fn add_instruction(&mut self, task: Task, divisions: &[Task], free: &mut Vec<usize>) {
-        let (id, operation, operands @ [_, divisor, _]) = task;
-        let shared = Vec::from_iter(divisions.iter().copied().filter(|it| it.2[1] == divisor));
-        if shared.len() > 1 && shared.contains(&task) {
-            let part = |(id, _, [total, ..]): Task| (self.column(total), self.place(id, 0, free));
-            let parts = shared.into_iter().map(part).collect();
-            let division = Division { divisor: self.column(divisor), parts };
-            return self.instructions.push(Instruction::DivideTotals(division));
+    /// The code never overwrites an input, so the interpreter can start again after it stops.
+    #[cfg(target_arch = "x86_64")]
+    fn assemble(
+        &mut self,
+        lanes: usize,
+        graph: &Graph,
+        tasks: &[Task],
+        results: &[Id],
+        fails: Option<Id>,
+    ) -> Option<Code> {
+        let mut code = Lowering::new(&mut self.constants);
+        for (id, place) in (0..).map(Id).zip(&self.places) {
+            if let (Some(column), Node::Constant(_) | Node::Input(_)) = (*place, graph.node(id)) {
+                code.given(id, column);
+            }
         }
-        let ([a, b, c], result) = (operands.map(|id| self.column(id)), self.place(id, 0, free));
-        // `run` relies on these checks.
-        assert!([a, b, c].iter().all(|&operand| operand != result));
-        assert!([result, a, b, c].iter().all(|&column| column < self.constants.len()));
-        let lanes = [result, a, b, c].map(|column| column * LANES);
-        match self.instructions.last_mut() {
-            Some(Instruction::Apply(last, tasks)) if *last == operation => tasks.push(lanes),
-            _ => self.instructions.push(Instruction::Apply(operation, vec![lanes])),
+        let divisor_of_sum = |&(_, operation, [a, b, _]): &Task| {
+            let is_sum = matches!(graph.node(a), Node::Input(Source::Sum(_)));
+            (is_sum && operation == Operation::Divide).then_some(b)
+        };
+        let divisors = Vec::from_iter(tasks.iter().filter_map(divisor_of_sum));
+        for task @ &(id, operation, operands) in tasks {
+            let sharers = divisors.iter().filter(|&&it| Some(it) == divisor_of_sum(task));
+            code.apply(id, operation, operands, sharers.count() > 1)?;
+            if results.contains(&id) {
+                code.store(id, self.places[id.0 as usize]?);
+            }
         }
+        code.finish(lanes, fails)
     }
 
     fn place(&mut self, id: Id, constant: u64, free: &mut Vec<usize>) -> usize {
@@ -236,91 +188,23 @@ impl Program {
     #[inline(always)]
     pub fn run<'a, const N: usize, S: Simd<N>>(
         &self,
-        s: S,
+        _: S,
         columns: &'a mut [Column],
     ) -> Option<&'a Column> {
         assert_eq!(columns.len(), self.constants.len(), "these are another program's columns");
-        for instruction in &self.instructions {
-            match instruction {
-                Instruction::DivideTotals(division) => divide_totals(s, columns, division),
-                Instruction::Apply(operation, tasks) => operation.specialise(
-                    #[inline(always)]
-                    |operation| {
-                        let first = columns.as_mut_ptr().cast::<u64>();
-                        for &[result, a, b, c] in tasks {
-                            let column = |lane: usize| first.wrapping_add(lane).cast::<Column>();
-                            // SAFETY: the columns exist, and the result is not an operand.
-                            let (result, a, b, c) = unsafe {
-                                (&mut *column(result), &*column(a), &*column(b), &*column(c))
-                            };
-                            apply(operation, result, a, b, c, &self.tables);
-                        }
-                    },
-                ),
-            }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(code) = self.native[N / 8].as_ref().filter(|_| S::IS_X86)
+            // SAFETY: these are the program's columns, and the processor has the vectors of `S`.
+            && unsafe { code.run(columns.as_mut_ptr()) }
+        {
+            return None;
+        }
+        for &(operation, result, [a, b, c]) in &self.instructions {
+            let operands = [&columns[a].0, &columns[b].0, &columns[c].0];
+            columns[result].0 = operation.apply(operands, &self.tables);
         }
         let fails = &columns[self.fails?];
         (fails.0.iter().fold(0, |a, b| a | b) != 0).then_some(fails)
-    }
-}
-
-/// As parameters, the references tell the compiler that the columns do not overlap.
-#[inline(always)]
-fn apply(
-    operation: Operation,
-    out: &mut Column,
-    a: &Column,
-    b: &Column,
-    c: &Column,
-    tables: &[u8],
-) {
-    for lane in 0..LANES {
-        out.0[lane] = operation.evaluate([a.0[lane], b.0[lane], c.0[lane]], tables);
-    }
-}
-
-/// A divisor is between 2^-128 and 2^128 if its bits minus `MIN_DIVISOR` have no bit of
-/// `UNUSUAL_DIVISOR`.
-const MIN_DIVISOR: u64 = (1023 - 128) << 52;
-const UNUSUAL_DIVISOR: u64 = 0xf << 60;
-
-/// Divides several sums by one divisor, with only one division. Each quotient is correctly rounded.
-///
-/// The inverse is computed in two parts, and the product with both is within one unit in the last
-/// place. By Markstein's theorem, one correction with the exact remainder then gives the correctly
-/// rounded quotient. The theorem excludes overflow and underflow. A sum's total is far from both,
-/// and a column with an unusual divisor is divided directly.
-#[inline(always)]
-fn divide_totals<const N: usize, S: Simd<N>>(s: S, columns: &mut [Column], division: &Division) {
-    /// The vectors whose divisors and inverses stay in registers.
-    const KEPT: usize = 4;
-    let Division { divisor, ref parts } = *division;
-    let is_unusual = |bits: &u64| bits.wrapping_sub(MIN_DIVISOR) & UNUSUAL_DIVISOR;
-    if columns[divisor].0.iter().fold(0, |any, bits| any | is_unusual(bits)) != 0 {
-        for &(total, quotient) in parts {
-            for index in 0..LANES / N {
-                let result = s.divide(columns[total].get(s, index), columns[divisor].get(s, index));
-                columns[quotient].set(s, index, result);
-            }
-        }
-        return;
-    }
-    let one = s.splat(1.0);
-    for first in (0..LANES / N).step_by(KEPT) {
-        let (mut by, mut inverse, mut rest) = ([one; KEPT], [one; KEPT], [one; KEPT]);
-        for n in 0..KEPT {
-            by[n] = columns[divisor].get(s, first + n);
-            inverse[n] = s.divide(one, by[n]);
-            rest[n] = s.multiply(s.subtract_product(one, inverse[n], by[n]), inverse[n]);
-        }
-        for &(total, quotient) in parts {
-            for n in 0..KEPT {
-                let total = columns[total].get(s, first + n);
-                let near = s.add_product(s.multiply(total, rest[n]), total, inverse[n]);
-                let remainder = s.subtract_product(total, near, by[n]);
-                columns[quotient].set(s, first + n, s.add_product(near, remainder, inverse[n]));
-            }
-        }
     }
 }
 

@@ -8,7 +8,7 @@ use stratus_grid::{Cell, Cells, Region};
 
 use super::program::{Column, LANES};
 use super::records::Layout;
-use super::simd::{QUAD, Simd};
+use super::simd::{QUAD, load_narrow};
 use crate::wasm::lane::round_small;
 use crate::wasm::prefetch::prefetch;
 use crate::{Input, Model};
@@ -198,90 +198,64 @@ impl<'a> OldState<'a> {
     ///
     /// This state must have just located `count` cubes, and `fields` must describe its cells.
     #[inline(always)]
-    pub unsafe fn interpolate<S: Simd<QUAD>>(
+    pub unsafe fn interpolate(
         &self,
-        s: S,
         cubes: &Cubes,
         count: usize,
         fields: &Layout,
         columns: &mut [Column],
     ) {
-        let mut results = [[0; QUAD]; LANES];
         for &(offset, places) in &fields.quads {
             // SAFETY: the cubes were located, and each of their cells has these fields.
-            self.each_cube(
-                s,
-                cubes,
-                count,
-                &mut results,
-                #[inline(always)]
-                |cell| unsafe { s.load_narrow(cell.add(offset)) },
-            );
-            for (index, [a, b, c, d]) in results.as_chunks().0.iter().enumerate() {
-                // SAFETY: each is a whole vector.
-                let rows = unsafe {
-                    [s.load(a.as_ptr()), s.load(b.as_ptr()), s.load(c.as_ptr()), s.load(d.as_ptr())]
-                };
-                let fields = s.transpose(rows);
-                for field in 0..QUAD {
-                    columns[places[field]].set(s, index, fields[field]);
-                }
+            let results =
+                self.each_cube(cubes, count, |cell| unsafe { load_narrow(cell.add(offset)) });
+            for (field, column) in places.into_iter().enumerate() {
+                columns[column].0 = from_fn(|lane| results[lane][field].to_bits());
             }
         }
         for &(offset, dtype, column) in &fields.singles {
             // SAFETY: the cubes were located, and each of their cells has this field.
             let field =
                 |cell: *const u8| unsafe { from_raw_parts(cell.add(offset), dtype.bytes()) };
-            self.each_cube(
-                s,
-                cubes,
-                count,
-                &mut results,
-                #[inline(always)]
-                |cell| s.splat(dtype.read(field(cell))),
-            );
-            columns[column].0 = results.map(|lanes| lanes[0]);
+            let results = self.each_cube(cubes, count, |cell| [dtype.read(field(cell)); QUAD]);
+            columns[column].0 = results.map(|lanes| lanes[0].to_bits());
         }
     }
 
     /// Interpolates what `read` returns for the cells of each cube.
     #[inline(always)]
-    fn each_cube<S: Simd<QUAD>>(
+    fn each_cube(
         &self,
-        s: S,
         cubes: &Cubes,
         count: usize,
-        results: &mut [[u64; QUAD]; LANES],
-        read: impl Fn(*const u8) -> S::Vector,
-    ) {
+        read: impl Fn(*const u8) -> [f64; QUAD],
+    ) -> [[f64; QUAD]; LANES] {
+        let mut results = [[0.0; QUAD]; LANES];
         let next_x = if self.has_next[2] { self.cell_bytes } else { 0 };
         for (lane, result) in results.iter_mut().enumerate().take(count) {
             let first = std::ptr::with_exposed_provenance::<u8>(cubes.first.0[lane] as usize);
             let (next_z, next_y) = (cubes.next[0].0[lane] as usize, cubes.next[1].0[lane] as usize);
             let [along_z, along_y, along_x] = &cubes.fractions;
-            let mut rows = [s.splat(0.0); 4];
+            let mut rows = [[0.0; QUAD]; 4];
             for (row, offset) in rows.iter_mut().zip([0, next_y, next_z, next_z + next_y]) {
                 let cell = first.wrapping_add(offset);
-                *row = between(s, read(cell), read(cell.wrapping_add(next_x)), along_x.float(lane));
+                *row = between(read(cell), read(cell.wrapping_add(next_x)), along_x.float(lane));
             }
             // An axis that the grid lacks is skipped, since `a + 0 * (a - a)` turns -0.0 into 0.0.
             let [mut lower, b, mut upper, d] = rows;
             if self.axes[1] {
-                lower = between(s, lower, b, along_y.float(lane));
-                upper = between(s, upper, d, along_y.float(lane));
+                lower = between(lower, b, along_y.float(lane));
+                upper = between(upper, d, along_y.float(lane));
             }
-            if self.axes[0] {
-                lower = between(s, lower, upper, along_z.float(lane));
-            }
-            // SAFETY: the result is a whole vector.
-            unsafe { s.store(result.as_mut_ptr(), lower) };
+            *result = if self.axes[0] { between(lower, upper, along_z.float(lane)) } else { lower };
         }
         let last = results[count - 1];
         results[count..].fill(last);
+        results
     }
 }
 
 #[inline(always)]
-fn between<S: Simd<QUAD>>(s: S, a: S::Vector, b: S::Vector, fraction: f64) -> S::Vector {
-    s.add(a, s.multiply(s.splat(fraction), s.subtract(b, a)))
+fn between(a: [f64; QUAD], b: [f64; QUAD], fraction: f64) -> [f64; QUAD] {
+    from_fn(|n| a[n] + fraction * (b[n] - a[n]))
 }

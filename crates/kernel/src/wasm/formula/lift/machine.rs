@@ -6,7 +6,7 @@ use stratus_grid::Dtype;
 use wasmtime::wasmparser::{BlockType, FunctionBody, Operator};
 
 use super::super::graph::{Id, Node, ONE, Source, ZERO};
-use super::super::operation::{Function, Operation};
+use super::super::operation::Operation;
 use super::super::program::NO_FORMULA;
 use super::arithmetic::known;
 use super::bytes::{Byte, Form, UNKNOWN_BYTE, Value, Values, ZEROS};
@@ -15,6 +15,7 @@ use super::module::{Import, Module};
 use super::paths::{ALL, NONE, Path, Paths};
 use super::{Fuel, address};
 use crate::Model;
+use crate::wasm::math::{NAMES, ON_DOUBLES};
 
 pub(super) const TOO_LONG: &str = "has a loop whose length depends on the data, or is very long";
 
@@ -305,7 +306,9 @@ impl<'a> Machine<'a> {
                 let operation = match name {
                     "fma" => Operation::MultiplyAdd,
                     "ldexp" => Operation::ScaleByPowerOfTwo,
-                    _ => Operation::Call(Function::named(name)?),
+                    _ => Operation::Call(
+                        NAMES[..ON_DOUBLES.len()].iter().position(|&it| it == name)?,
+                    ),
                 };
                 let result = self.values.graph.apply(operation, operands);
                 state.stack.push(self.values.write(result, Form::Wide));

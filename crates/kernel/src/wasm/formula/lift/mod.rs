@@ -81,6 +81,12 @@ pub(super) fn neutral_bits(fold: Fold) -> u64 {
     if matches!(fold, Fold::Sum(_)) { 0 } else { record::ABSENT }
 }
 
+/// The input that is the total of a field.
+pub(super) fn total(model: &Model, field: usize) -> Source {
+    let is_sum = matches!(model.transition[field].fold, Fold::Sum(_));
+    if is_sum { Source::Sum(field) } else { Source::Extreme(field) }
+}
+
 /// The model's module must be valid. The inner error is the reason why the aggregate has no formula.
 pub(super) fn lift(model: &Model) -> Result<(Trigger, Result<Aggregate, String>), Obstacle> {
     let module = Module::parse(&model.module);
@@ -187,7 +193,7 @@ fn lift_aggregate(model: &Model, module: &Module<'_>) -> Result<Aggregate, Strin
     put_record(&mut values, &mut state, address::CELL, &model.state, Source::Cell);
     set_slot(&mut values, &mut state, slot::WINDOW_ROW_BYTES, Node::Constant(0));
     for field in 0..model.transition.len() {
-        let total = values.graph.add(Node::Input(Source::Total(field)));
+        let total = values.graph.add(Node::Input(total(model, field)));
         state.store(address::ITEMS + 8 * field as u64, &values.write(total, Form::Wide)[..8]);
     }
 

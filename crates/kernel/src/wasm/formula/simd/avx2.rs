@@ -6,7 +6,7 @@ use super::{QUAD, Simd};
 use crate::wasm::lane::ROUNDER;
 
 #[derive(Clone, Copy)]
-pub struct Avx2(pub(super) ());
+pub struct Avx2(());
 
 impl Avx2 {
     pub fn detect() -> Option<Avx2> {
@@ -23,17 +23,13 @@ impl Avx2 {
 
 impl Simd<4> for Avx2 {
     type Vector = __m256d;
-    type Quad = Avx2;
 
     intrinsics! {
-        add(a, b) => _mm256_add_pd(a, b);
         subtract(a, b) => _mm256_sub_pd(a, b);
         multiply(a, b) => _mm256_mul_pd(a, b);
         divide(a, b) => _mm256_div_pd(a, b);
         and(a, b) => _mm256_and_pd(a, b);
         xor(a, b) => _mm256_xor_pd(a, b);
-        add_product(c, a, b) => _mm256_fmadd_pd(a, b, c);
-        subtract_product(c, a, b) => _mm256_fnmadd_pd(a, b, c);
         greater_halves(a, b) => floats(_mm256_max_epu32(bits(a), bits(b)));
         choose(choice, a, b) => _mm256_blendv_pd(b, a, choice);
         // Of two equal numbers this keeps the bits that both have, which prefers 0.0 to -0.0.
@@ -45,11 +41,6 @@ impl Simd<4> for Avx2 {
             bits(totals),
             bits(_mm256_add_pd(values, _mm256_set1_pd(ROUNDER))),
         ));
-    }
-
-    #[inline(always)]
-    fn quad(self) -> Avx2 {
-        self
     }
 
     #[inline(always)]
@@ -85,12 +76,6 @@ impl Simd<4> for Avx2 {
     unsafe fn for_each_field(self, words: *const u64) -> __m256d {
         // SAFETY: the caller guarantees that the memory is valid.
         self.splat(unsafe { *words.cast() })
-    }
-
-    #[inline(always)]
-    unsafe fn load_narrow(self, bytes: *const u8) -> __m256d {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm256_cvtps_pd(_mm_loadu_ps(bytes.cast())) }
     }
 
     #[inline(always)]

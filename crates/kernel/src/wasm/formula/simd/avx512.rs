@@ -52,17 +52,13 @@ impl Avx512 {
 
 impl Simd<8> for Avx512 {
     type Vector = __m512d;
-    type Quad = Avx2;
 
     intrinsics! {
-        add(a, b) => _mm512_add_pd(a, b);
         subtract(a, b) => _mm512_sub_pd(a, b);
         multiply(a, b) => _mm512_mul_pd(a, b);
         divide(a, b) => _mm512_div_pd(a, b);
         and(a, b) => _mm512_and_pd(a, b);
         xor(a, b) => _mm512_xor_pd(a, b);
-        add_product(c, a, b) => _mm512_fmadd_pd(a, b, c);
-        subtract_product(c, a, b) => _mm512_fnmadd_pd(a, b, c);
         greater_halves(a, b) => floats(_mm512_max_epu32(bits(a), bits(b)));
         choose(choice, a, b) => _mm512_mask_blend_pd(_mm512_movepi64_mask(bits(choice)), b, a);
         // The constant selects the maximum, with its own sign.
@@ -70,11 +66,6 @@ impl Simd<8> for Avx512 {
         accumulate(totals, values) => {
             floats(_mm512_add_epi64(bits(totals), _mm512_cvtpd_epi64(values)))
         };
-    }
-
-    #[inline(always)]
-    fn quad(self) -> Avx2 {
-        Avx2(())
     }
 
     #[inline(always)]
@@ -110,12 +101,6 @@ impl Simd<8> for Avx512 {
     unsafe fn for_each_field(self, words: *const u64) -> __m512d {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe { _mm512_broadcast_f64x2(_mm_loadu_pd(words.cast())) }
-    }
-
-    #[inline(always)]
-    unsafe fn load_narrow(self, bytes: *const u8) -> __m512d {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm512_cvtps_pd(_mm256_loadu_ps(bytes.cast())) }
     }
 
     #[inline(always)]

@@ -22,7 +22,7 @@ mod portable;
 #[cfg(target_arch = "x86_64")]
 pub(super) use {avx2::Avx2, avx512::Avx512};
 
-pub(super) use portable::Portable;
+pub(super) use portable::{Portable, load_narrow};
 
 use super::obstacle::{Obstacle, Part};
 
@@ -96,13 +96,12 @@ pub(super) use vectorised;
 /// An `unsafe` method requires only that the memory which it reads or writes is valid.
 pub(super) trait Simd<const N: usize>: Copy {
     type Vector: Copy;
-    /// The implementation with one lane for each field of a quad.
-    type Quad: Simd<QUAD>;
 
     /// The cells in a vector of a quad's totals. With two, the lanes are `u u v v w w ...`.
     const CELLS: usize = N / QUAD;
-
-    fn quad(self) -> Self::Quad;
+    /// Whether programs are assembled for these instructions.
+    #[cfg(target_arch = "x86_64")]
+    const IS_X86: bool = true;
 
     /// Calls `work` from a function that is compiled with these instructions. `work`, and every
     /// function that it calls with vectors, must be `#[inline(always)]`.
@@ -119,28 +118,17 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// Reads a word for each of [`CELLS`](Self::CELLS), and repeats them for each field.
     unsafe fn for_each_field(self, words: *const u64) -> Self::Vector;
 
-    /// Reads `N` float32.
-    unsafe fn load_narrow(self, bytes: *const u8) -> Self::Vector;
-
     /// Reads four float32 from each of `N` records, and gives a vector for each field.
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [Self::Vector; QUAD];
 
     /// Rounds to float32, and writes what `load_records` reads.
     unsafe fn store_records(self, first: *mut u8, stride: usize, fields: [Self::Vector; QUAD]);
 
-    fn add(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     fn divide(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
-    /// `c + a * b`, rounded once.
-    fn add_product(self, c: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
-    /// `c - a * b`, rounded once.
-    fn subtract_product(self, c: Self::Vector, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 

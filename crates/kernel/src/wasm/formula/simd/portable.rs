@@ -23,28 +23,30 @@ macro_rules! by_lane {
     )*};
 }
 
+/// Reads four float32, and widens them.
+#[inline(always)]
+pub unsafe fn load_narrow(bytes: *const u8) -> Vector {
+    // SAFETY: the caller guarantees that the memory is valid.
+    let [a, b, c, d] = unsafe { bytes.cast::<[f32; 4]>().read_unaligned() };
+    [a.into(), b.into(), c.into(), d.into()]
+}
+
 impl Simd<4> for Portable {
     type Vector = Vector;
-    type Quad = Portable;
+
+    #[cfg(target_arch = "x86_64")]
+    const IS_X86: bool = false;
 
     by_lane! {
-        add(a, b) => a + b;
         subtract(a, b) => a - b;
         multiply(a, b) => a * b;
         divide(a, b) => a / b;
         and(a, b) => f64::from_bits(a.to_bits() & b.to_bits());
         xor(a, b) => f64::from_bits(a.to_bits() ^ b.to_bits());
-        add_product(c, a, b) => a.mul_add(b, c);
-        subtract_product(c, a, b) => (-a).mul_add(b, c);
         greater_halves(a, b) => f64::from_bits(a.to_bits().max(b.to_bits()));
         choose(choice, a, b) => if choice.is_sign_negative() { a } else { b };
         greater(a, b) => if b >= a && b.total_cmp(&a).is_gt() { b } else { a };
         accumulate(a, b) => f64::from_bits(a.to_bits().wrapping_add((b + ROUNDER).to_bits()));
-    }
-
-    #[inline(always)]
-    fn quad(self) -> Portable {
-        self
     }
 
     #[inline(never)]
@@ -76,16 +78,9 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    unsafe fn load_narrow(self, bytes: *const u8) -> Vector {
-        // SAFETY: the caller guarantees that the memory is valid.
-        let fields: [[u8; 4]; 4] = unsafe { *bytes.cast() };
-        from_fn(|n| f32::from_le_bytes(fields[n]).into())
-    }
-
-    #[inline(always)]
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [Vector; QUAD] {
         // SAFETY: the caller guarantees that the memory is valid.
-        self.transpose(from_fn(|n| unsafe { self.load_narrow(first.add(n * stride)) }))
+        self.transpose(from_fn(|n| unsafe { load_narrow(first.add(n * stride)) }))
     }
 
     #[inline(always)]
