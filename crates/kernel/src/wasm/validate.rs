@@ -3,7 +3,7 @@
 use wasmtime::wasmparser::{Parser, Payload, TypeRef};
 
 use super::abi::VERSION;
-use super::engine::engine;
+use super::engine;
 use super::math;
 
 const MAX_DATA_PAGES: u64 = 256;

@@ -162,55 +162,29 @@ impl Clipped<'_> {
                 }
                 for (z, plane) in self.planes.iter().enumerate() {
                     for y in 0..self.rows {
-                        let (row, face) =
-                            (self.totals.add(plane + y * self.row_lanes + lane), self.face(z, y));
+                        let row = self.totals.add(plane + y * self.row_lanes + lane);
                         let mut total = s.load(row);
                         if kind == Kind::Extreme {
                             total = s.xor(total, mask);
                         }
                         for item in 0..COUNT {
-                            let weights =
-                                s.multiply(s.splat(*face.add(item).cast()), along_x[item]);
-                            let value = s.multiply(weights, values[item]);
+                            let face = s.splat(*self.face(z, y).add(item).cast());
+                            let value = s.multiply(s.multiply(face, along_x[item]), values[item]);
                             total = match kind {
                                 Kind::Extreme => s.greater(total, value),
                                 Kind::DividedSum => s.accumulate(total, s.divide(value, quantum)),
                                 _ => s.accumulate(total, value),
                             };
                         }
-                        s.store(
-                            row,
-                            if kind == Kind::Extreme { s.xor(total, mask) } else { total },
-                        );
+                        if kind == Kind::Extreme {
+                            total = s.xor(total, mask);
+                        }
+                        s.store(row, total);
                     }
                 }
             }
         }
         COUNT
-    }
-
-    /// Writes each observation's weights for one row.
-    #[inline(always)]
-    unsafe fn weigh<const N: usize, const SPAN: usize, const COUNT: usize, S: Simd<N>>(
-        self,
-        s: S,
-        face: *const u64,
-        weights: *mut [Line; COUNT],
-    ) {
-        // SAFETY: the caller's guarantee.
-        unsafe {
-            for item in 0..COUNT {
-                let face = s.splat(*face.add(item).cast());
-                for part in 0..(SPAN * S::CELLS).div_ceil(N) {
-                    let lane = item * LINE_LANES + part * N;
-                    let products = s.multiply(face, s.load(self.along_x.add(lane)));
-                    s.store(weights.cast::<u64>().add(lane), products);
-                }
-            }
-            // Forces the weights through memory. A load repeats a weight for each field at no cost,
-            // but from a register that would take a shuffle.
-            std::arch::asm!("/* {} */", in(reg) weights, options(nostack, preserves_flags));
-        }
     }
 
     #[inline(always)]
@@ -219,8 +193,8 @@ impl Clipped<'_> {
         s: S,
     ) -> usize {
         let mut weights = std::mem::MaybeUninit::<[Line; COUNT]>::uninit();
-        let weights = weights.as_mut_ptr();
-        // SAFETY: the caller's guarantee, and `weigh` writes the weights that are read.
+        let weights = weights.as_mut_ptr().cast::<u64>();
+        // SAFETY: the caller's guarantee, and each weight is written before it is read.
         unsafe {
             let mut values = [s.splat(0.0); COUNT];
             for (item, value) in values.iter_mut().enumerate() {
@@ -228,13 +202,25 @@ impl Clipped<'_> {
             }
             for (z, plane) in self.planes.iter().enumerate() {
                 for y in 0..self.rows {
-                    self.weigh::<N, SPAN, COUNT, _>(s, self.face(z, y), weights);
+                    for item in 0..COUNT {
+                        let face = s.splat(*self.face(z, y).add(item).cast());
+                        for part in 0..(SPAN * S::CELLS).div_ceil(N) {
+                            let lane = item * LINE_LANES + part * N;
+                            s.store(
+                                weights.add(lane),
+                                s.multiply(face, s.load(self.along_x.add(lane))),
+                            );
+                        }
+                    }
+                    // Forces the weights through memory. A load repeats a weight for each field at
+                    // no cost, but from a register that would take a shuffle.
+                    std::arch::asm!("/* {} */", in(reg) weights, options(nostack, preserves_flags));
                     let row = self.totals.add(plane + y * self.row_lanes);
                     for n in 0..SPAN {
                         let mut total = s.load(row.add(n * N));
                         for (item, &value) in values.iter().enumerate() {
                             let lane = item * LINE_LANES + n * S::CELLS;
-                            let weight = s.for_each_field(weights.cast::<u64>().add(lane));
+                            let weight = s.for_each_field(weights.add(lane));
                             total = s.accumulate(total, s.multiply(weight, value));
                         }
                         s.store(row.add(n * N), total);

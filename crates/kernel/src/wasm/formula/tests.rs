@@ -6,6 +6,9 @@ use std::cell::Cell;
 use proptest::prelude::*;
 use stratus_grid::{Dtype, Grid, Origin, Region, RowFormat, Schema};
 
+use super::graph::{Graph, Id, Node, Source};
+use super::operation::Operation;
+use super::program::{LANES, Program};
 use super::*;
 use crate::{Observations, load, load_formulas, load_sandbox};
 
@@ -187,7 +190,7 @@ fn a_step_reaches_a_safepoint_for_every_column_and_can_be_cancelled_at_each() {
     };
     let model = specimen("storm");
     let formulas = Formulas::new(&model, safepoint).unwrap();
-    with_input(&model, 1.0, 10 * program::LANES, |input| {
+    with_input(&model, 1.0, 10 * LANES, |input| {
         let expected = load_sandbox(&model).unwrap().step(input, &[]).unwrap();
         // One call for each of 10 columns of observations, and for each of 12 planes.
         for calls in 0..10 + 12 {
@@ -209,4 +212,61 @@ fn a_gap_in_the_halo_stops_the_node() {
         let state = &[Cells::assemble(region, 16, input.state)];
         _ = load_formulas(&model).unwrap().step(&Input { region, state, ..*input }, &[]);
     });
+}
+
+/// Runs a program, and returns its results with every NaN made the same.
+fn results_of<const N: usize>(
+    s: impl Simd<N>,
+    program: &Program,
+    inputs: &[(Source, [f64; LANES])],
+    results: &[Id],
+) -> Vec<[u64; LANES]> {
+    let mut columns = program.new_columns();
+    for &(source, values) in inputs {
+        columns[program.input(source)].0 = values.map(f64::to_bits);
+    }
+    program.run(s, &mut columns);
+    let canonical = |bits| if f64::from_bits(bits).is_nan() { u64::MAX } else { bits };
+    results.iter().map(|&id| columns[program.column(id)].0.map(canonical)).collect()
+}
+
+proptest! {
+    /// Up to 80 values are live at once, so the assembler has to spill registers.
+    #[test]
+    fn assembled_programs_give_the_bits_of_the_interpreter(
+        steps in prop::collection::vec((0..16_usize, any::<[prop::sample::Index; 3]>()), 1..80),
+        totals in prop::array::uniform2(prop::array::uniform32(-1_i64 << 50..1 << 50)),
+        cells in prop::array::uniform32(prop_oneof![200 => 0.1..40.0, 20 => number(), 1 => Just(1e300)]),
+    ) {
+        use Operation::*;
+        let [first, second] = totals.map(|sums| sums.map(|quanta| quanta as f64 / 1024.0));
+        let inputs = [(Source::Sum(0), first), (Source::Sum(1), second), (Source::Cell(0), cells)];
+        let mut graph = Graph::new([].into());
+        let mut ids = Vec::from(inputs.map(|(source, _)| graph.add(Node::Input(source))));
+        ids.extend([0, 1].map(|sum| graph.binary(Divide, ids[sum], ids[2])));
+        let unary = [Root, Nearest, Floor, Ceiling, Truncate, Narrow];
+        for (choice, operands) in steps {
+            let [a, b, c] = operands.map(|index| *index.get(&ids));
+            ids.push(match choice {
+                0..4 => graph.binary([Add, Subtract, Multiply, Divide][choice], a, b),
+                4..10 => graph.unary(unary[choice - 4], a),
+                10..13 => {
+                    let holds = graph.binary([Less, AtMost, Equal][choice - 10], a, b);
+                    graph.select(holds, c, b)
+                }
+                _ => {
+                    let [a, b] = [ids[2], ids[choice % 2]].map(|id| graph.unary(ToInteger, id));
+                    let operation = [AddIntegers, LessSigned, Xor][choice - 13];
+                    let integer = graph.binary(operation, a, b);
+                    graph.unary(ToFloat, integer)
+                }
+            });
+        }
+        let program = Program::new(&graph, &ids, None).unwrap();
+        let expected = results_of(simd::Portable, &program, &inputs, &ids);
+        for (name, instructions) in Instructions::supported() {
+            let found = with_simd!(instructions, |s| results_of(s, &program, &inputs, &ids));
+            prop_assert_eq!(&found, &expected, "{}", name);
+        }
+    }
 }

@@ -49,7 +49,7 @@ impl Sandbox {
         module: Module,
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
-        let (finite, idle) = (FiniteCheck::new(&model.state), Pool::new());
+        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
         idle.put(Instance::new(&model, &module, safepoint)?);
         Ok(Sandbox { model, module, safepoint, finite, idle })
     }

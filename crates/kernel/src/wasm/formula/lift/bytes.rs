@@ -67,12 +67,10 @@ impl Values {
     }
 
     pub fn write(&self, id: Id, form: Form) -> Value {
-        let mut value = ZEROS;
+        let (mut value, narrow) = (ZEROS, |bits| f64::from_bits(bits) as f32);
         for (index, byte) in value[..form.bytes()].iter_mut().enumerate() {
             *byte = match (self.graph.bits(id), form) {
-                (Some(bits), Form::Float32) => {
-                    Byte::Known((f64::from_bits(bits) as f32).to_le_bytes()[index])
-                }
+                (Some(it), Form::Float32) => Byte::Known(narrow(it).to_le_bytes()[index]),
                 (Some(bits), _) => Byte::Known(bits.to_le_bytes()[index]),
                 (None, _) => Byte::Of(id, form, index as u8),
             };

@@ -8,12 +8,12 @@ use wasmtime::wasmparser::{BlockType, FunctionBody, Operator};
 use super::super::graph::{Id, Node, ONE, Source, ZERO};
 use super::super::operation::Operation;
 use super::super::program::NO_FORMULA;
+use super::address;
 use super::arithmetic::known;
 use super::bytes::{Byte, Form, UNKNOWN_BYTE, Value, Values, ZEROS};
 use super::memory::Access;
 use super::module::{Import, Module};
 use super::paths::{ALL, NONE, Path, Paths};
-use super::{Fuel, address};
 use crate::Model;
 use crate::wasm::math::{NAMES, ON_DOUBLES};
 
@@ -102,10 +102,6 @@ impl<'a> Machine<'a> {
         Paths(&mut self.values.graph, &mut self.values.fuel)
     }
 
-    fn fuel(&mut self) -> &mut Fuel {
-        &mut self.values.fuel
-    }
-
     /// Calls a function with the frame's address, and returns its final state. An error is the
     /// reason for an obstacle.
     pub fn run(
@@ -118,7 +114,7 @@ impl<'a> Machine<'a> {
         self.labels.push(Label { again: None, height: 0, results, branched: None, left: None });
         let (mut next, mut live) = (0, Some(state));
         while let Some(operator) = code.get(next) {
-            self.fuel().burn(1).ok_or(TOO_LONG)?;
+            self.values.fuel.burn(1).ok_or(TOO_LONG)?;
             next += 1;
             let after = match (operator, live) {
                 (&Operator::Block { blockty }, live) => self.open(blockty, None, live),
@@ -140,11 +136,11 @@ impl<'a> Machine<'a> {
         body: &FunctionBody<'b>,
         state: &mut State,
     ) -> Option<Vec<Operator<'b>>> {
-        self.fuel().burn(body.as_bytes().len())?;
+        self.values.fuel.burn(body.as_bytes().len())?;
         state.locals.push(known(&address::FRAME.to_le_bytes()));
         for locals in body.get_locals_reader().ok()? {
             let count = locals.ok()?.0 as usize;
-            self.fuel().burn(count)?;
+            self.values.fuel.burn(count)?;
             state.locals.extend(std::iter::repeat_n(ZEROS, count));
         }
         state.locals.push(known(&address::STACK_TOP.to_le_bytes()));
@@ -202,7 +198,7 @@ impl<'a> Machine<'a> {
             (Some(a), Some(b)) => (a, b),
             (a, b) => return Some(a.or(b)),
         };
-        self.fuel().burn(a.size() + b.size())?;
+        self.values.fuel.burn(a.size() + b.size())?;
         let condition = self.paths().tell_apart(a.path, b.path, 0)?;
         a.path = self.paths().either(a.path, b.path)?;
         let others = b.locals.iter().chain(&b.stack).flatten();
@@ -237,7 +233,7 @@ impl<'a> Machine<'a> {
             Operator::BrTable { ref targets } => {
                 let index = self.pop(&mut state, Form::Integer32)?;
                 for (number, depth) in (0..).zip(targets.targets()) {
-                    self.fuel().burn(1)?;
+                    self.values.fuel.burn(1)?;
                     let is_chosen =
                         self.values.graph.with_constant(Operation::SameBits, index, number);
                     let Some(rest) = self.branch_if(is_chosen, depth.ok()?, state)? else {
@@ -263,7 +259,7 @@ impl<'a> Machine<'a> {
     fn branch_if(&mut self, condition: Id, depth: u32, state: State) -> Option<Option<State>> {
         let [taken, onwards] = self.paths().split(state.path, condition)?;
         if taken != NONE {
-            self.fuel().burn(state.size())?;
+            self.values.fuel.burn(state.size())?;
             self.branch(depth as usize, State { path: taken, ..state.clone() })?;
         }
         Some((onwards != NONE).then_some(State { path: onwards, ..state }))
@@ -320,7 +316,7 @@ impl<'a> Machine<'a> {
     /// Takes the log up to `end`.
     pub fn flush(&mut self, state: &State, end: u64) -> Option<()> {
         let bytes = end.checked_sub(address::OUTPUT)? as usize;
-        self.fuel().burn(bytes)?;
+        self.values.fuel.burn(bytes)?;
         self.flushed.push((state.path, state.load(address::OUTPUT, bytes)));
         Some(())
     }

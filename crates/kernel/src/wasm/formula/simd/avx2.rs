@@ -1,6 +1,9 @@
 //! Vectors of half a cache line, which hold the totals of one cell.
 
 use std::arch::x86_64::{_mm256_castpd_si256 as bits, _mm256_castsi256_pd as floats, *};
+use std::arch::x86_64::{
+    _mm256_permute2f128_pd as halves, _mm256_unpackhi_pd as odds, _mm256_unpacklo_pd as evens,
+};
 
 use super::{QUAD, Simd};
 use crate::wasm::lane::ROUNDER;
@@ -55,30 +58,6 @@ impl Simd<4> for Avx2 {
     }
 
     #[inline(always)]
-    fn splat(self, value: f64) -> __m256d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm256_set1_pd(value) }
-    }
-
-    #[inline(always)]
-    unsafe fn load(self, words: *const u64) -> __m256d {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm256_loadu_pd(words.cast()) }
-    }
-
-    #[inline(always)]
-    unsafe fn store(self, words: *mut u64, vector: __m256d) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm256_storeu_pd(words.cast(), vector) }
-    }
-
-    #[inline(always)]
-    unsafe fn for_each_field(self, words: *const u64) -> __m256d {
-        // SAFETY: the caller guarantees that the memory is valid.
-        self.splat(unsafe { *words.cast() })
-    }
-
-    #[inline(always)]
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [__m256d; QUAD] {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe {
@@ -112,15 +91,13 @@ impl Simd<4> for Avx2 {
     fn transpose(self, [a, b, c, d]: [__m256d; 4]) -> [__m256d; 4] {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
-            let (low_ac, high_ac) =
-                (_mm256_permute2f128_pd::<0x20>(a, c), _mm256_permute2f128_pd::<0x31>(a, c));
-            let (low_bd, high_bd) =
-                (_mm256_permute2f128_pd::<0x20>(b, d), _mm256_permute2f128_pd::<0x31>(b, d));
+            let (low_ac, low_bd) = (halves::<0x20>(a, c), halves::<0x20>(b, d));
+            let (high_ac, high_bd) = (halves::<0x31>(a, c), halves::<0x31>(b, d));
             [
-                _mm256_unpacklo_pd(low_ac, low_bd),
-                _mm256_unpackhi_pd(low_ac, low_bd),
-                _mm256_unpacklo_pd(high_ac, high_bd),
-                _mm256_unpackhi_pd(high_ac, high_bd),
+                evens(low_ac, low_bd),
+                odds(low_ac, low_bd),
+                evens(high_ac, high_bd),
+                odds(high_ac, high_bd),
             ]
         }
     }

@@ -80,24 +80,6 @@ impl Simd<8> for Avx512 {
     }
 
     #[inline(always)]
-    fn splat(self, value: f64) -> __m512d {
-        // SAFETY: `self` exists only if the processor has the instruction.
-        unsafe { _mm512_set1_pd(value) }
-    }
-
-    #[inline(always)]
-    unsafe fn load(self, words: *const u64) -> __m512d {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm512_loadu_pd(words.cast()) }
-    }
-
-    #[inline(always)]
-    unsafe fn store(self, words: *mut u64, vector: __m512d) {
-        // SAFETY: the processor has the instructions, and the caller guarantees the memory.
-        unsafe { _mm512_storeu_pd(words.cast(), vector) }
-    }
-
-    #[inline(always)]
     unsafe fn for_each_field(self, words: *const u64) -> __m512d {
         // SAFETY: the processor has the instructions, and the caller guarantees the memory.
         unsafe { _mm512_broadcast_f64x2(_mm_loadu_pd(words.cast())) }
@@ -161,16 +143,11 @@ impl Simd<8> for Avx512 {
     fn fields_apart(self, [a, b, c, d]: [__m512d; QUAD]) -> [__m512d; QUAD] {
         // SAFETY: `self` exists only if the processor has the instructions.
         unsafe {
-            let (front_ab, back_ab) =
-                (_mm512_shuffle_f64x2::<0x44>(a, b), _mm512_shuffle_f64x2::<0xee>(a, b));
-            let (front_cd, back_cd) =
-                (_mm512_shuffle_f64x2::<0x44>(c, d), _mm512_shuffle_f64x2::<0xee>(c, d));
-            [
-                _mm512_shuffle_f64x2::<0x88>(front_ab, front_cd),
-                _mm512_shuffle_f64x2::<0xdd>(front_ab, front_cd),
-                _mm512_shuffle_f64x2::<0x88>(back_ab, back_cd),
-                _mm512_shuffle_f64x2::<0xdd>(back_ab, back_cd),
-            ]
+            use _mm512_shuffle_f64x2 as pick;
+            let (low_ab, low_cd) = (pick::<0x44>(a, b), pick::<0x44>(c, d));
+            let (high_ab, high_cd) = (pick::<0xee>(a, b), pick::<0xee>(c, d));
+            let (first, second) = (pick::<0x88>(low_ab, low_cd), pick::<0xdd>(low_ab, low_cd));
+            [first, second, pick::<0x88>(high_ab, high_cd), pick::<0xdd>(high_ab, high_cd)]
         }
     }
 }

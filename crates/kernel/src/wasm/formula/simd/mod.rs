@@ -95,6 +95,7 @@ pub(super) use vectorised;
 ///
 /// An `unsafe` method requires only that the memory which it reads or writes is valid.
 pub(super) trait Simd<const N: usize>: Copy {
+    /// It must have the layout of `[f64; N]`.
     type Vector: Copy;
 
     /// The cells in a vector of a quad's totals. With two, the lanes are `u u v v w w ...`.
@@ -107,16 +108,33 @@ pub(super) trait Simd<const N: usize>: Copy {
     /// function that it calls with vectors, must be `#[inline(always)]`.
     fn enter<T>(self, work: impl FnOnce() -> T) -> T;
 
-    fn splat(self, value: f64) -> Self::Vector;
+    #[inline(always)]
+    fn splat(self, value: f64) -> Self::Vector {
+        // SAFETY: the array is a whole vector.
+        unsafe { self.load([value.to_bits(); N].as_ptr()) }
+    }
 
     /// Reads `N` words.
-    unsafe fn load(self, words: *const u64) -> Self::Vector;
+    #[inline(always)]
+    unsafe fn load(self, words: *const u64) -> Self::Vector {
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe { words.cast::<Self::Vector>().read_unaligned() }
+    }
 
     /// Writes `N` words.
-    unsafe fn store(self, words: *mut u64, vector: Self::Vector);
+    #[inline(always)]
+    unsafe fn store(self, words: *mut u64, vector: Self::Vector) {
+        // SAFETY: the caller guarantees that the memory is valid.
+        unsafe { words.cast::<Self::Vector>().write_unaligned(vector) }
+    }
 
-    /// Reads a word for each of [`CELLS`](Self::CELLS), and repeats them for each field.
-    unsafe fn for_each_field(self, words: *const u64) -> Self::Vector;
+    /// Reads a word for each of [`CELLS`](Self::CELLS), and repeats them for each field. The
+    /// default is for one cell.
+    #[inline(always)]
+    unsafe fn for_each_field(self, words: *const u64) -> Self::Vector {
+        // SAFETY: the caller guarantees that the memory is valid.
+        self.splat(unsafe { *words.cast() })
+    }
 
     /// Reads four float32 from each of `N` records, and gives a vector for each field.
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [Self::Vector; QUAD];
@@ -125,13 +143,9 @@ pub(super) trait Simd<const N: usize>: Copy {
     unsafe fn store_records(self, first: *mut u8, stride: usize, fields: [Self::Vector; QUAD]);
 
     fn subtract(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn multiply(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn divide(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn and(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
-
     fn xor(self, a: Self::Vector, b: Self::Vector) -> Self::Vector;
 
     /// `a` where the top bit of `choice` is set, and `b` elsewhere.

@@ -55,29 +55,6 @@ impl Simd<4> for Portable {
     }
 
     #[inline(always)]
-    fn splat(self, value: f64) -> Vector {
-        [value; 4]
-    }
-
-    #[inline(always)]
-    unsafe fn load(self, words: *const u64) -> Vector {
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe { *words.cast() }
-    }
-
-    #[inline(always)]
-    unsafe fn store(self, words: *mut u64, vector: Vector) {
-        // SAFETY: the caller guarantees that the memory is valid.
-        unsafe { *words.cast() = vector }
-    }
-
-    #[inline(always)]
-    unsafe fn for_each_field(self, words: *const u64) -> Vector {
-        // SAFETY: the caller guarantees that the memory is valid.
-        self.splat(unsafe { *words.cast() })
-    }
-
-    #[inline(always)]
     unsafe fn load_records(self, first: *const u8, stride: usize) -> [Vector; QUAD] {
         // SAFETY: the caller guarantees that the memory is valid.
         self.transpose(from_fn(|n| unsafe { load_narrow(first.add(n * stride)) }))

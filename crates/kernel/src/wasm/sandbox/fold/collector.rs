@@ -79,12 +79,10 @@ impl Collector {
         self.region = region;
         self.statistics.fill(0);
         match &mut self.store {
-            Store::Combined(lanes) => lanes.begin(region),
-            Store::Ordered(lists) => {
-                lists.begin(region);
-                Ok(())
-            }
+            Store::Combined(lanes) => lanes.begin(region)?,
+            Store::Ordered(lists) => lists.begin(region),
         }
+        Ok(())
     }
 
     /// Adds observations to the next call of the trigger. The region sees their nearest cell at
@@ -155,13 +153,9 @@ impl Collector {
         }
         match (self.inside(item, offset), &mut self.store) {
             (None, Store::Combined(_)) => Ok(()),
-            (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => lanes
-                .add_box::<PLAIN>(
-                cell,
-                [1, 1, fields],
-                #[inline(always)]
-                |_, _, lane| *vector_at(values, lane),
-            ),
+            (Some(cell), Store::Combined(lanes)) if values.len() >= fields + LINE_LANES => {
+                lanes.add_box::<PLAIN>(cell, [1, 1, fields], |_, _, lane| *vector_at(values, lane))
+            }
             (Some(cell), Store::Combined(lanes)) => lanes.add_singly(cell, 0, &values[..fields]),
             (cell, Store::Ordered(lists)) => {
                 let values = values[..fields].iter().map(|&word| f64::from_le_bytes(word));
@@ -200,7 +194,6 @@ impl Collector {
                 return lanes.add_box::<PLAIN>(
                     *first,
                     [planes.len(), rows.len(), cells.len() * values.len()],
-                    #[inline(always)]
                     |z, y, lane| {
                         weigh::<PLAIN>(
                             face(z, y),
@@ -242,7 +235,6 @@ impl Collector {
         lanes.add_box::<PLAIN>(
             *first,
             [planes.len(), rows.len(), cells.len() * fields],
-            #[inline(always)]
             |z, y, lane| *vector_at(words, (z * height + y) * width * fields + lane),
         )
     }

@@ -14,8 +14,7 @@ use stratus_grid::{Cell, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES, too_many_totals};
 use super::vector::{Vector, VectorFolds, is_large};
-use crate::wasm::abi::Word;
-use crate::wasm::abi::record::ABSENT;
+use crate::wasm::abi::{Word, record::ABSENT};
 use crate::wasm::lane::{LINE_LANES, is_power_of_two, rank, round, unrank};
 use crate::wasm::shard::{Shard, ShardWriter};
 use crate::{Failure, Fold, Model};
@@ -253,9 +252,8 @@ fn deliver_rows(
     out: &mut [Word],
 ) {
     for (lanes, out) in ring.chunks_mut(row_lanes).zip(out.chunks_mut(factors.len())) {
-        for (((word, factor), &is_extreme), lane) in
-            out.iter_mut().zip(factors).zip(extremes).zip(lanes)
-        {
+        let meanings = factors.iter().zip(extremes);
+        for ((word, lane), (factor, &is_extreme)) in out.iter_mut().zip(lanes).zip(meanings) {
             let lane = std::mem::take(lane);
             *word = (if is_extreme { unrank(lane) } else { to_float(lane) } * factor).to_le_bytes();
         }

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use stratus_grid::{Cell, Origin, Region};
+use stratus_grid::{Origin, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES};
 use super::footprint::Footprint;
@@ -73,22 +73,13 @@ impl Lists {
     }
 
     pub fn bytes(&self) -> usize {
-        let of_plane = |Plane { segments, cells, values }: &Plane| {
-            segments.capacity() * size_of::<Segment>()
-                + 4 * cells.capacity()
-                + 8 * values.capacity()
-        };
-        self.ring.iter().map(of_plane).sum::<usize>()
-            + 8 * self.sorted.capacity()
-            + 4 * self.ends.capacity()
+        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), it.cells.capacity());
+        let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
+        sorted + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
     pub fn begin(&mut self, region: Region) {
         self.region = region;
-    }
-
-    fn index_in_plane(&self, [_, y, x]: Cell) -> u32 {
-        self.region.index_of([self.region.low[0], y, x]) as u32
     }
 
     /// Returns plane `z`, after making room in its last segment for `length` transitions from
@@ -103,24 +94,17 @@ impl Lists {
         may_join: bool,
     ) -> Result<&mut Plane, FoldError> {
         let slot = z as usize % self.ring.len();
-        let last = self.ring[slot].segments.last();
-        let follows = may_join
-            && last.is_some_and(|it| {
-                it.origin == origin && it.number + u64::from(it.length) == number
-            });
+        let last = self.ring[slot].segments.last().filter(|it| may_join && it.origin == origin);
+        let follows = last.is_some_and(|it| it.number + u64::from(it.length) == number);
         self.open_bytes += self.bytes_of(usize::from(!follows), length);
         if self.open_bytes > MAX_TOTALS_BYTES {
             return Err(FoldError::OutOfMemory);
         }
         let (plane, length) = (&mut self.ring[slot], length as u32);
+        let start = plane.cells.len() as u32;
         match plane.segments.last_mut() {
             Some(last) if follows => last.length += length,
-            _ => plane.segments.push(Segment {
-                origin,
-                number,
-                start: plane.cells.len() as u32,
-                length,
-            }),
+            _ => plane.segments.push(Segment { origin, number, start, length }),
         }
         Ok(plane)
     }
@@ -164,13 +148,8 @@ impl Lists {
                 let index = (y * region_width + first[2]) as u32;
                 plane.cells.extend(index..index + cells.len() as u32);
             }
-            // Rows that are whole follow each other, and are copied at once.
-            let (pieces, length) = match cells.len() == width {
-                true => (1, rows.len() * width),
-                false => (rows.len(), cells.len()),
-            };
-            for start in (corner..).step_by(width).take(pieces) {
-                plane.values.extend_from_slice(&values[start * fields..][..length * fields]);
+            for start in (corner..).step_by(width).take(rows.len()) {
+                plane.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
             }
             let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
             if !added.clone().fold(true, |all, value| all & value.is_finite())
@@ -216,7 +195,7 @@ impl Lists {
     /// Where the transitions of each cell of `patch` end, and the range of all their words. A patch
     /// is whole rows or part of one row, so its cells are consecutive in the plane.
     fn span(&self, patch: &Region) -> (&[u32], Range<usize>) {
-        let first = self.index_in_plane(patch.low) as usize;
+        let first = self.region.plane(patch.low[0]).index_of(patch.low);
         let before = &self.ends[..first];
         let [start, end] = [before, &self.ends[..first + patch.volume()]]
             .map(|ends| ends.last().map_or(0, |&end| end as usize * self.fields));

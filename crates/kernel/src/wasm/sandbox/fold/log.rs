@@ -1,8 +1,7 @@
 //! The records of a trigger's log, as [`record`](crate::wasm::abi::record) lays them out.
 
 use crate::Model;
-use crate::wasm::abi::Word;
-use crate::wasm::abi::record::BOX_PADDING_WORDS;
+use crate::wasm::abi::{Word, record::BOX_PADDING_WORDS};
 
 pub(super) struct Record<'a> {
     pub kind: u8,
