@@ -6,6 +6,7 @@ import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -27,10 +28,12 @@ class Client:
     token: str
     simulation: str
     shape: Sequence[int]
-    tls: ssl.SSLContext | None = None
+    ca: Path | None = None
     timeout_s: float = 6
     side: tuple[str, str] | None = None
-    """For another simulation than the main one: `fork`, `lease` or `family`, and its name."""
+    """For another simulation than the main one: its kind, one of `SIDES`, and its name."""
+    call_id: str | None = None
+    """The value of the header `Stratus-Call`."""
 
     def call(
         self,
@@ -56,12 +59,16 @@ class Client:
     def _exchange(self, node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
         url = urlsplit(node)
         connection = (
-            http.client.HTTPSConnection(url.netloc, timeout=self.timeout_s, context=self.tls)
+            http.client.HTTPSConnection(
+                url.netloc, timeout=self.timeout_s, context=trusting(self.ca)
+            )
             if url.scheme == "https"
             else http.client.HTTPConnection(url.netloc, timeout=self.timeout_s)
         )
+        headers = {"Authorization": f"Bearer {self.token}"}
+        headers |= {"Stratus-Call": self.call_id} if self.call_id else {}
         try:
-            connection.request(method, path, body, {"Authorization": f"Bearer {self.token}"})
+            connection.request(method, path, body, headers)
             response = connection.getresponse()
             return response.status, response.read()
         except (OSError, http.client.HTTPException) as error:
@@ -82,6 +89,9 @@ class Client:
             "id": status["node"],
             "leader": next((n["url"] for n in status["nodes"] if n["leader"]), None),
             "voters": [n["url"] for n in status["nodes"] if n["voter"] and n["status"] != "down"],
+            "up": [n["url"] for n in status["nodes"] if n["status"] == "up"],
+            "unsettled": [n["url"] for n in status["nodes"] if n["status"] in ("late", "draining")],
+            "voting": status["voting"],
             "lacking_copies": status["lacking_copies"],
             "committed": ours[0]["committed"] if ours else None,
             "waiting_for": ours[0]["waiting_for"] if ours else None,
@@ -226,8 +236,13 @@ class Client:
 
 
 @cache
+def trusting(ca: Path | None) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=ca)
+
+
+@cache
 def storm_model() -> Any:
-    """The compiled storm model. This is the audit's only use of the `stratus` package."""
+    """The compiled storm model. The checks use nothing from the `stratus` package."""
     return stratus.models.storm.compile(3).to_json()
 
 

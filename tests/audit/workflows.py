@@ -101,6 +101,22 @@ class Workflows:
         self._stop.wait(rng.uniform(0, 2))
         self.attempt(rng, sim.describe)
 
+    def reorder(self, rng: random.Random) -> None:
+        """Raises a retention step by step, and sends copies of the earlier calls again."""
+        sim = self.loaded(rng, "order", workload.LEASED_SHAPE, 0)
+        caller, index, calls = f"{rng.getrandbits(64):x}", 0, []
+        for sequence in range(1, 30):
+            call = replace(sim, call_id=f"{caller} {sequence} {index}")
+            calls.append(partial(call.set_retention, retention=sequence))
+            # Some calls are never sent in their turn, as if the network had delayed them.
+            if rng.random() < 0.8 and (event := calls[-1](rng.choice(sim.urls))).status == 412:
+                index = json.loads(event.got["error"])["error"]["index"]
+            rng.choice(calls)(rng.choice(sim.urls))
+            sim.describe(rng.choice(sim.urls))
+            if self._stop.wait(0.3):
+                break
+        self.attempt(rng, sim.delete)
+
     def loaded(
         self, rng: random.Random, side: str, shape: Sequence[int], retention: int | None
     ) -> Client:

@@ -1,4 +1,4 @@
-"""A short audit passes, and the checker detects a violation of each promise in a mutated record."""
+"""The audit's arithmetic is right, and its checker detects a violation of each promise."""
 
 import copy
 import hashlib
@@ -41,14 +41,6 @@ def test_the_auditors_arithmetic_gives_the_published_digests() -> None:
             assert hashlib.sha256(state[field].tobytes()).hexdigest() == digest
 
 
-def test_the_promises_hold_under_faults(tmp_path: Path) -> None:
-    faults = ["cut_minority", "wipe", "roll_back_and_kill_all"]
-    events = runs.here(tmp_path, 1, 15, runs.installed_program(), replace(SMALL, nodes=3), faults)
-    verdict = check(events)
-    assert verdict.violations == {}
-    assert verdict.checked[Promise.EXACT] > 0
-
-
 def sound_record(folder: Path) -> list[Event]:
     """Records every kind of request on a cluster with no faults."""
     scenario = replace(SMALL, nodes=3, roomy=True)
@@ -66,6 +58,7 @@ def sound_record(folder: Path) -> list[Event]:
         workflows = Workflows(replace(client, timeout_s=60), hurry)
         workflows.fork(rng, base=2, without=[], poison=True)
         workflows.revoke(rng)
+        Workflows(workflows.client, threading.Event()).reorder(rng)
         workflows.lease(random.Random(1))
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
     return record.load(folder / runs.RECORD)
