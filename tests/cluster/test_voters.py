@@ -1,6 +1,7 @@
 """What an operator is told when the voters cannot go on, and that following the advice works."""
 
 import re
+import shutil
 import urllib.error
 import urllib.request
 
@@ -67,4 +68,31 @@ def test_a_second_founder_is_named_and_costs_no_data():
         # Now that its seeds answer, the same mistake does no harm.
         first.spawn(found=True)
         cluster.wait()
+        assert_same_bits(simulation.read(3), before)
+
+
+@pytest.mark.parametrize("machines", [3, 4])
+def test_an_old_disk_and_swapped_addresses_lose_no_commit(machines, tmp_path):
+    with stratus.LocalCluster(machines, threads=1) as cluster:
+        simulation = cluster.simulation("swapped", nudging(), CASE.initial)
+        eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 3)
+        roles = {n["address"]: (not n["leader"], not n["voter"]) for n in cluster.status()["nodes"]}
+        leader, old, lagging, *others = sorted(cluster.nodes, key=lambda node: roles[node.address])
+        old.pause()
+        shutil.copytree(old.dir, tmp_path / "old", ignore=shutil.ignore_patterns("*.new"))
+        old.resume()
+        lagging.kill()
+        simulation.observe(CASE.batch(0), id="0")
+        before = simulation.run(3).load()
+        for node in cluster.nodes:
+            node.kill()
+        old.wipe()
+        (tmp_path / "old").rename(old.dir)
+        taker = others[0] if others else old
+        leader.port, taker.port = taker.port, leader.port
+        for node in (old, lagging, *others):
+            node.start()
+        eventually(lambda: "waiting" in complaint(lagging) or lagging.health() == 200)
+        leader.start()
+        assert simulation.committed == 3
         assert_same_bits(simulation.read(3), before)
