@@ -1,6 +1,6 @@
 # 32. Check the promises from the clients' side, on real processes
 
-Status: current
+Status: replaced by 310
 
 **Problem.** The simulator runs the real protocol, but not the real sockets, threads, files, HTTP or
 client. `tests/faults` covers those. It records every call that clients make while a nemesis breaks

@@ -6,6 +6,7 @@ Its calls are recorded as the requests that they stand for, so the same checks a
 import dataclasses
 import json
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -37,9 +38,9 @@ STATUSES = {
 class PythonClient:
     def __init__(self, client: Client, name: str) -> None:
         self._client = client
-        urls, login = list(client.urls), {"token": client.token, "ca": client.ca}
-        self._simulation = stratus.connect(urls, timeout_s=TIMEOUT_S, **login).open(name)
-        self._patient = stratus.connect(urls, timeout_s=PROGRESS_TIMEOUT_S, **login).open(name)
+        connect = partial(stratus.connect, list(client.urls), client.token, ca=client.ca)
+        self._simulation = connect(timeout_s=TIMEOUT_S).open(name)
+        self._patient = connect(timeout_s=PROGRESS_TIMEOUT_S).open(name)
 
     def observe(self, id: str, content: int, patient: bool = False) -> Event:
         batch = workload.observations(self._client.shape, content)

@@ -92,7 +92,7 @@ def test_one_machine_alone_accepts_nothing_however_many_nodes_it_has(tmp_path: P
         nemesis.settle()
         *others, alone = nemesis.nodes
         alone.kill()
-        nemesis._question(others, 2, 4)
+        nemesis.question(others, 2, 4)
         alone.start()
         nemesis.load.await_progress()
         nemesis.settle()
