@@ -37,6 +37,6 @@ audit requires that only in clusters of up to eight nodes, which is where `make 
 
 ## The cost
 
-`make test` injects each of the 53 faults twice, on seven nodes, as it did for the old rig's 22. A test takes about two
+`make test` injects each of the 53 faults twice, on seven nodes, as it did for the old rig's 25. A test takes about two
 core-minutes, since the audit's load is heavier and its arithmetic is NumPy. We kept that load: a lighter one would have
 been a second workload to maintain.
