@@ -98,7 +98,7 @@ fn a_replay_has_the_forecasts_priority_only_for_an_exempt_reader() {
 #[test]
 fn idle_simulations_do_not_shorten_the_forecasts_chains() {
     each_seed(|seed| {
-        let mut scene = Scene::with_disk(seed, 3, 4 << 20, |it| it.priority = 1);
+        let mut scene = Scene::with_disk(seed, 3, 8 << 20, |it| it.priority = 1);
         let chain_blocks = |scene: &mut Scene, until| {
             let sim = scene.sim;
             scene.start_running(until);
