@@ -46,6 +46,16 @@ fn at_real_load_halos_are_under_half_the_input_and_blocks_under_4_mib() {
 }
 
 #[test]
+fn at_real_load_the_busiest_partner_inherits_about_a_quarter_of_a_failed_node() {
+    for count in [40, 400] {
+        let (weather, nodes) = (Weather::real_load(count, Shape::Storm(0), 3), nodes(count));
+        let figures = Figures::of(&first(&weather.problem(&nodes)), &weather, &nodes);
+        assert!(figures.takeover < 0.28 && figures.partners < 8.5, "{figures:?}");
+        assert!(figures.flushed < 1.15, "{figures:?}");
+    }
+}
+
+#[test]
 fn shares_follow_speeds() {
     let (weather, mut nodes) = (Weather::stand_in(Shape::Storm(0), 4), nodes(24));
     for (node, speed) in nodes.iter_mut().zip([0.1, 4.0, 0.5, 2.0, 2.0, 0.5]) {
