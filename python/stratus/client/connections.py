@@ -32,7 +32,7 @@ class Answer:
 
     status: int
     body: bytes
-    #: The URLs of nodes whose machines are busy sending batches.
+    #: The URLs of nodes that are degraded, or whose machines are busy sending batches.
     avoid: tuple[str, ...] = ()
 
 
