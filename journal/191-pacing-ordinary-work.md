@@ -19,6 +19,9 @@ node, and users take turns. A request goes ahead when the earlier ones are paid 
 single small one does not wait. Each user also has one rate of requests, in which a change counts as 20.
 The five limits at each node, and those on tags and leases, are no longer settings. Five settings remain.
 
+On three nodes with a core each, 50 iterations beside one user's `ingest` now take 1.6, 1.1 and 1.3 s, against 1.2, 1.0 and
+1.0 s alone. What is left is the first upload at each node, which goes ahead before it is paid for.
+
 The throttle that gave ordinary *steps* 3% of a core is gone. Journal 135 had measured no gain from it.
 
 A replay took its simulation's priority, so any reader of the forecast's old commits held all experiments to two
