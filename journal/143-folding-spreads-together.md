@@ -1,6 +1,6 @@
 # 143. Fold the spreads of one cell together
 
-Status: current
+Status: replaced by 251
 
 **Problem.** Folding transitions took 20 of the 75 to 85 processor seconds of a stand-in cycle, where
 the whole of the C yardstick takes 14.4. A vector of the ring holds several fields of a cell, so each

@@ -1,6 +1,6 @@
 # 144. Caching the total weight would save about 2%, so it is not built
 
-Status: not built
+Status: replaced by 250
 
 **Question.** The storm's total weight depends only on where the observations are, yet it is folded in
 each of 50 iterations. The C yardstick folds it once, and gains 20% of its trigger with AVX2. Should the

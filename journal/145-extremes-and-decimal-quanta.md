@@ -1,6 +1,6 @@
 # 145. Vector loops for `Min`, `Max` and decimal quanta
 
-Status: current
+Status: replaced by 251
 
 **Problem.** Only a model whose every field was a `Sum` with a power of two as its quantum had a vector
 loop. One `Max` field, or `quantum=1e-7`, sent every field one transition at a time, and made the

@@ -2,6 +2,8 @@
 
 Status: current
 
+This now applies only to the sandbox, which interpolates one field at a time since [251](251-one-general-fold.md).
+
 **Problem.** The storm's trigger took 13 of the 79 core-seconds that a stand-in cycle's steps cost on 8
 nodes. Its machine code had about 560 instructions for an observation, and over half were
 `state.interpolate(obs)`. Each of its six conversions from float to integer is a branching sequence,

@@ -1,6 +1,6 @@
 # 148. Copies, prefetching and page faults in a step
 
-Status: current
+Status: replaced by 250
 
 **Problem.** Copying took 8 of a stand-in cycle's core-seconds, staging rows 4, delivering totals 3 and
 page faults 2 to 6. The guess was that most of that could be removed by making fewer copies. It could

@@ -1,6 +1,6 @@
 # 149. Native kernels would save 7% of a step, so models stay in WebAssembly
 
-Status: not built
+Status: replaced by 250
 
 **Problem.** WebAssembly's vectors hold two numbers, and the module was a quarter of a step's time. Would
 another way to run kernels be much faster?

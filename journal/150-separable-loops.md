@@ -2,6 +2,8 @@
 
 Status: current
 
+The spreads that this produces now take the [fast path](250-formulas.md), so the times below are of an earlier kernel.
+
 **Problem.** Written as a plain `nearby` loop, the storm's step was 2.3 to 2.8 times slower than with
 `emit.spread`. With `range` loops, or with `emit` in a helper, it was about 5 times slower. Nothing told
 the user. A loop makes 625 products in WebAssembly and stores them ([14](014-the-plain-loop.md)), where a

@@ -87,7 +87,7 @@ impl Program {
             #[cfg(target_arch = "x86_64")]
             native: [None, None],
         };
-        let mut tasks = Vec::new();
+        let mut tasks: Vec<Task> = Vec::new();
         if ids.len() > MAX_NODES {
             return Err(format!("has over {MAX_NODES} operations"));
         }

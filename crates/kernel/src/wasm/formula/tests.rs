@@ -204,6 +204,22 @@ fn a_step_reaches_a_safepoint_for_every_column_and_can_be_cancelled_at_each() {
 }
 
 #[test]
+fn fixed_totals_are_cached_only_if_they_are_small_beside_the_state() {
+    let mut formulas = Formulas::new(&specimen("storm"), |_, _| Ok(())).unwrap();
+    // Rows are padded to whole vectors, so one cell of 4 bytes has at least 16 bytes of totals.
+    let mut narrow = Model::clone(&specimen("gaussian"));
+    narrow.transition[1].fold = crate::Fold::Sum(0.1);
+    for (is_cached, high) in [(true, [12, 4, 4]), (false, [12, 4, 1])] {
+        with_input(&formulas.model, 1.0, 1, |input| {
+            let input = &Input { region: Region { low: [0; 3], high }, ..*input };
+            formulas.step(input, &mut |_, _| ()).unwrap();
+            assert_eq!(Entry::new(formulas.identity, input).unwrap().get().is_some(), is_cached);
+        });
+        formulas = Formulas::new(&Arc::new(narrow.clone()), |_, _| Ok(())).unwrap();
+    }
+}
+
+#[test]
 #[should_panic(expected = "does not cover")]
 fn a_gap_in_the_halo_stops_the_node() {
     let model = specimen("storm");
