@@ -31,7 +31,8 @@ pub(crate) struct Consensus {
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
     election_at: Duration,
-    /// Whether the operator has named every lost voter with `--lost-voter`.
+    /// Whether the operator has named the lost voter of a pair with `--lost-voter`. A larger
+    /// cluster must recover without that.
     pub are_losses_declared: bool,
     /// How many machines may lose their disks at once, by `docs/guarantees.md`.
     pub max_lost_disks: usize,
@@ -211,9 +212,9 @@ impl World {
     fn has_majority(&self, host: HostId) -> bool {
         let reached = self.consensus.voters_with_disks().filter(|&voter| self.linked(host, voter));
         let (reached, all) = (reached.count(), self.consensus.voters.len());
-        let is_remaining_half =
-            2 * reached == all && reached == self.consensus.voters_with_disks().count();
-        2 * reached > all || is_remaining_half && self.consensus.are_losses_declared
+        let is_survivor_of_a_pair =
+            (reached, all) == (1, 2) && reached == self.consensus.voters_with_disks().count();
+        2 * reached > all || is_survivor_of_a_pair && self.consensus.are_losses_declared
     }
 
     fn confirmed_leader(&self) -> Option<ProcessId> {

@@ -111,13 +111,15 @@ fn crowded_observations_do_not_prevent_a_small_read_or_a_rebuild() {
 /// The first iterations take far longer than the recent ones, and so does the lost block's rebuild.
 #[test]
 fn the_rebuild_of_a_block_that_was_crowded_is_not_given_up_for_a_slower_replay() {
-    fn crowd_in_the_first_block(scene: &mut Scene) -> Vec<u8> {
+    fn crowd_in_the_first_block<const ROWS: usize>(scene: &mut Scene) -> Vec<u8> {
         let grid = scene.simulation().definition.grid;
         let is_inside = |row: &Vec<u8>| matches!(model::parse(&grid, row).0, [_, 2..6, 2..6]);
-        std::iter::repeat_with(|| scene.rows(1)).find(is_inside).unwrap().repeat(400)
+        std::iter::repeat_with(|| scene.rows(1)).find(is_inside).unwrap().repeat(ROWS)
     }
     each_seed(|seed| {
-        assert!(!goes_back_after_losing_a_block(scene_with(seed, 8, 3, crowd_in_the_first_block)));
+        for crowd in [crowd_in_the_first_block::<200>, crowd_in_the_first_block::<400>] {
+            assert!(!goes_back_after_losing_a_block(scene_with(seed, 8, 3, crowd)));
+        }
     });
 }
 
