@@ -45,13 +45,16 @@ Runs of one build scatter by about 2 s, so the events in the leader's log are be
 | change | before | after |
 |---|---|---|
 | A late report no longer excuses being stopped, and a silence no longer erases the lag (48248d1) | the throttled node was found after 7 and 8 s, in iteration 5 | after 2 to 4 s, in five runs |
-| A request moves to another holder when its source is found slow (e591172) | ingest took 5.9 s | 4.2 to 5.9 s |
-| No speed is sampled across a takeover (5d5e0d8) | a second plan moved 72 to 113 blocks within 3 s of the first, after three kills of three | no second plan after two kills of two |
-| All of these, and other work of the same hour | the first cycle took 53.4 s and the second 38.0 s | FORECAST |
+| A request moves to another holder when its source is found slow (e591172) | ingest took 5.9 s | 4.2 to 5.9 s, in five runs |
+| Both, together with other changes to the kernel and to ingest | the first cycle took 53.4 s and the second 38.0 s | 36.9 and 34.1 s |
 
 The first row is why a forecast day's first cycle was its slowest. A node at a tenth of its speed reports late, and a
 late report was forgiven as a single pause. Each timer adds at most 233 ms to the time stopped, so a single pause never
 needed that forgiveness.
+
+**Did not pay: no sample of speeds across a takeover** (5d5e0d8). After each of six kills, such a sample led to a second plan
+within 3 s, which moved 68 to 113 blocks. With the rule there was none after two kills. But cycles took 35.5 and 37.2 s with
+it and 36.9 and 34.1 s without, so we removed it. The kill itself makes one iteration last 1.5 to 3.1 s in place of 0.5 s.
 
 **A choked link shows as silence or as failed requests,** and neither set a speed, so the node returned with a full share
 and failed again. Now every quarantine during a run sets the least speed, except one for a failed disk. The price is that
@@ -65,13 +68,18 @@ missed; the trace showed that it was met in nearly every period. A raise now cov
 
 Real load on the same 16 VMs, with `--scenario` as named. Single iterations were checked in every run.
 
-FAULTS
+| fault | target | the three runs | |
+|---|---|---|---|
+| `slow-node` | 15% | 4, 8, 12% | met |
+| `rotating-pause` ([journal 271](271-who-takes-a-backup-step.md)) | 50% | 80, 58, 61% | **missed** |
+| `lost-block` | 12 iterations | 16, 21, 14 | **missed** |
 
 **A slow link on a client's machine is a different fault.** We first capped such a machine by mistake. The client's 96 MB
 need 13 s at that rate, and ingest took 39 s, probably because the client's hedged requests shared the link. The cluster
 cannot help that client, and we did not change its hedging.
 
 **Lost blocks that touch are rebuilt on one node,** 47 iterations in sequence, so the cost depends on how many dense blocks
-the two nodes shared. The largest groups now go to the fastest nodes; the runs scatter too much to show what that is worth.
+the two nodes shared. The three runs above gave the largest groups to the fastest nodes. One earlier run without that cost 11
+iterations, so it showed no gain and was removed.
 Splitting a group gains nothing, because each part's cone covers the whole group within ten iterations. Not tried: a planner
 that gives touching blocks different second holders.

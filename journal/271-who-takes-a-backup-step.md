@@ -37,7 +37,7 @@ coded record, and is the only node that ever needs the rows. Our wrong guess was
 limited by what the slow node must send. Where bytes are cheaper the result may differ, and we did not try 270 machines.
 
 **The second holder stays,** for about 4% of a calm cycle. It gained nothing on the forecast day. A node takes about 24 such steps
-in a cycle. The mean node waits for 15 to 18% of a calm cycle, and for 27% of a forecast day's.
+in a cycle. The mean node waits for 15 to 18% of a calm cycle, and for 22 to 27% of a forecast day's slowest.
 
 ## A commit without a paused node
 
@@ -49,7 +49,7 @@ takeover. After a kill it makes one iteration last 1.5 to 3.1 s, and the pause l
 
 | `--scenario rotating-pause` | the cycle over the calm cycle |
 |---|---|
-| **wait: the timeout follows recent delays** | ROTATING |
+| **wait: the timeout follows recent delays** | 1.58, 1.61, 1.80 |
 | take over after a fixed 150 ms, with quarantines unchanged | ten iterations took 104 s, and we stopped the run |
 | second holders take over with no verdict (journal 165) | 1.93 to 2.04 |
 
