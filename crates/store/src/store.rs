@@ -120,9 +120,9 @@ impl Store {
         }
         let end = disk.pages()?.max(FIRST_RECORD_PAGE);
         let (extents, min_sequence) = match deferring
-            .and_then(|_| ScanMap::read(&*disk, superblock.disk_id))
+            .and_then(|_| ScanMap::read(&*disk, superblock.disk_id, end))
         {
-            Some((map, next_sequence)) => (map.extents(end), next_sequence),
+            Some(covered) => covered,
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);

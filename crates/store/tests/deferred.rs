@@ -165,3 +165,32 @@ fn what_was_confirmed_survives_failures_and_power_cuts_before_and_after_verifica
         }
     }
 }
+
+/// Writes `count` one-page records, each followed by a deferred record of `gap_pages`. Gives how
+/// many pages the next opening reads.
+fn pages_read_for_scattered_records(count: u64, gap_pages: u64) -> u64 {
+    let (disk, read_bytes) = (SimulatedDisk::new(1), Arc::<AtomicUsize>::default());
+    let store = open(disk.clone()).0;
+    for number in 0..count {
+        store.write(&[Record { payload: "small".into(), ..record(2 * number) }]).unwrap();
+        let payload = vec![1; (gap_pages * PAGE - PAGE / 2) as usize].into();
+        store.write(&[Record { payload, ..record(2 * number + 1) }]).unwrap();
+    }
+    assert_eq!(open(Counted(disk, read_bytes.clone())).1.len() as u64, count);
+    read_bytes.load(Relaxed) as u64 / PAGE
+}
+
+#[test]
+fn opening_reads_no_more_around_a_small_record_once_zones_have_grown() {
+    assert_eq!(
+        pages_read_for_scattered_records(200, 170),
+        pages_read_for_scattered_records(200, 1)
+    );
+}
+
+#[test]
+fn records_in_more_runs_than_the_scan_map_can_list_are_all_found() {
+    for count in [508, 509, 510, 700] {
+        assert!(pages_read_for_scattered_records(count, 1) < count + 10);
+    }
+}
