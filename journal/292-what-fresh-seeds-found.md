@@ -36,6 +36,11 @@ The scenario with room for just two iterations failed on 1 seed of 40. After the
 to one iteration, the leader learned the nodes' speeds and gave the fastest a larger share. Two iterations of that share
 did not fit on its disk, and the run restarted for ever. While disks are full, plans now ignore speeds and are not corrected.
 
+## A run that paused and did not say why
+
+The scheduler paused a run before an anchor that was not *open*, but `run` and the status reported the lack of space only
+for an anchor that had never *started*. A cancel separates the two. Both now ask whether the anchor is open.
+
 ## A node with a new disk and a new address
 
 The ledger cannot tell such a node from a second node on its machine, so the old node stays enrolled until it is removed,
