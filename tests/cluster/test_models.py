@@ -30,7 +30,7 @@ def test_a_stencil_equals_numpy_across_blocks_and_periodic_edges(cluster, name, 
     assert len(simulation.blocks()) > 1
 
 
-def test_a_block_skips_no_turn_of_a_loop_that_advances_an_iterator(cluster, name):
+def test_a_block_skips_no_iteration_of_a_loop_that_advances_an_iterator(cluster, name):
     model = stratus.Model({"t": "f8"}, {}, {"t": stratus.Sum()}, reach=1)
 
     @model.trigger

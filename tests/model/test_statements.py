@@ -650,6 +650,15 @@ def swaps_rows_that_are_views(x, n):
     return a.sum()
 
 
+@case
+def resumes_an_iterator(x, n):
+    values = iter((1.5, x, 4.0, 8.0))
+    total = next(values)
+    for _ in range(n):
+        total = total * 2 + next(values)
+    return total + sum(values) / 16
+
+
 @pytest.mark.parametrize("function", CASES)
 def test_it_gives_pythons_answer(function, monkeypatch):
     monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")

@@ -13,7 +13,8 @@ from stratus.model.compiler import folding, objects, recursion, registry
 from stratus.model.compiler.errors import Retry, UserCodeError
 from stratus.model.compiler.interpreter import Frame
 from stratus.model.compiler.ir import Value
-from stratus.model.compiler.library import containers
+from stratus.model.compiler.library import builtins, containers
+from stratus.model.compiler.lists import new_list
 from stratus.model.compiler.registry import Intrinsic, has_own_code
 from stratus.model.compiler.values import (
     Choice,
@@ -24,6 +25,8 @@ from stratus.model.compiler.values import (
     Method,
     Symbolic,
     describe,
+    number_type,
+    python_type,
 )
 
 if TYPE_CHECKING:
@@ -220,12 +223,28 @@ def _bind(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, 
 def _call_code(flow: "ModelFlow", function: Any, values: list[Any]) -> Any:
     code, globals, _ = _parts(function)
     if code.co_flags & inspect.CO_GENERATOR:
-        return Generator(flow.clock(), flow.declare(flow.place(), tuple(values)), function)
+        return _make_generator(flow, function, tuple(values))
     is_active = any(frame.code is code for frame in flow.frame.callers())
     # In Python 3.11 a comprehension is a function too, but it cannot call itself.
     if is_active and not registry.is_library(code, globals) and "comp>" not in code.co_name:
         return recursion.call(flow, function, tuple(values))
     return inline(flow, function, values)
+
+
+def _make_generator(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
+    place = flow.place("generator")
+    is_pure = _is_library(function) and _is_immutable(values)
+    state = flow.declare(place, values)
+    generator = Generator(flow.clock(), state, function, place if is_pure else None)
+    if is_pure and place in flow.hints.resumed:
+        return flow.invoke(builtins.Cursor, flow.invoke(tuple, generator), new_list(flow, [0]))
+    return generator
+
+
+def _is_immutable(value: Any) -> bool:
+    if isinstance(value, tuple):
+        return all(map(_is_immutable, value))
+    return number_type(value) is not None or python_type(value) is range
 
 
 def inline(

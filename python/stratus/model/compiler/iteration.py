@@ -8,7 +8,7 @@ from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler import arrays, lists, objects, spreads
-from stratus.model.compiler.errors import UserCodeError
+from stratus.model.compiler.errors import Retry, UserCodeError
 from stratus.model.compiler.flow import Loop
 from stratus.model.compiler.library import builtins
 from stratus.model.compiler.nearby_loops import Nearby, loop_over_nearby
@@ -75,6 +75,9 @@ def _constant_items(flow: "ModelFlow", value: Any) -> Sequence[Any] | None:
 def _run_generator(flow: "ModelFlow", generator: Generator, body: Body) -> None:
     arguments = flow.read(generator.state)
     if not isinstance(arguments, tuple):
+        if generator.place_if_pure is not None:
+            flow.hints.resumed.add(generator.place_if_pure)
+            raise Retry(generator.since)
         raise UserCodeError("a generator or an iterator can be used only once. Make it a `list`.")
     flow.assign(generator.state, None)
     flow.inline(generator.function, arguments, on_yield=body)

@@ -228,6 +228,8 @@ class Generator(Stateful):
 
     python_type = types.GeneratorType
     function: Any
+    #: Where it was made, if its items could all be computed there instead.
+    place_if_pure: int | None = None
 
 
 @dataclass(eq=False)

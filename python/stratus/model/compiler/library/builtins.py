@@ -4,6 +4,8 @@ import bisect
 import functools
 import itertools
 import math
+from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
@@ -137,6 +139,19 @@ def sort(values, /, *, key=None, reverse=False):
     return [items[index] for index in sorted_order(keys, reverse)]
 
 
+@dataclass(frozen=True, eq=False)
+class Cursor:
+    """An iterator over fixed items that is used more than once. `position` has one index."""
+
+    items: Any
+    position: Any
+
+    def __iter__(self):
+        while self.position[0] < len(self.items):
+            self.position[0] += 1
+            yield self.items[self.position[0] - 1]
+
+
 @implements(iter, fold=False)
 def iterate(values, /):
     for value in values:  # noqa: UP028
@@ -145,7 +160,7 @@ def iterate(values, /):
 
 @implements(next, fold=False)
 def first(values, default=ABSENT, /):
-    if not is_generator(values):
+    if not _is_iterator(values):
         refuse("`next` needs a generator, not {}.", values)
     for value in values:
         return value
@@ -162,8 +177,12 @@ def numbered(values, start=0):
         start += 1
 
 
+def _is_iterator(values):
+    return is_generator(values) or isinstance(values, Cursor)
+
+
 def _indexable(values):
-    if is_generator(values):
+    if _is_iterator(values):
         refuse("only the first argument can be a generator here. Make the others lists.")
     return list(values) if is_pushed(values) else values
 
