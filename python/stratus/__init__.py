@@ -35,7 +35,8 @@ if TYPE_CHECKING:
     from stratus.grid import Grid
     from stratus.launch.ray import RayCluster as RayCluster
     from stratus.local import LocalCluster
-    from stratus.model import Max, Min, Model, Ordered, Sum, nearby
+    from stratus.model import Max, Min, Model, Ordered, Sum
+    from stratus.model.nearby import nearby
     from stratus.reference import reference
 
 __all__ = [
