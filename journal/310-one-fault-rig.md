@@ -40,3 +40,14 @@ audit requires that only in clusters of up to eight nodes, which is where `make 
 `make test` injects each of the 53 faults twice, on seven nodes, as it did for the old rig's 25. A test takes about two
 core-minutes, since the audit's load is heavier and its arithmetic is NumPy. We kept that load: a lighter one would have
 been a second workload to maintain.
+
+## Two failures in the first runs
+
+- `fill_all_disks`, in both runs. A simulation was created, every disk then shrank to 1 MB, and its first piece got 507.
+  That is the documented response, and the rule is older than this release, but the checker's table lacked the case. It now
+  accepts 507 for a piece during that fault only. A mutation requires that it is rejected at any other time.
+- `cut_one_way`, in one run of two, on eight cores with a load average of 80. The wait for `lacking_copies` to be 0 at every
+  node timed out after 180 s. Repair never stopped: the count fell from about 150 to about 15 every ten seconds, and a new
+  anchor, tag or fork then raised it. Repair copies for a fifth of the time while iterations run, and the guarantees say
+  that such a run may seldom show 0. Resting the load would also hide a repair that starves, so the test is unchanged.
+  It can fail like this on a machine that is ten times oversubscribed.
