@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use stratus_consensus::{Consensus, Status};
 use stratus_protocol::ledger::Call;
-use stratus_protocol::{Error, Event, Request, Response, Ticket};
+use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -27,6 +27,7 @@ struct Shared {
     link: Link,
     cluster_identity: ClusterIdentity,
     consensus: Consensus,
+    memory: Arc<MemoryPool>,
     room: Arc<Semaphore>,
     tickets: AtomicU64,
     ready: AtomicBool,
@@ -49,12 +50,14 @@ impl Handle {
         link: Link,
         cluster_identity: ClusterIdentity,
         consensus: Consensus,
+        memory: Arc<MemoryPool>,
     ) -> Self {
         Self(Arc::new(Shared {
             inbox,
             link,
             cluster_identity,
             consensus,
+            memory,
             room: Arc::new(Semaphore::new(MAX_REQUESTS)),
             tickets: AtomicU64::new(FIRST_TICKET),
             ready: AtomicBool::new(false),
@@ -88,6 +91,11 @@ impl Handle {
         let (reply, seen) = oneshot::channel();
         self.0.inbox.send(DriverMessage::Inspect(Box::new(|view| drop(reply.send(look(view))))));
         seen.await.map_err(|_| stopping())
+    }
+
+    /// The account of the node's memory.
+    pub fn memory(&self) -> &Arc<MemoryPool> {
+        &self.0.memory
     }
 
     /// Whether the node has joined and caught up.

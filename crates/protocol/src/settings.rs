@@ -13,6 +13,14 @@ pub const MIN_REQUEST_BYTES: usize = 16 << 10;
 /// compiles its model ahead of time.
 pub const CELLS_PER_NODE: usize = 4096;
 
+// Used by `memory.rs`.
+
+/// Requests may take the node's memory divided by this, and so may the input of simulations with a
+/// priority above 0. A request makes copies of its data, which the headroom has to cover.
+pub const REQUEST_MEMORY_DIVISOR: u64 = 8;
+/// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
+pub const HALO_MEMORY_DIVISOR: u64 = 12;
+
 // Used by `meter.rs`.
 
 /// Smaller responses are not timed, because their time measures latency and not bandwidth.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::{Iteration, SimId};
+use crate::{Iteration, MemoryUsage, SimId};
 
 /// The coordinator's view.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +34,8 @@ pub struct NodeStatus {
     pub activity: Activity,
     /// The node's counters.
     pub counters: Counters,
+    /// What the node's memory is used for.
+    pub memory: MemoryUsage,
 }
 
 /// What a node is doing about its oldest open iteration.

@@ -2,8 +2,12 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, c_char};
+use std::io;
 use std::ptr::null_mut;
+use std::sync::Arc;
+use std::time::Duration;
 
+use stratus_node::MemoryPool;
 use tikv_jemalloc_sys::mallctl;
 
 use tikv_jemallocator::Jemalloc;
@@ -15,6 +19,13 @@ static ALLOCATOR: Allocator = Allocator;
 /// buffer of 16 KiB or more by releasing its pages, and the page faults cost much more than
 /// writing. A larger buffer may never be touched in full.
 const MAX_WRITTEN_ZEROS: usize = 8 << 20;
+
+/// Free pages are released when the resident memory is within the limit divided by this.
+const RELEASE_MARGIN_DIVISOR: u64 = 16;
+/// How fast a node can touch new pages. The monitor sleeps until it could have reached the margin.
+const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
+const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
+const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
 struct Allocator;
 
@@ -72,6 +83,40 @@ pub fn keep_large_runs() {
     let (value, size) = ((&raw mut never).cast(), size_of::<usize>());
     // SAFETY: the setting is a `size_t`, and its old value is not asked for.
     let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
+    debug_assert_eq!(error, 0);
+}
+
+/// Starts a thread that tells `pool` the resident memory, and releases the allocator's free pages
+/// when the node is close to its limit. It ends at once on a system without `/proc`.
+pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
+    let threshold = pool.limit_bytes() - pool.limit_bytes() / RELEASE_MARGIN_DIVISOR;
+    let watch = move || {
+        while let Some(mut resident) = resident_bytes() {
+            let is_close = resident > threshold;
+            if is_close {
+                release_free_pages();
+                resident = resident_bytes().unwrap_or(resident);
+            }
+            pool.set_resident(resident, !is_close);
+            let room_s = threshold.saturating_sub(resident) as f64 / MAX_GROWTH_BYTES_PER_S;
+            let period = Duration::from_secs_f64(room_s);
+            std::thread::sleep(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
+        }
+    };
+    std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// The resident memory, without the program's own file, which the system can read again.
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+fn release_free_pages() {
+    let name = c"arena.0.purge";
+    // SAFETY: this command takes no value and returns none.
+    let error = unsafe { mallctl(name.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
     debug_assert_eq!(error, 0);
 }
 

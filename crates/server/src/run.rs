@@ -107,6 +107,7 @@ async fn serve(options: Options) -> Result<()> {
         disk_slack_bytes: options.disk_slack,
     })
     .await?;
+    crate::allocator::monitor(handle.memory().clone())?;
     tokio::select! {
         outcome = driver.run() => outcome?,
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},

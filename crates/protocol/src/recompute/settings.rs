@@ -10,8 +10,6 @@ pub const TILE_CELLS: usize = 1 << 18;
 
 // Used by `evaluate.rs`.
 
-/// A cone's cells may take the node's memory divided by this, and so may its observations.
-pub const CONE_MEMORY_DIVISOR: u64 = 8;
 /// The most stored ranges that one cone fetches at once, which hides latency without flooding the
 /// holders.
 pub const FETCHES_AT_ONCE: usize = 32;

@@ -16,7 +16,8 @@ pub const IDLE_STOPPED: Duration = Duration::from_secs(30);
 /// How long an uploaded parcel stays cached. If no node requests it by then, it is not being
 /// prefetched from this node.
 pub const IDLE_UPLOAD: Duration = Duration::from_secs(3);
-/// Extra memory for values that may be requested again, on a node of ordinary size.
+/// Values that may be requested again come before earlier iterations up to this size, or up to a
+/// sixteenth of a large node's memory.
 pub const SPARE_BYTES: usize = 192 << 20;
 
 // Used by `catalog.rs`.
@@ -29,11 +30,6 @@ pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
 /// The longest that a write waits to share a flush, so that the disk works while the steps do.
 pub const MAX_LINGER: Duration = Duration::from_millis(150);
-
-// Used by `halo_cache.rs`.
-
-/// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
-pub const HALO_MEMORY_DIVISOR: usize = 12;
 
 // Used by `mod.rs`.
 

@@ -21,6 +21,19 @@ pub const COPY_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// A block's usual size divided by its record's size. It is only used to size requests.
 pub const USUAL_COMPRESSION_RATIO: usize = 10;
 
+// Used by `eviction.rs`.
+
+/// A simulation's rows and kernel are evicted when it has been idle for this long. Until then a
+/// user may run one more iteration at little cost.
+pub const IDLE_SIMULATION_TIMEOUT: Duration = Duration::from_secs(60);
+/// Idle simulations are evicted once less than the pool's capacity divided by this is unused. So
+/// they go before the cache, which shrinks only when the pool is full.
+pub const EVICTION_SLACK_DIVISOR: u64 = 8;
+/// The least time between two reviews. A review visits every list of rows.
+pub const MIN_EVICTION_PERIOD: Duration = Duration::from_millis(10);
+/// The most time between two reviews, if the ledger does not change.
+pub const MAX_EVICTION_PERIOD: Duration = Duration::from_secs(1);
+
 // Used by `observations.rs`.
 
 /// Rows are kept for this many iterations after their last use, because a degraded node usually
@@ -38,9 +51,6 @@ pub const FEW_PARCELS_EACH: usize = 5;
 /// A client on this node's machine counts as finished when none of its parcels has been recorded
 /// for this long. A client that fills its link sends several parcels a second.
 pub const SENDER_IDLE_TIME: Duration = Duration::from_secs(2);
-/// Prefetched rows may take the node's memory divided by this. A plan that was made before most
-/// rows arrived can give a node more than its share.
-pub const PREFETCH_MEMORY_DIVISOR: u64 = 4;
 
 // Used by `step.rs`.
 

@@ -50,8 +50,17 @@ impl Sandbox {
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
         let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
-        idle.put(Instance::new(&model, &module, safepoint)?);
+        idle.put(0, Instance::new(&model, &module, safepoint)?);
         Ok(Sandbox { model, module, safepoint, finite, idle })
+    }
+
+    /// The module is held both as WebAssembly and as native code.
+    pub fn memory_bytes(&self) -> usize {
+        2 * self.model.module.len() + self.idle.bytes()
+    }
+
+    pub fn release_workspaces(&self) {
+        self.idle.clear();
     }
 
     /// `finished` holds the first planes of the new state, which `sink` has already been given.
@@ -117,7 +126,7 @@ impl Sandbox {
         }
         let statistics = instance.parts().1.statistics(shards);
         if instance.bytes() <= MAX_IDLE_BYTES {
-            idle.put(instance);
+            idle.put(instance.bytes(), instance);
         }
         Ok(statistics)
     }
@@ -292,8 +301,8 @@ fn images(index: u32, span: &Range<i64>, length: u32) -> impl Iterator<Item = i6
 fn blame(stop: Stop, name: impl FnOnce(usize) -> String) -> Failure {
     match stop {
         Stop::Refused(failure) => failure,
-        Stop::At(item, Failure { message, certain }) => {
-            Failure { message: format!("{} {message}", name(item)), certain }
+        Stop::At(item, failure) => {
+            Failure { message: format!("{} {}", name(item), failure.message), ..failure }
         }
     }
 }

@@ -17,7 +17,11 @@ use super::vector::{Vector, weigh};
 use crate::wasm::abi::{Word, record};
 use crate::wasm::lane::{LINE_LANES, round};
 use crate::wasm::shard::{Shard, ShardWriter};
+use crate::wasm::watchdog::{Pacer, Safepoint};
 use crate::{Failure, Model};
+
+/// With spreads of at most this many lanes, a whole log is folded in a fraction of a second.
+const MAX_UNPACED_LANES: usize = 1 << 14;
 
 /// An observation that is being triggered.
 #[derive(Clone, Copy)]
@@ -36,6 +40,8 @@ enum Store {
 
 pub(in crate::wasm) struct Collector {
     model: Arc<Model>,
+    /// Set if a spread can take so long that the step must be able to stop before each one.
+    pacer: Option<Pacer>,
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -50,10 +56,12 @@ pub(in crate::wasm) struct Collector {
 }
 
 impl Collector {
-    pub fn new(model: &Arc<Model>) -> Collector {
+    pub fn new(model: &Arc<Model>, safepoint: Safepoint) -> Collector {
         let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
         Collector {
             model: model.clone(),
+            pacer: (widths.iter().product::<usize>() * model.transition.len() > MAX_UNPACED_LANES)
+                .then(|| Pacer::new(safepoint)),
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             items: Vec::new(),
@@ -72,6 +80,12 @@ impl Collector {
             Store::Combined(lanes) => lanes.bytes(),
             Store::Ordered(lists) => lists.bytes(),
         }
+    }
+
+    #[cold]
+    fn pause(&mut self) -> Result<(), Failure> {
+        let bytes = self.bytes();
+        self.pacer.as_mut().map_or(Ok(()), |pacer| pacer.pause(bytes))
     }
 
     /// Starts a step.
@@ -127,6 +141,9 @@ impl Collector {
         while !log.is_empty() {
             let next = Record::first(log, &sizes).filter(|next| next.item < self.items.len());
             let Record { kind, site, item, words, rest } = next.ok_or_else(malformed)?;
+            if kind == record::SPREAD && self.pacer.is_some() {
+                self.pause()?;
+            }
             let folded = match kind {
                 record::POINT => self.add_point::<PLAIN>(item, words[0], &log[2..]),
                 record::SPREAD => self.add_spread::<PLAIN>(item, words),

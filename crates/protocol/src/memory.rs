@@ -1,0 +1,233 @@
+//! A node's memory pool: the one account of its `--memory`.
+//!
+//! Whatever holds much memory keeps a [`Reservation`] for it, as in DataFusion's and Velox's pools.
+//! The pool itself frees nothing. Each holder reads it, and acts on its own values:
+//!
+//! - Caches shrink to what the other uses leave (`storage/cache.rs`, `worker/eviction.rs`).
+//! - Requests and large steps wait while they do not fit (`Context::admit`, and the scheduler of
+//!   the driver).
+//! - A run's states and observations cannot wait on one node, because its neighbours would wait
+//!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ledger::pool_bytes;
+use crate::settings::{HALO_MEMORY_DIVISOR, REQUEST_MEMORY_DIVISOR};
+
+/// What memory is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryUse {
+    /// Blocks and parcels that runs are using.
+    States,
+    /// The sorted rows of this node's blocks.
+    Observations,
+    /// Shards' totals, and the totals that are the same in every iteration.
+    Totals,
+    /// Compiled models, and their idle workspaces.
+    Kernels,
+    /// The workspaces of the steps that are running or paused.
+    Steps,
+    /// Records that are being flushed or copied.
+    Writes,
+    /// Clients' requests that are being served, and cones.
+    Requests,
+    /// Requests that bring input to a simulation with a priority above 0.
+    PriorityInput,
+    /// Earlier iterations of halos, for the codec.
+    Halos,
+    /// Earlier iterations of blocks for the codec, and recently used blocks and parcels.
+    Cache,
+    /// Resident memory that has no reservation: the ledger, and messages in transit. It is
+    /// measured when the node comes close to its limit.
+    Other,
+}
+
+impl MemoryUse {
+    /// Every use, with its name in the status and the metrics.
+    const NAMES: [(MemoryUse, &str); 11] = [
+        (MemoryUse::States, "states"),
+        (MemoryUse::Observations, "observations"),
+        (MemoryUse::Totals, "totals"),
+        (MemoryUse::Kernels, "kernels"),
+        (MemoryUse::Steps, "steps"),
+        (MemoryUse::Writes, "writes"),
+        (MemoryUse::Requests, "requests"),
+        (MemoryUse::PriorityInput, "priority_input"),
+        (MemoryUse::Halos, "halos"),
+        (MemoryUse::Cache, "cache"),
+        (MemoryUse::Other, "other"),
+    ];
+}
+
+/// The account of one node's memory. Any thread may use it.
+#[derive(Debug)]
+pub struct MemoryPool {
+    limit_bytes: u64,
+    used: [AtomicU64; MemoryUse::NAMES.len()],
+    resident_bytes: AtomicU64,
+}
+
+/// Memory that is counted against a pool until this is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    pool: Arc<MemoryPool>,
+    memory_use: MemoryUse,
+    bytes: u64,
+}
+
+/// A pool's figures at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemoryUsage {
+    used: [u64; MemoryUse::NAMES.len()],
+    /// The process's resident memory. It includes freed pages that the allocator keeps for reuse.
+    pub resident_bytes: u64,
+}
+
+impl MemoryPool {
+    /// A pool for a node that may use `limit_bytes`.
+    pub fn new(limit_bytes: u64) -> Arc<MemoryPool> {
+        Arc::new(MemoryPool { limit_bytes, used: <_>::default(), resident_bytes: <_>::default() })
+    }
+
+    /// The node's `--memory`.
+    pub fn limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// What all uses together may take. The rest of the limit is headroom.
+    pub fn capacity_bytes(&self) -> u64 {
+        pool_bytes(self.limit_bytes)
+    }
+
+    /// The most that one use may take.
+    pub fn max_bytes(&self, memory_use: MemoryUse) -> u64 {
+        match memory_use {
+            MemoryUse::Requests | MemoryUse::PriorityInput => {
+                self.limit_bytes / REQUEST_MEMORY_DIVISOR
+            }
+            MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
+            _ => self.capacity_bytes(),
+        }
+    }
+
+    /// What one use has reserved.
+    pub fn used_bytes(&self, memory_use: MemoryUse) -> u64 {
+        self.used[memory_use as usize].load(Relaxed)
+    }
+
+    /// What all uses have reserved.
+    pub fn total_bytes(&self) -> u64 {
+        self.used.iter().map(|used| used.load(Relaxed)).sum()
+    }
+
+    /// What could be reserved if the cache were emptied.
+    pub fn available_bytes(&self) -> u64 {
+        self.capacity_bytes().saturating_sub(self.needed_bytes())
+    }
+
+    /// Whether half of the headroom would be in use even if the cache were emptied.
+    pub fn is_overcommitted(&self) -> bool {
+        self.needed_bytes() > self.capacity_bytes().midpoint(self.limit_bytes)
+    }
+
+    fn needed_bytes(&self) -> u64 {
+        self.total_bytes().saturating_sub(self.used_bytes(MemoryUse::Cache))
+    }
+
+    /// An empty reservation.
+    pub fn reservation(self: &Arc<Self>, memory_use: MemoryUse) -> Reservation {
+        Reservation { pool: self.clone(), memory_use, bytes: 0 }
+    }
+
+    /// Reserves `bytes` if they fit both the pool and the use's share of it. A use's only
+    /// reservation is always granted, so that no use can stop another for good.
+    pub fn try_reserve(self: &Arc<Self>, memory_use: MemoryUse, bytes: u64) -> Option<Reservation> {
+        let used = self.used_bytes(memory_use);
+        let fits = used + bytes <= self.max_bytes(memory_use)
+            && (memory_use == MemoryUse::PriorityInput || bytes <= self.available_bytes());
+        let mut reservation = (used == 0 || fits).then(|| self.reservation(memory_use))?;
+        reservation.resize(bytes);
+        Some(reservation)
+    }
+
+    /// Records the process's resident memory. Whatever has no reservation is charged to
+    /// [`MemoryUse::Other`], so that the caches make room for it. Unless the allocator has just
+    /// released its free pages, the figure is only an upper bound for that charge.
+    pub fn set_resident(&self, bytes: u64, includes_free_pages: bool) {
+        self.resident_bytes.store(bytes, Relaxed);
+        let before = self.used_bytes(MemoryUse::Other);
+        let unreserved = bytes.saturating_sub(self.total_bytes().saturating_sub(before));
+        let other = if includes_free_pages { unreserved.min(before) } else { unreserved };
+        self.used[MemoryUse::Other as usize].store(other, Relaxed);
+    }
+
+    /// The figures for the status and the metrics.
+    pub fn usage(&self) -> MemoryUsage {
+        MemoryUsage {
+            used: self.used.each_ref().map(|used| used.load(Relaxed)),
+            resident_bytes: self.resident_bytes.load(Relaxed),
+        }
+    }
+}
+
+impl Reservation {
+    /// The reservation's size.
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// Sets the size, whether or not it fits.
+    pub fn resize(&mut self, bytes: u64) {
+        let change = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        self.pool.used[self.memory_use as usize].fetch_add(change, Relaxed);
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.resize(0);
+    }
+}
+
+impl MemoryUsage {
+    /// The name of each use, and the bytes that it has reserved.
+    pub fn by_use(&self) -> impl Iterator<Item = (&'static str, u64)> {
+        MemoryUse::NAMES.iter().map(|&(memory_use, name)| (name, self.used[memory_use as usize]))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::MemoryUse::*;
+    use super::*;
+
+    #[test]
+    fn requests_displace_the_cache_but_not_the_runs() {
+        let pool = MemoryPool::new(800);
+        let (mut cache, mut states) = (pool.reservation(Cache), pool.reservation(States));
+        cache.resize(600);
+        let _held = [40, 40].map(|bytes| pool.try_reserve(Requests, bytes).unwrap());
+        assert!(pool.try_reserve(Requests, 21).is_none());
+        states.resize(510);
+        assert!(pool.try_reserve(Requests, 11).is_none());
+        let _input = [50, 50].map(|bytes| pool.try_reserve(PriorityInput, bytes).unwrap());
+        drop(states);
+        assert!(pool.try_reserve(Requests, 11).is_some());
+    }
+
+    #[test]
+    fn resident_memory_without_a_reservation_is_charged_unless_it_may_be_free_pages() {
+        let pool = MemoryPool::new(800);
+        let _states = pool.try_reserve(States, 100);
+        let measurements = [(700, true), (400, false), (700, true), (150, true)];
+        let available = measurements.map(|(bytes, includes_free_pages)| {
+            pool.set_resident(bytes, includes_free_pages);
+            pool.available_bytes()
+        });
+        assert_eq!(available, [500, 200, 200, 450]);
+    }
+}

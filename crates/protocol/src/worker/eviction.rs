@@ -1,0 +1,93 @@
+//! Counts the observations, totals and kernels in the memory pool, and evicts those of idle
+//! simulations. All of them can be fetched or computed again.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Worker;
+use super::settings::{EVICTION_SLACK_DIVISOR, IDLE_SIMULATION_TIMEOUT, MIN_EVICTION_PERIOD};
+use crate::{Ledger, MemoryUse, Reservation, SimId, Time};
+
+/// The memory that one simulation holds on this node, apart from its blocks.
+#[derive(Default)]
+pub(super) struct Held {
+    pub row_bytes: u64,
+    pub totals_bytes: u64,
+    kernel_bytes: u64,
+}
+
+pub(super) struct Evictor {
+    /// When each simulation that holds anything last had an iteration open or prefetched.
+    busy_at: BTreeMap<SimId, Time>,
+    next_review: Time,
+    rows: Reservation,
+    totals: Reservation,
+    kernels: Reservation,
+}
+
+impl Evictor {
+    pub fn new(cx: &Worker) -> Evictor {
+        Evictor {
+            busy_at: BTreeMap::new(),
+            next_review: Time::ZERO,
+            rows: cx.pool.reservation(MemoryUse::Observations),
+            totals: cx.pool.reservation(MemoryUse::Totals),
+            kernels: cx.pool.reservation(MemoryUse::Kernels),
+        }
+    }
+
+    /// The worker's tasks must match `ledger`. A task that outlived its iteration would wait for
+    /// ever for evicted rows.
+    pub fn review(&mut self, cx: &Worker, ledger: &Ledger) {
+        let now = cx.rt.now();
+        if now < self.next_review {
+            return;
+        }
+        self.next_review = now + MIN_EVICTION_PERIOD;
+        let mut held = cx.observations.held(ledger);
+        for (sim, bytes) in cx.kernels.sizes() {
+            held.entry(sim).or_default().kernel_bytes = bytes;
+        }
+        self.reserve(&held);
+
+        let runs = ledger.active_runs().map(|(_, run)| run);
+        let busy = runs.filter(|run| run.is_prefetching || !run.open.is_empty());
+        let busy = BTreeSet::from_iter(busy.map(|run| run.sim));
+        let priority = |sim: &SimId| ledger.simulations.get(sim).map(|it| it.definition.priority);
+        let foremost = busy.iter().filter_map(priority).max();
+        let busy_at = |sim| self.busy_at.get(sim).filter(|_| !busy.contains(sim)).copied();
+        self.busy_at = held.keys().map(|sim| (*sim, busy_at(sim).unwrap_or(now))).collect();
+        let idle = self.busy_at.iter().filter(|(sim, _)| !busy.contains(sim));
+        let mut idle = Vec::from_iter(idle.map(|(sim, &since)| (priority(sim), since, *sim)));
+        idle.sort_unstable();
+
+        let (pool, capacity) = (&cx.pool, cx.pool.capacity_bytes());
+        for (priority, since, sim) in idle {
+            // An idle simulation makes room for the cache only if a busy one has its priority.
+            let is_crowded = pool.total_bytes() > capacity - capacity / EVICTION_SLACK_DIVISOR;
+            let is_in_the_way = pool.available_bytes() == 0 || is_crowded && foremost >= priority;
+            if is_in_the_way || now >= since + IDLE_SIMULATION_TIMEOUT {
+                cx.observations.evict(ledger, sim);
+                cx.kernels.evict(sim);
+                held.remove(&sim);
+                self.reserve(&held);
+            }
+        }
+        // If that was not enough, busy simulations lose what only saves them time.
+        let mut busy = Vec::from_iter(busy);
+        busy.sort_by_key(priority);
+        for sim in busy {
+            if let Some(own) = held.get_mut(&sim).filter(|_| pool.is_overcommitted()) {
+                cx.observations.evict_fixed_totals(ledger, sim);
+                cx.kernels.release_workspaces(sim);
+                (own.totals_bytes, own.kernel_bytes) = (0, 0);
+                self.reserve(&held);
+            }
+        }
+    }
+
+    fn reserve(&mut self, held: &BTreeMap<SimId, Held>) {
+        self.rows.resize(held.values().map(|it| it.row_bytes).sum());
+        self.totals.resize(held.values().map(|it| it.totals_bytes).sum());
+        self.kernels.resize(held.values().map(|it| it.kernel_bytes).sum());
+    }
+}
