@@ -81,11 +81,12 @@ class Forecast:
         self.run(CYCLE_ITERATIONS)
 
     def fork(self) -> None:
-        """Makes an experiment, which is sent the oldest batch again and is then left idle."""
+        """Makes an experiment, which is sent the oldest batch again, run once and left idle."""
         fork = self.simulation.fork(f"experiment-{self.forks}")
         self.forks += 1
         self._live_forks.append(fork)
         assert fork.observe(BATCH, id=batch_id(0)).first_iteration == 1
+        fork.run(fork.committed + 1, progress=False)
 
     def delete_forks(self, keep: int) -> None:
         while len(self._live_forks) > keep:

@@ -150,7 +150,7 @@ def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, 
 
     initial = {f"f{n}": np.zeros((24, 24, 24)) for n in range(32)}
     greedy = cluster.simulation(name, model, initial, periodic=True)
-    with pytest.raises(stratus.ModelError, match="large steps share 1024 MiB"):
+    with pytest.raises(stratus.ModelError, match="a node has 768 MiB for all its work"):
         greedy.run(1)
 
 

@@ -3,7 +3,9 @@
 
 use proptest::prelude::*;
 use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
-use stratus_kernel::{Failure, Input, Model, Observations, Outcome, check, load};
+use stratus_kernel::{
+    Compiled, Failure, Input, Model, Observations, Outcome, check, compile, load,
+};
 
 const IMPORTS: &str = r#"
     (@custom "stratus" "\02\00\00\00")
@@ -113,6 +115,36 @@ fn impossible_arguments_to_the_host_are_failures() {
         (call $fail (i32.const 99) (i32.const -1) (i64.const 0) (i64.const 0) (i64.const 0))";
     assert_fails(&module("", fail, ""), true, "failed");
     assert_fails(&module("", "", fail), true, "failed");
+}
+
+#[test]
+fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
+    thread_local!(static CALLS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    // The word 1 is the header of a spread, and also serves as its value and its weights.
+    let record_bytes = 8 * (1 + storm().transition.len() + 3 * 41);
+    let trigger = format!(
+        "(local i32 i32) (local.set 1 {OUTPUT})
+         (local.set 2 (i32.add (local.get 1) (i32.const {})))
+         (loop (i64.store (local.get 1) (i64.const 1))
+           (br_if 0 (i32.lt_u (local.tee 1 (i32.add (local.get 1) (i32.const 8))) (local.get 2))))
+         (return (local.get 2))",
+        200 * record_bytes
+    );
+    let mut model = module("", &trigger, "");
+    model.reach.emit = [20; 3];
+    // SAFETY: `compile` has just returned this code.
+    let compiled = unsafe { Compiled::from_native(&compile(&model.module).unwrap()) }.unwrap();
+    let cancel_late = |_, _| match CALLS.replace(CALLS.get() + 1) < 100 {
+        true => Ok(()),
+        false => Err(Failure::uncertain("was cancelled")),
+    };
+    let kernel = compiled.kernel(&model, cancel_late).unwrap();
+    let grid = &Grid::new([3, 4, 5], [false; 3]).unwrap();
+    let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
+    let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
+    let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
+    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
+    assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
 }
 
 #[test]

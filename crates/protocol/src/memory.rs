@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::pool_bytes;
-use crate::settings::{HALO_MEMORY_DIVISOR, REQUEST_MEMORY_DIVISOR};
+use crate::settings::{HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, REQUEST_MEMORY_DIVISOR};
 
 /// What memory is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +37,8 @@ pub enum MemoryUse {
     Requests,
     /// Requests that bring input to a simulation with a priority above 0.
     PriorityInput,
+    /// The bodies of HTTP requests and responses.
+    Http,
     /// Earlier iterations of halos, for the codec.
     Halos,
     /// Earlier iterations of blocks for the codec, and recently used blocks and parcels.
@@ -48,7 +50,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 11] = [
+    const NAMES: [(MemoryUse, &str); 12] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -57,6 +59,7 @@ impl MemoryUse {
         (MemoryUse::Writes, "writes"),
         (MemoryUse::Requests, "requests"),
         (MemoryUse::PriorityInput, "priority_input"),
+        (MemoryUse::Http, "http"),
         (MemoryUse::Halos, "halos"),
         (MemoryUse::Cache, "cache"),
         (MemoryUse::Other, "other"),
@@ -109,6 +112,7 @@ impl MemoryPool {
             MemoryUse::Requests | MemoryUse::PriorityInput => {
                 self.limit_bytes / REQUEST_MEMORY_DIVISOR
             }
+            MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
             _ => self.capacity_bytes(),
         }

@@ -18,6 +18,8 @@ pub const CELLS_PER_NODE: usize = 4096;
 /// Requests may take the node's memory divided by this, and so may the input of simulations with a
 /// priority above 0. A request makes copies of its data, which the headroom has to cover.
 pub const REQUEST_MEMORY_DIVISOR: u64 = 8;
+/// HTTP bodies may take the node's memory divided by this: half for uploads, half for responses.
+pub const HTTP_MEMORY_DIVISOR: u64 = 2;
 /// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
 pub const HALO_MEMORY_DIVISOR: u64 = 12;
 

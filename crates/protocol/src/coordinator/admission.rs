@@ -209,7 +209,7 @@ impl<'a> Claim<'a> {
         Claim {
             id,
             run,
-            priority: sim.definition.priority,
+            priority: ledger.priority_of(run),
             is_blocked: false,
             least_bytes: sim.definition.run_memory_bytes(rows, 1),
             state_bytes: sim.definition.state_bytes(),

@@ -15,6 +15,7 @@ mod large;
 mod leases;
 mod loading;
 mod lsm;
+mod memory;
 mod prefetching;
 mod relays;
 mod restarts;

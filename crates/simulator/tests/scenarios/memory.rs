@@ -1,0 +1,72 @@
+//! Runs that do not fit in memory together.
+
+use stratus_protocol::ledger::Definition;
+use stratus_protocol::{Request, SimId};
+use stratus_simulator::World;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+/// Three nodes whose pools together hold one run with one iteration open, and no second run.
+fn scene_for_one_run(seed: u64, priority: i32) -> Scene {
+    let mut scene = Scene::new(seed, 3, |it| it.priority = priority);
+    scene.world.set_budgets(Scene::STATE_BYTES * 3 / 2, 1 << 30);
+    for host in scene.world.hosts() {
+        scene.world.kill(host);
+        scene.world.start(host);
+        scene.world.until("it is back", |world| world.is_ready(host));
+    }
+    scene
+}
+
+fn start_experiment(scene: &mut Scene) -> SimId {
+    let sim = scene.world.create(Definition { priority: 0, ..scene.world.definition(scene.sim) });
+    scene.world.call(Request::Run { sim, until: 1_000_000 }).unwrap();
+    sim
+}
+
+fn open_runs(world: &World) -> usize {
+    world.ledger().active_runs().filter(|(_, run)| !run.open.is_empty()).count()
+}
+
+#[test]
+fn endless_runs_that_do_not_fit_together_take_turns() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 10, SECOND / 100_000);
+        for sim in [(); 3].map(|()| start_experiment(&mut scene)) {
+            scene.world.until("it has had a turn", |world| {
+                assert!(open_runs(world) <= 1);
+                world.ledger().simulations[&sim].committed > Some(0)
+            });
+        }
+    });
+}
+
+#[test]
+fn the_forecast_takes_the_memory_of_an_experiment_without_waiting_for_its_commit() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 1);
+        scene.world.set_times(SECOND / 100, SECOND / 100);
+        let (forecast, experiment) = (scene.sim, start_experiment(&mut scene));
+        scene.world.until("the experiment opens", |world| open_runs(world) == 1);
+        scene.start_running(1);
+        assert_eq!(open_runs(&scene.world), 1);
+        assert_eq!(scene.world.ledger().simulations[&experiment].committed, Some(0));
+        for sim in [forecast, experiment] {
+            scene.world.call(Request::Wait { sim, iteration: 1 }).unwrap();
+        }
+    });
+}
+
+#[test]
+fn an_idle_simulation_drops_its_rows_and_fetches_them_again_when_it_runs() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.observe("batch");
+        scene.world.run(scene.sim, 2).unwrap();
+        assert!(scene.world.runs_of_rows().0 > 0);
+        scene.world.pass(70 * SECOND);
+        assert_eq!(scene.world.runs_of_rows().0, 0);
+        scene.world.run(scene.sim, 4).unwrap();
+    });
+}
