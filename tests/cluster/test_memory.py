@@ -124,7 +124,7 @@ def test_a_step_waits_for_the_memory_of_another_users_step(cluster):
     his.run(1, wait=False)
     while not any(node.get("memory", {}).get("steps") for node in cluster.status()["nodes"]):
         time.sleep(0.05)
-    with contextlib.suppress(TimeoutError):
+    with contextlib.suppress(stratus.UnavailableError):
         hers.run(1, timeout_s=3)
     cluster.simulation("forecast", wide, quick, periodic=True, priority=1).run(1)
     assert his.status()["status"] == "running"
