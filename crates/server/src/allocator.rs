@@ -20,8 +20,10 @@ static ALLOCATOR: Allocator = Allocator;
 /// writing. A larger buffer may never be touched in full.
 const MAX_WRITTEN_ZEROS: usize = 8 << 20;
 
-/// Free pages are released when the resident memory is within the limit divided by this.
+/// Free pages are released when the resident memory is within the limit divided by this, or on a
+/// small node within `MIN_RELEASE_MARGIN_BYTES`, which it can allocate between two measurements.
 const RELEASE_MARGIN_DIVISOR: u64 = 16;
+const MIN_RELEASE_MARGIN_BYTES: u64 = 40 << 20;
 /// How fast a node can touch new pages. The monitor sleeps until it could have reached the margin.
 const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
@@ -89,7 +91,8 @@ pub fn keep_large_runs() {
 /// Starts a thread that tells `pool` the resident memory, and releases the allocator's free pages
 /// when the node is close to its limit. It ends at once on a system without `/proc`.
 pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
-    let threshold = pool.limit_bytes() - pool.limit_bytes() / RELEASE_MARGIN_DIVISOR;
+    let margin = (pool.limit_bytes() / RELEASE_MARGIN_DIVISOR).max(MIN_RELEASE_MARGIN_BYTES);
+    let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
     let watch = move || {
         while let Some(mut resident) = resident_bytes() {
             let is_close = resident > threshold;

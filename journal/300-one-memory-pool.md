@@ -1,0 +1,63 @@
+# One memory pool, and admission of runs
+
+Status: current
+
+## The problem
+
+`--memory` bounded only the cache. Seven limits in five files added up to 1.7 times its value, HTTP
+took a fixed 1 GiB more, and nothing counted kernels, their workspaces, sorted observations or the
+totals that are cached with them. On three nodes with `--memory 256MiB`:
+
+- 60 idle forks kept 600 MB on each node.
+- A sweep of 70 forks, or 40 million observations, passed twice the limit. Under an out-of-memory killer
+  the restarted nodes took up the same work and died again.
+- A step that found the budget for large steps taken failed. Two such failures marked its simulation as
+  failed, even in a replay of another user's finished simulation.
+
+## The design
+
+Each node has one `MemoryPool` (`crates/protocol/src/memory.rs`), of three quarters of `--memory`. Holders
+keep reservations in it. It has no callbacks and frees nothing: each holder reads the pool and acts on its
+own values. So the protocol stays deterministic, and the simulator runs the same code.
+
+Memory is of three kinds, and each has one remedy.
+
+| kind | remedy | where |
+|---|---|---|
+| can be fetched or computed again | evict, lowest priority first | `storage/cache.rs`, `worker/eviction.rs` |
+| belongs to one request or step | wait | `Context::admit`, `crates/node/src/scheduler/memory.rs` |
+| belongs to a run | the leader admits the run or does not | `coordinator/admission.rs` |
+
+## Options that were rejected
+
+These were rejected by argument, and were not built.
+
+- **Each node makes a run wait for its reservation.** Node A admits run 1 and node B admits run 2, and
+  each waits for the other's halo. A run needs all its nodes at once, which is gang scheduling, so one
+  place has to decide.
+- **The leader admits from the nodes' reports.** Reports lag by an iteration, and a cycle's rows arrive in
+  one. An estimate from the ledger is known before anything is fetched, and also serves to refuse a batch.
+- **A step blocks until its workspace fits.** An ordered model's workspace grows as it runs, so two steps
+  can wait for each other. A blocked step would also hold a core. A postponed step frees everything, and
+  the retry that already existed starts it again. One remembered claim keeps it from starving.
+- **First come, first served, until a run ends.** `run(until=10**6)` would then block a reader's replay for
+  days. Runs take turns of 20 s instead.
+- **The forecast waits for lower runs to commit.** One slow step would delay it without bound. The leader
+  restarts those runs, as `cancel` does.
+- **Refuse `run`, and accept every batch.** A batch cannot be taken back, so the simulation could never run
+  again. The batch that would not fit is refused.
+- **Count the ledger and every buffer.** A thread reads the resident size instead. Close to the limit it
+  releases the allocator's free pages, and charges the pool with whatever has no reservation. Releasing
+  them always would bring back the page faults that keeping them for 30 s avoids.
+
+## Measurements
+
+RESULTS
+
+## What is not bounded
+
+- Admission compares sums over the cluster. A node that is much smaller than the others, or a plan that
+  gives one node most of the rows, can pass its limit.
+- Admission does not know a step's workspace. One large step may always run, beside the admitted runs.
+- A step that can never fit fails at its first iteration, and is not refused at creation.
+- The processes that compile models and decode tables have their own limits.
