@@ -52,7 +52,18 @@ These were rejected by argument, and were not built.
 
 ## Measurements
 
-RESULTS
+Three nodes of one thread on one machine. The figure is the highest `RssAnon` of any node, sampled every
+10 ms, with `--memory 256MiB`. The command is `pytest -s tests/cluster/test_memory.py`.
+
+| case | before | with the pool |
+|---|---|---|
+| 40 idle forks | 512 MiB | 225 MiB |
+| a sweep of 50 forks of 16 MB | 839 MiB | 242 MiB |
+| batches of a million rows | all are accepted | the sixth is refused; 239 MiB while five run |
+| three users' steps of 120 MiB | not measured | 173 MiB |
+
+Free pages were first released within a sixteenth of the limit. A sweep of 70 forks then reached exactly
+256 MiB, because a node allocates more than 16 MiB between two measurements. The margin is now at least 40 MiB.
 
 ## What is not bounded
 

@@ -146,7 +146,9 @@ def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, 
 
     @model.aggregate
     def aggregate(cell, total):
-        pass
+        # A loop needs the sandbox, which copies the whole halo. The fast path reads it in place.
+        for _ in range(int(cell.f1)):
+            cell.f0 = 3.9 * cell.f0 * (1 - cell.f0)
 
     initial = {f"f{n}": np.zeros((24, 24, 24)) for n in range(32)}
     greedy = cluster.simulation(name, model, initial, periodic=True)

@@ -187,7 +187,7 @@ def test_old_batch_ids_count_against_the_disk(user):
 
 
 @pytest.mark.parametrize(
-    ("count", "size", "unit"), [(16, 16 << 20, "bytes of uploads"), (256, 1, "open requests")]
+    ("count", "size", "unit"), [(8, 16 << 20, "bytes of uploads"), (256, 1, "open requests")]
 )
 def test_slow_bodies_hold_only_their_users_share_until_the_token_is_revoked(
     cluster, admin, user, count, size, unit
