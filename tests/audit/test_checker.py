@@ -59,7 +59,7 @@ def sound_record(folder: Path) -> list[Event]:
         workflows.fork(rng, base=2, without=[], poison=True)
         workflows.revoke(rng)
         Workflows(workflows.client, threading.Event()).reorder(rng)
-        workflows.lease(random.Random(1))
+        workflows.lease(random.Random(1), named_only=True)
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
     return record.load(folder / runs.RECORD)
 

@@ -63,10 +63,11 @@ class Workflows:
                 self._poison(rng, fork, base + 3)
         self._delete(rng, fork)
 
-    def lease(self, rng: random.Random) -> None:
+    def lease(self, rng: random.Random, named_only: bool = False) -> None:
         """Two readers lease a commit past its retention. One releases, and the other still reads.
 
-        It uses a separate simulation, because any other read would renew the lease.
+        It uses a separate simulation, because any other read would renew the lease. With
+        `named_only`, every lease has a reader's name, so that the releases end them all.
         """
         sim = self.loaded(rng, "lease", workload.LEASED_SHAPE, workload.LEASED_RETENTION)
         iteration = rng.randint(1, 45)
@@ -75,7 +76,7 @@ class Workflows:
         leaver, keeper, stranger = (rng.getrandbits(64) for _ in range(3))
         hold = partial(sim.hold, iteration=iteration)
         read = partial(sim.read, iteration=iteration)
-        keep = rng.choice([partial(hold, reader=keeper)] * 3 + [hold, read])
+        keep = rng.choice([partial(hold, reader=keeper)] * 3 + ([] if named_only else [hold, read]))
         takes = [keep, *[partial(hold, reader=leaver)] * rng.randint(1, 2)]
         for take in rng.sample(takes, len(takes)):
             self.attempt(rng, take)
@@ -88,7 +89,7 @@ class Workflows:
         for until in (56, 57, 60):
             self._stop.wait(pause_s)
             self._run(rng, sim, until)
-            self.attempt(rng, partial(read, if_stored=not renew))
+            self.attempt(rng, partial(read, if_stored=named_only or not renew))
         self.attempt(rng, partial(sim.release, readers=[keeper]))
         self._run(rng, sim, 63)
         self.attempt(rng, partial(read, if_stored=True))
