@@ -18,7 +18,7 @@ use crate::writer::Layout;
 use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Record};
 
 /// Free pages that are never worth returning to the file system.
-const KEPT_PAGES: u64 = 256;
+const KEPT_PAGES: u64 = 4096;
 
 type LabelTest = fn(&[u8]) -> bool;
 

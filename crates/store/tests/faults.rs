@@ -223,5 +223,5 @@ fn the_file_stays_near_its_contents_under_churn_and_shrinks_afterwards() {
     assert_eq!(store.usage().used_bytes, 0);
     store.scrub(u64::MAX);
     store.scrub(u64::MAX);
-    assert!(disk.pages().unwrap() * PAGE < 2 << 20);
+    assert!(disk.pages().unwrap() * PAGE < 17 << 20);
 }
