@@ -73,6 +73,17 @@ Real load on the same 16 VMs, with `--scenario` as named. Single iterations were
 | `slow-node` | 15% | 4, 8, 12% | met |
 | `rotating-pause` ([journal 271](271-who-takes-a-backup-step.md)) | 50% | 80, 58, 61% | **missed** |
 | `lost-block` | 12 iterations | 16, 21, 14 | **missed** |
+| `calm`, one disk at 5 MiB/s | 15% | 24.4, 27.1, 27.2 s: 3, 15, 15% | at the limit |
+| `calm`, one link at 60 Mbit/s | 15% | 29.5, 25.3, 30.5 s: 25, 7, 29% | **missed** |
+
+The first three rows are of 5463257, apart from each first run, which is a few commits older. They compare a cycle with the calm cycle before it. The disk
+(dd2e3d5) and the link (5463257) were capped from the start, and are compared with 23.7 s, the median of six calm cycles of
+5463257. The disk's build has a faster kernel, so its cost is understated.
+
+**The slow link is still found late.** In all three runs the choked node fell silent, came back with its share because a first
+silence is forgiven, and lost the share only after a second silence or a verdict, about eight iterations into the cycle. In an earlier
+run it was already quarantined when the cycle began, and cost 2%. Not tried: a node that returns from a silence could report whether
+its process was running meanwhile. If it was, its link is to blame, and the first silence need not be forgiven.
 
 **A slow link on a client's machine is a different fault.** We first capped such a machine by mistake. The client's 96 MB
 need 13 s at that rate, and ingest took 39 s, probably because the client's hedged requests shared the link. The cluster
