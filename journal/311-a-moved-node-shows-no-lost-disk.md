@@ -45,3 +45,17 @@ The mark is permanent. An old disk has an old membership with old addresses, so 
 
 `test_an_old_disk_and_swapped_addresses_lose_no_commit` is the sequence above, and failed on both sizes before the change.
 The consensus simulation has it as a scenario, and its random seeds now mix old disks with swapped addresses.
+
+## What 4,900 new seeds found
+
+`STRATUS_SEEDS=4000 STRATUS_FIRST_SEED=20000 cargo test -p stratus-consensus --test simulation random_faults` failed on eight
+seeds. Another 900, from 7000, passed.
+
+| seeds | cause | state |
+|---|---|---|
+| 20018, 21002, 21050, 23306 | the simulated operator also named the survivor of a pair as lost, and that voter believed it, so it led and never committed | fixed: a voter ignores a declaration about itself |
+| 20468, 21299, 21611 | addresses were swapped and a disk was lost. After one declaration the status names another voter, and the simulated operator does not act twice | **open.** Nothing is lost, and the status says what to do. The stall is the cost that is described above |
+| 20138 | no address changed. A pair's survivor still had `--lost-voter` when it was given a copy of its disk from before the replacement, and it led term 2 a second time | **open.** That is two bad disks by `docs/consensus.md`, so the nemesis passed its limit. The document wrongly called the option harmless afterwards, and now says to take it away |
+
+The simulated operator should repeat its declaration, and take the option away. Until it does, a soak fails on about one
+consensus seed in a thousand.
