@@ -34,7 +34,7 @@ class Baselines:
     digests: list[str] = field(default_factory=list)
 
     def compare(self, cycle: dict) -> dict:
-        """The baselines' figures, and the ratio of a cycle's figure to each."""
+        """The baselines' times, and the ratio of the measured `cycle`'s time to each."""
         ratios = {
             "cycle_over_limit": ("cycle_s", "limit_s"),
             "core_s_over_limit": ("core_s", "limit_core_s"),

@@ -1,4 +1,4 @@
-"""A forecast whose state counts its batches, and the users and machines that come and go."""
+"""The workload that ages a cluster: a forecast, its forks, and nodes that join and leave."""
 
 import asyncio
 import hashlib
@@ -81,7 +81,7 @@ class Forecast:
         self.run(CYCLE_ITERATIONS)
 
     def fork(self) -> None:
-        """Makes an experiment, which is sent the oldest batch again, run once and left idle."""
+        """Forks the forecast, resends the oldest batch to the fork, runs it once and leaves it."""
         fork = self.simulation.fork(f"experiment-{self.forks}")
         self.forks += 1
         self._live_forks.append(fork)

@@ -13,7 +13,7 @@ import numpy as np
 import stratus
 from ageing.forecast import Forecast
 
-#: Enough of the wide simulation's state for the planner to give every node a share.
+#: The grid has this many cells for each node, so that the planner gives every node some blocks.
 CELLS_PER_NODE = 64 * 1024
 WIDTH = 1024
 MAX_LEADER_BYTES = 200e6

@@ -30,9 +30,10 @@ def mean_memory(samples: Sequence[Sequence[float]]) -> dict[str, float]:
 
 
 def times(forecasts: Sequence[Forecast]) -> list[dict[str, float]]:
-    """Takes the forecasts in turn, so that whatever else the machine does slows them alike.
+    """Times the same operations on each forecast.
 
-    Restarts come last, since they would hide what has built up in a process.
+    The forecasts take turns, so that other load on the machine slows them equally. Restarts come
+    last, since they would hide what has built up in a process.
     """
     results: list[dict[str, float]] = [{} for _ in forecasts]
     for name, timed in [("iteration_s", _iteration), ("join_s", _join), ("restart_s", _restart)]:
@@ -43,7 +44,7 @@ def times(forecasts: Sequence[Forecast]) -> list[dict[str, float]]:
 
 
 def bytes_read_before_joining(forecast: Forecast) -> int:
-    """The most that any node reads at its start, as the kernel counts it.
+    """The most bytes that any node reads at startup, as the operating system counts them.
 
     Each node is started alone, so that it cannot join. The voter's log is set aside: its size is
     bounded, but it rises and falls with each snapshot.

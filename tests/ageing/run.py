@@ -11,22 +11,23 @@ import stratus
 from . import herd, measure
 from .forecast import PASSING_NODES, Forecast
 
-#: At scale 1. The cycles have 2 million batches and 100,000 iterations.
+#: The length of a run at scale 1, which makes 2 million batches and 100,000 iterations.
 CYCLES, FORKS, DEPARTURES = 2000, 1000, 5000
 #: Nodes in the last restart, at scale 1.
 HERD = 1000
 NODES = 5
 MAX_GROWTH = 1.2
-#: What a node reads at its start varies by less than this with the records that happen to be live.
-#: Each of three nodes gains over a hundred times as much of the batch table.
+#: Growth below these amounts is ignored. The bytes read at startup vary by less than this with the
+#: records that happen to be live. The batch table grows by over a hundred times as much on each of
+#: three nodes, so reading it would still show.
 NOISE = {"bytes_read_before_joining": 1e6}
 
 
 def age(folder: Path, scale: float, keep_forks: bool = False) -> dict[str, Any]:
-    """Gives the costs after the first tenth and at the end, and those of a large restart.
+    """Returns the costs after a tenth of the run and at its end, and those of a large restart.
 
-    The early times are those of a second cluster, which is stopped at the first tenth. Unless
-    `keep_forks`, the oldest forks are deleted, so that as much is live at the end as then.
+    The early times come from a second cluster, which is aged by only a tenth. Unless `keep_forks`
+    is set, the oldest forks are deleted, so that both clusters have the same number of forks.
     """
     with _cluster(folder) as old_cluster, _cluster(None) as young_cluster:
         old, young = Forecast(old_cluster), Forecast(young_cluster)

@@ -26,7 +26,7 @@ MAX_QUANTA = 0.99 * 2**63
 
 @dataclass(frozen=True)
 class Form:
-    """What a model is made from. Compiling is slow, so several definitions share one."""
+    """A model's parameters. Compiling is slow, so several simulations share one model."""
 
     dimensions: int
     state: int = 1
@@ -60,7 +60,7 @@ class Form:
 
     @functools.cache  # noqa: B019
     def model(self) -> stratus.Model:
-        """Each statistic sums the first observed field; each cell counts the iterations."""
+        """A model whose statistics sum the first observed field, and whose cells count steps."""
         state, observed = self.names("c", self.state), self.names("o", self.observation)
         emitted, summed = self.names("e", self.transition), self.names("s", self.statistics)
         fold = stratus.Sum(self.quantum) if self.fold == "Sum" else getattr(stratus, self.fold)()
@@ -87,7 +87,7 @@ def aggregate(cell, total):
         return model
 
     def batch(self, shape: list[int], rows: int, quanta: float) -> pa.Table:
-        """Observations that all lie in the last cell, so that one block has all of each sum."""
+        """Observations that all lie in the last cell, so that one block computes each whole sum."""
         place = {axis: n - 1.0 for axis, n in zip("zyx"[-len(shape) :], shape, strict=True)}
         values = dict.fromkeys(self.names("o", self.observation), quanta * self.quantum)
         return pa.table({name: np.full(rows, value) for name, value in (place | values).items()})

@@ -15,7 +15,7 @@ from stratus.model.compiler import abi
 ROOT = Path(__file__).parents[2]
 
 _OUTPUT = f"(i32.load offset={8 * abi.Slot.OUTPUT} (local.get 0))"
-#: What a module's trigger or aggregate may do that no compiler of ours would write.
+#: Hostile WebAssembly for a module's trigger or aggregate, which our compiler would never emit.
 DEEDS = [
     "unreachable",
     "(i32.store (i32.const -4) (i32.const 1))",
@@ -27,7 +27,7 @@ DEEDS = [
     f"(i64.store {_OUTPUT} (i64.const -1)) (call $flush (i32.add {_OUTPUT} (i32.const 64)))",
     "(call $fail (i32.const 99) (i32.const -1) (i64.const -1) (i64.const 0) (i64.const 0))",
 ]
-#: It takes seconds to stop, so it is tried only on the live cluster.
+#: An endless loop. Stopping it takes seconds, so it is tried only on the live cluster.
 ENDLESS = "(loop (br 0))"
 
 

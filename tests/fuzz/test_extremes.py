@@ -1,7 +1,7 @@
 """Makes extreme but well-formed simulations, runs them, reads them back and restarts the nodes.
 
-Mutation seldom yields a definition that is accepted and is also near a limit, so these are drawn
-whole. Each must be refused for its size, or else work, and read the same after a restart.
+Mutation seldom yields a valid definition that is near a limit, so these are generated directly.
+Each must either be refused as too large, or run and give the same data after a restart.
 """
 
 import math

@@ -1,7 +1,8 @@
-"""Mutates sound requests to a live cluster, as a user who may make simulations of their own.
+"""Sends mutated requests to a live cluster, as a user who may create simulations.
 
-No node may die, every answer must be a documented one, and another user's commits must not change.
-Among the inputs are compression bombs, and modules that loop, trap or lie to their host.
+No node may die, every response must be a documented one, and another user's commits must not
+change. The inputs include compression bombs, and modules that loop, trap or give their host false
+values.
 """
 
 import base64
@@ -25,7 +26,7 @@ pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 DOCUMENTED = {200, 400, 401, 403, 404, 405, 409, 410, 413, 414, 422, 429, 503, 507}
 NUMBERS = [0, 1, 2, 3, -1, 49, 50, 128, 1 << 16, 1 << 30, (1 << 32) - 1, 1 << 48, (1 << 64) - 1]
 ODDITIES = [None, True, "", "*", "..", "\0", "é" * 300, "newest", "~1", "t", 0.5, 1e308, [], {}]
-#: More than this and the cluster spends its time on the fuzzer's simulations.
+#: A longer run would keep the cluster busy computing, and leave less time for fuzzing.
 MAX_ITERATIONS = 200
 MAX_CELLS = 1 << 22
 

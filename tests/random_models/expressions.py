@@ -59,7 +59,7 @@ BOOLEANS = [
     ),
 ]
 
-#: Windows for `emit.spread`.
+#: Weight functions of the distance along one axis, for `emit.spread`.
 WINDOWS = [
     "lambda d: 1 / (1 + d * d)",
     "lambda d: max(1 - d / 1.5, 0)",

@@ -53,5 +53,5 @@ class FastWriter(Writer):
 
 
 def write_fast(seed: int) -> str:
-    """The script of a seed."""
+    """Writes the script for `seed`, with a model that takes the fast path."""
     return FastWriter(random.Random(seed)).script(seed, None)

@@ -25,7 +25,7 @@ def find(version: str) -> Path | None:
 
 
 def _candidates(version: str) -> Iterator[Path]:
-    """On the path, or installed by pyenv or by uv."""
+    """Possible interpreters of `version`: on the path, or installed by pyenv or uv."""
     name = f"python{version}"
     yield from (Path(found) for it in os.get_exec_path() if (found := shutil.which(name, path=it)))
     pyenv = Path(os.environ.get("PYENV_ROOT") or Path.home() / ".pyenv")
@@ -39,11 +39,11 @@ def _environment(interpreter: Path, folder: Path) -> Path:
     if not python.exists():
         subprocess.run([_uv(), "venv", "--quiet", "--python", interpreter, folder], check=True)
     install = [_uv(), "pip", "install", "--quiet", "--python", python, "-r", "pyproject.toml"]
-    # One of the doubtful statements uses Numba.
+    # One template in `statements` uses Numba.
     subprocess.run([*install, "numba", "--constraints", "constraints.txt"], cwd=ROOT, check=True)
     return python
 
 
 def _uv() -> str:
-    """`make` puts it in the project's environment."""
+    """The path of uv, which `make` installs in the project's environment."""
     return shutil.which("uv", path=Path(sys.executable).parent) or "uv"

@@ -8,7 +8,7 @@ _MODELS_FUNCTIONS = ("trigger", "aggregate")
 
 
 def shrink(script: str, still_fails: Callable[[str], bool], limit_s: float) -> str:
-    """Takes every step that keeps the failure, in passes, until none does or the time is up."""
+    """Applies reductions that keep the failure, until none is left or `limit_s` has passed."""
     end, tried = time.monotonic() + limit_s, set()
     while time.monotonic() < end:
         untried = ((step, smaller) for step, smaller in _steps(script) if step not in tried)
@@ -21,7 +21,7 @@ def shrink(script: str, still_fails: Callable[[str], bool], limit_s: float) -> s
 
 
 def _steps(script: str) -> Iterator[tuple[str, str]]:
-    """A name for each step, and the script after it. Whole statements go first, largest first."""
+    """Yields each reduction's name and reduced script. Whole statements go first, by size."""
     tree = ast.parse(script)
     functions = [n for n in tree.body if getattr(n, "name", "") in _MODELS_FUNCTIONS]
     nodes = [node for function in functions for top in function.body for node in ast.walk(top)]

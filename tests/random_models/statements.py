@@ -14,7 +14,8 @@ class Template(NamedTuple):
     name: str
     code: str
     module: str = ""
-    #: What the place must offer: "trigger" (outside any loop), "aggregate", "ordered" or "records".
+    #: Where it can be used, if not everywhere: "trigger" (outside any loop), "aggregate", "ordered"
+    #: or "records".
     needs: str = ""
     #: How often it is drawn.
     weight: float = 1
@@ -260,7 +261,8 @@ ORDINARY = [
     Template("early write", "cell.t = $F\nout_ = cell.t / 3", needs="aggregate"),
 ]
 
-#: The ways to emit. Loops over `nearby` are compiled in several ways, and blocks skip iterations.
+#: The ways to emit. There are many, because loops over `nearby` are compiled in several ways, and
+#: each block skips the passes of a loop that emit outside it.
 EMITS = [
     Template("loop", "for $cell in nearby(obs):\n    $body", weight=4),
     Template("long loop", "for $cell in nearby(obs):\n    $long_body", weight=2),

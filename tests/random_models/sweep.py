@@ -17,8 +17,8 @@ from random_models.shrink import shrink
 from random_models.verdict import BOTH_FAILED, REFUSED, Verdict, judge
 from random_models.writer import write
 
-#: Of the models that Python can run, at most this share may be refused. Only a doubtful line may
-#: be, so this bounds how many of those the compiler can give up on. A small run is not held to it.
+#: The compiler may refuse at most this share of the models that plain Python can run. It may refuse
+#: only doubtful statements (see `statements`). A sweep of fewer models than the minimum is exempt.
 MAX_REFUSED_SHARE, MIN_MODELS_FOR_SHARE = 0.17, 600
 
 _connect = functools.cache(stratus.connect)
@@ -52,7 +52,7 @@ def _try_seed(seed: int, folder: Path, arguments: argparse.Namespace) -> Verdict
 
 
 def _kind(verdict: Verdict) -> tuple[str, str]:
-    """What shrinking must preserve. Deleting a line can itself cause an error of another kind."""
+    """The kind of failure, which shrinking must keep: deleting a line can cause another kind."""
     is_difference = verdict.detail.startswith(("`", "the statistics"))
     return verdict.outcome, "" if is_difference else re.sub(r"\d+", "", verdict.detail)[:60]
 

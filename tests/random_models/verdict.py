@@ -15,7 +15,8 @@ import numpy as np
 import stratus
 from random_models.writer import MAY_FAIL
 
-#: The outcomes that are no defect. `REFUSED`: Python has an answer, but a doubtful line fails.
+#: The outcomes that are not defects. `REFUSED` means that plain Python has an answer, but the
+#: compiled model fails on a doubtful statement (see `statements`).
 AGREED, BOTH_FAILED, REFUSED = "agreed", "failed everywhere", "refused"
 
 
@@ -36,8 +37,11 @@ class _Answer(NamedTuple):
 
 
 def judge(script: str, cluster: stratus.Cluster) -> Verdict:
-    """An error is justified only if it cites a doubtful line. The model is then judged again
-    without that statement, so every script has its answers compared."""
+    """Runs a script in plain Python, in the reference and on `cluster`, and compares them.
+
+    An error is allowed only if it cites a doubtful statement (see `statements`). The script is then
+    judged again without that statement, so that every script has its answers compared.
+    """
     verdict = _judge_once(script, cluster)
     if verdict.outcome in (BOTH_FAILED, REFUSED):
         rest = "".join(line for line in script.splitlines(True) if MAY_FAIL not in line)
@@ -93,7 +97,7 @@ def _by_reference(script: dict[str, Any], compiled: bool) -> _Answer:
 
 
 def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
-    """The cross-check is left on here, so that a false alarm is a defect too."""
+    """Runs a script on `cluster`, with the cross-check on so that its false alarms are found."""
     model, name = script["model"], f"random-{secrets.token_hex(8)}"
     simulation = cluster.simulation(
         name, model, script["initial"], periodic=script["periodic"], progress=False
@@ -112,7 +116,11 @@ def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:
 
 
 def _difference(got: _Answer, wanted: _Answer, same_zeros: bool) -> str | None:
-    """Python's integer 0 has no sign, so only compiled runs must agree on the sign of a zero."""
+    """Describes the first difference between two answers, if there is one.
+
+    `same_zeros` also compares the signs of zeros. Only compiled runs must agree on those, because
+    Python's integer 0 has no sign.
+    """
     for name, values in got.fields.items():
         wrong = values != wanted.fields[name]
         if same_zeros:

@@ -26,7 +26,8 @@ from random_models.statements import Template
 
 #: This comment ends each line of a doubtful statement.
 MAY_FAIL = "# may fail:"
-#: One seed in this many has a doubtful statement. They are used in order, so equally often.
+#: One seed in this many has a doubtful statement (see `statements`). These are used in rotation, so
+#: that each is tested equally often.
 DOUBTFUL_EVERY = 4
 
 HEAD = '''\
@@ -237,7 +238,7 @@ class Writer:
             scope = replace(scope, results=(*scope.results, result))
         if doubtful:
             code, result = self.expand(doubtful, scope, f"  {MAY_FAIL} {doubtful.name}")
-            # With its lines deleted, the model is an ordinary one.
+            # Each line of the doubtful statement is marked, so that `verdict` can delete it.
             lines += [
                 f"doubt = 0.5\n{code}\ndoubt = soft(float({result}))  {MAY_FAIL} {doubtful.name}"
             ]
@@ -326,7 +327,7 @@ class Writer:
         return {"f": expressions.FLOATS, "i": expressions.INTEGERS, "b": expressions.BOOLEANS}[kind]
 
     def place(self, name: str, scope: Scope) -> str:
-        """The holes that depend on the declaration."""
+        """Fills a template's hole whose code depends on the model's declaration."""
         draw, around = self.random, list(zip(scope.centre, scope.read, strict=True))
         match name:
             case "cell":
@@ -348,7 +349,7 @@ class Writer:
         return self.separable(name, scope)
 
     def separable(self, name: str, scope: Scope) -> str:
-        """The holes of a loop whose weight is a product of one factor for each axis."""
+        """Fills a hole of a loop whose weight is a product of one factor for each axis."""
         draw, axes = self.random, list(zip(self.indices, "zyx"[-len(self.indices) :], strict=True))
         match name:
             case "factors":
@@ -380,5 +381,5 @@ def _function(head: str, lines: list[str]) -> str:
 
 
 def write(seed: int, doubtful: str | None = None) -> str:
-    """The script of a seed. `doubtful` names a statement that it must have."""
+    """Writes the script for `seed`. `doubtful` names a statement that it must contain."""
     return Writer(random.Random(seed)).script(seed, doubtful)
