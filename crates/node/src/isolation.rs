@@ -15,21 +15,21 @@ use rustix::process::{Resource, Rlimit, Signal, setrlimit};
 /// What a child may use.
 #[derive(Clone, Copy, Debug, serde::Serialize, serde::Deserialize)]
 pub struct Limits {
-    /// Its heap.
+    /// The limit on the child's heap.
     pub memory_bytes: u64,
-    /// Processor time, so that a busy machine does not make it fail.
+    /// The limit on processor time. A wall-clock limit would make a child fail on a busy machine.
     pub cpu_s: u64,
 }
 
 impl Limits {
-    /// Applies the limits to the calling process, and offers it to the out-of-memory killer first.
+    /// Applies the limits to this process, and makes it the out-of-memory killer's first choice.
     pub fn apply(self) {
-        // Each of these fails only where the limit in force is lower already, or does not exist.
+        // Errors are ignored: a call fails only if the limit is already lower, or does not exist.
         let limit = |resource, current, maximum| {
             let _ = setrlimit(resource, Rlimit { current: Some(current), maximum: Some(maximum) });
         };
         limit(Resource::Data, self.memory_bytes, self.memory_bytes);
-        // With the two apart, the first signal is SIGXCPU, which can be told from a kill.
+        // The soft limit comes first and sends SIGXCPU, which `was_killed` can tell from SIGKILL.
         limit(Resource::Cpu, self.cpu_s, self.cpu_s + 5);
         limit(Resource::Core, 0, 0);
         let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
@@ -44,13 +44,13 @@ impl std::fmt::Display for Limits {
 
 /// The command that runs this program again with `subcommand`, and none of its environment.
 pub fn command(subcommand: &str) -> io::Result<Command> {
-    // The link names the running binary even after an upgrade has replaced its file.
+    // `/proc/self/exe` is the running binary, even after an upgrade has replaced its file.
     let mut command = Command::new(match cfg!(target_os = "linux") {
         true => "/proc/self/exe".into(),
         false => std::env::current_exe()?,
     });
     command.arg(subcommand).env_clear();
-    // Clusters with environment modules may need it to find the C library.
+    // On clusters with environment modules, the child may need this variable to find the C library.
     command.envs(std::env::vars_os().filter(|(name, _)| name == "LD_LIBRARY_PATH"));
     command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
     Ok(command)

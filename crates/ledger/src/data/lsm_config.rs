@@ -1,4 +1,4 @@
-//! When a simulation's records are due to be sealed, and its segments merged.
+//! When a simulation's records are due to be sealed into a segment, and when segments are merged.
 
 use std::ops::Range;
 

@@ -4,8 +4,9 @@
 //! deadlock, so a large step that does not fit is postponed instead: it frees all that it has, and
 //! the protocol starts it again later. That is not a failure of its simulation.
 //!
-//! The postponed step with the best claim keeps its place. Other users' large steps cannot start
-//! ahead of it, and those of a lower priority are postponed at their next safepoint.
+//! The postponed step with the highest priority holds a claim on the memory that it needs. Other
+//! accounts' large steps start only if they leave that memory free, or have a higher priority.
+//! Running large steps of a lower priority are postponed at their next safepoint if it is not free.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -14,10 +15,11 @@ use parking_lot::Mutex;
 use stratus_kernel::Failure;
 use stratus_protocol::{Account, MemoryPool, MemoryUse, Reservation};
 
-/// A step that needs at most the pool's capacity divided by this never waits. The headroom covers a
-/// few of them. The storm model's steps need a few megabytes.
+/// A step is small if it needs at most the pool's capacity divided by this. A small step is never
+/// postponed, because the pool's headroom covers a few of them. The storm model's steps need a few
+/// megabytes.
 const SMALL_STEP_DIVISOR: u64 = 32;
-/// A postponed step loses its place if it is not tried again within this time.
+/// A postponed step loses its claim if it is not tried again within this time.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(super) struct StepMemory {
@@ -31,7 +33,7 @@ struct LargeSteps {
     claim: Option<Claim>,
 }
 
-/// A postponed step.
+/// The memory that a postponed step is waiting for.
 #[derive(Clone, Copy)]
 struct Claim {
     /// Its class and account. A lower class has a higher priority.

@@ -1,8 +1,8 @@
 //! A heartbeat failure detector with an adaptive timeout.
 //!
-//! Each report says when the next is due. No fixed timeout suits every network, and a takeover of a
-//! node that was about to report adds load, which delays more reports. So the timeout grows with
-//! the delays that nodes have recently come back from.
+//! Each report says when the next is due. No fixed timeout suits every network. A timeout that is
+//! too short moves work off healthy nodes, which adds load and delays more reports. So the timeout
+//! grows with the delays of recent reports.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,7 +22,7 @@ struct Heartbeat {
     due: Time,
     /// Whether the node's connections have closed since its last report.
     is_closed: bool,
-    /// Its longest recent delay, and when that ended.
+    /// The longest delay of the node's recent reports, and when that report arrived.
     longest_delay: (Duration, Time),
 }
 
@@ -37,7 +37,7 @@ impl FailureDetector {
     pub fn heard(&mut self, node: NodeId, now: Time) -> Duration {
         let Some(heartbeat) = self.nodes.get_mut(&node) else { return Duration::ZERO };
         let delay = now.saturating_sub(heartbeat.due);
-        // No timeout would have outlasted a longer delay, so that is not worth waiting for.
+        // A longer delay exceeds every possible timeout, so raising the timeout would not help.
         if delay < MAX_TIMEOUT {
             heartbeat.longest_delay = heartbeat.longest_delay.max((delay, now));
         }
@@ -52,7 +52,8 @@ impl FailureDetector {
         self.nodes.remove(&node);
     }
 
-    /// Updates the timeout. The leader was not running for `stalled`, which is no node's fault.
+    /// Updates the timeout. The leader itself was paused for `stalled`, so reports are due later by
+    /// up to that time.
     pub fn review(&mut self, stalled: Duration, now: Time) {
         for heartbeat in self.nodes.values_mut() {
             heartbeat.due = (heartbeat.due + stalled).min(heartbeat.due.max(now));
@@ -76,14 +77,15 @@ impl FailureDetector {
         self.nodes.get(&node).is_some_and(|it| it.is_closed)
     }
 
-    /// By how much a whole crowd of the `working` nodes is overdue.
+    /// An estimate of the leader's backlog of reports: the time by which at least [`MIN_CROWD`] of
+    /// the `working` nodes, and at least [`max_faults`], are all overdue.
     pub fn backlog(&self, working: impl Iterator<Item = NodeId>, now: Time) -> Duration {
         let crowd = max_faults(self.nodes.len()).max(MIN_CROWD);
         nth_longest(working.map(|node| self.overdue(node, now)), crowd)
     }
 }
 
-/// Counted from 1. Zero if there are too few.
+/// The `nth` longest of `times`, counted from 1, or zero if there are too few.
 fn nth_longest(times: impl Iterator<Item = Duration>, nth: usize) -> Duration {
     let mut times: Vec<_> = times.collect();
     times.len().checked_sub(nth).map_or(Duration::ZERO, |at| *times.select_nth_unstable(at).1)

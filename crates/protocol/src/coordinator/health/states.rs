@@ -6,7 +6,7 @@ use super::settings::{BACKOFF, DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT};
 use crate::Time;
 use crate::ledger::{Cause, NodeHealth};
 
-/// The gravest thing that is now known about a node.
+/// The most serious symptom that a node now shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Symptom {
     /// It has been silent for so long that it is not expected back.
@@ -25,7 +25,7 @@ pub enum Symptom {
     Idle,
 }
 
-/// The transition table. `quarantine` is the cause of one that has yet to end.
+/// A node's next status. `quarantine` is the cause of its quarantine, if it is in one.
 pub fn next(status: NodeHealth, symptom: Symptom, quarantine: Option<Cause>) -> NodeHealth {
     use NodeHealth::{Degraded, Down, Up};
     match (status, symptom, quarantine) {
@@ -37,7 +37,8 @@ pub fn next(status: NodeHealth, symptom: Symptom, quarantine: Option<Cause>) -> 
             Degraded(Cause::Partitioned)
         }
         (_, Symptom::Straggling, _) | (_, _, Some(_)) => Degraded(Cause::Slow),
-        // It has no work, so it is being stopped, or new writes would queue behind old ones.
+        // A degraded node has no work. If it is still busy, its process keeps being stopped or its
+        // disk has a backlog, so it is not ready for more.
         (Degraded(Cause::Slow), Symptom::Busy, None) => Degraded(Cause::Slow),
         (_, Symptom::Busy | Symptom::Idle, None) => Up,
     }
@@ -56,14 +57,15 @@ pub struct StatusHistory {
 }
 
 impl StatusHistory {
-    /// Takes in its status by the ledger. So a new leader also quarantines the nodes that are late.
+    /// Records the node's status in the ledger, and starts a quarantine if one is due. The status
+    /// comes from the ledger, so a new leader also quarantines the nodes that are already degraded.
     pub fn record(&mut self, status: NodeHealth, now: Time) {
         let (was, since) = self.status.unwrap_or((NodeHealth::Down, Time::ZERO));
         if status == was {
             return;
         }
         self.status = Some((status, now));
-        // A node whose link is choked falls silent whenever it is given work.
+        // Repeated silence earns a quarantine: an overloaded link causes it whenever there is work.
         let is_silent_again = self.silence_ended.is_some_and(|then| now < then + DOWN_TIMEOUT);
         if was == NodeHealth::Degraded(Cause::Silent) {
             self.silence_ended = Some(now);
