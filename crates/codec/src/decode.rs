@@ -67,7 +67,8 @@ enum Link<'a> {
 }
 
 impl<'a> Link<'a> {
-    /// `depth` is the number of earlier iterations that are available.
+    /// Parses one record of a chain. `depth` is the number of earlier iterations that are
+    /// available.
     fn new(
         bytes: &'a Bytes,
         region: Region,

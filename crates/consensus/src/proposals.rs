@@ -9,7 +9,8 @@ use crate::types::Command;
 /// leave a gap.
 const QUEUED_BYTES: usize = 256 << 20;
 const QUEUED_COMMANDS: usize = 1 << 16;
-/// One batch is in flight at a time, so this bounds the uncommitted part of the log.
+/// The size limit of a batch of proposals. One batch is in flight at a time, so this also bounds
+/// the uncommitted part of the log.
 const BATCH_BYTES: usize = 16 << 20;
 
 /// The queued requests of one term.

@@ -36,7 +36,7 @@ static SOUND_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     disk.read().ok().flatten().expect("a voter has a file")
 });
 
-/// A damaged file never stops a node from starting.
+/// Damages a voter's file as `input` says, and checks that the voter still starts.
 pub(crate) fn file(input: &[u8]) {
     let mut image = SOUND_FILE.clone();
     let _ = crate::damage(&mut image, &mut Unstructured::new(input));

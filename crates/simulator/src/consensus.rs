@@ -340,7 +340,7 @@ impl World {
         }
     }
 
-    /// The wanted voters come into force a little after they are asked for.
+    /// Moves the membership towards the wanted voters, a little after they are asked for.
     fn reconfigure(&mut self, leader: ProcessId) {
         let answering = |world: &World| {
             Vec::from_iter(

@@ -46,8 +46,9 @@ impl Ledger {
         sim.durable_commits().chain(sim.committed).chain(passing).map(|k| sim.state(k)).collect()
     }
 
-    /// A fork's first commit is stored under the id of the simulation that computed it. Returns
-    /// that id if the fork has just stopped keeping the commit.
+    /// Updates whether the fork `id` keeps its first commit, which is stored under the id of the
+    /// simulation that computed it. Returns that id if the fork has just stopped keeping the
+    /// commit.
     fn update_fork_base(&mut self, id: SimId) -> Option<SimId> {
         let base = Some(self.simulations[&id].base).filter(|base| base.sim != id)?;
         if self.kept_states(id).contains(&base) {

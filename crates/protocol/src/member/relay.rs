@@ -67,7 +67,8 @@ pub(super) fn max_delay(cx: &Membership) -> Duration {
     if is_used { merge_period(&ledger) + FORWARD_TIMEOUT } else { Duration::ZERO }
 }
 
-/// With groups of 20, the relays together send the leader at most 250 messages a second.
+/// How long a relay collects reports before it forwards them. With groups of 20, the relays
+/// together send the leader at most 250 messages a second.
 fn merge_period(ledger: &Ledger) -> Duration {
     (feed_gap(ledger) * 2).min(MAX_MERGE_PERIOD)
 }

@@ -35,8 +35,9 @@ impl Evictor {
         }
     }
 
-    /// The worker's tasks must match `ledger`. A task that outlived its iteration would wait for
-    /// ever for evicted rows.
+    /// Measures what each simulation holds in memory, and evicts what it should not keep. The
+    /// worker's tasks must match `ledger`, because a task that outlived its iteration would wait
+    /// for ever for evicted rows.
     pub fn review(&mut self, cx: &Worker, ledger: &Ledger) {
         let now = cx.rt.now();
         if now < self.next_review {

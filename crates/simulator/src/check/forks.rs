@@ -25,8 +25,8 @@ impl Oracle {
         (fork.later_batches || first <= from) && !fork.without.contains(id) && !would_be_revived
     }
 
-    /// A fork cannot recompute its first commit, so the ledger may give up a copy of it only when
-    /// the holder has gone down or has joined again.
+    /// Checks that the ledger gives up a copy of a fork's first commit only when the holder has
+    /// gone down or has joined again. A fork cannot recompute that commit.
     pub(super) fn check_fork_copies(&mut self, ledger: &Ledger) {
         let before = std::mem::take(&mut self.fork_copies);
         let is_kept =

@@ -148,7 +148,7 @@ impl World {
         }
     }
 
-    /// No node is given an iteration that no client has asked for, not even to prepare it.
+    /// Checks that `run` has opened no iteration beyond those that a client has asked for.
     fn check_opened(&self, sim: &Simulation, run: &Run) {
         let asked = self.oracle.asked_until.get(&sim.id).copied().unwrap_or(0);
         let how = format_args!("{} opened {} though asked for {asked}", sim.name, run.opened());

@@ -9,7 +9,7 @@ from stratus.model.compiler.ir import Function, instructions
 from stratus.model.resolved import ResolvedModel
 from stratus.model.site import Site
 
-#: With fewer cells within reach, the form of a loop makes little difference.
+#: No advice is given if fewer cells are within reach, because a loop's form then matters little.
 MIN_CELLS = 25
 
 REGROUP = (

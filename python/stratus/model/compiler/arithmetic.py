@@ -271,7 +271,7 @@ def _on_integers(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Or
 
 
 def _integer_power(base: int, exponent: int) -> int:
-    """This function is compiled into the model."""
+    """`base ** exponent`, by repeated squaring. This function is compiled into the model."""
     result = 1
     while exponent:
         if exponent & 1:

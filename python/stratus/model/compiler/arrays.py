@@ -430,7 +430,7 @@ def ravel(flow: Flow, source: Any, /) -> Any:
 
 
 def _diagonal(flow: Flow, matrix: Any) -> Array:
-    """As in NumPy, it is a view that can only be read."""
+    """A matrix's diagonal. As in NumPy, it is a read-only view."""
     of = as_array(flow, matrix)
     length = flow.select(of.shape[0] < of.shape[1], *of.shape)
     return view(of, of.pointer, [length], [sum(of.strides)], writable=False)

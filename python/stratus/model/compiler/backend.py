@@ -49,7 +49,7 @@ def _parse(text: str, machine: llvm.TargetMachine, context: llvm.ContextRef) -> 
 def _optimise(
     module: llvm.ModuleRef, machine: llvm.TargetMachine, context: llvm.ContextRef
 ) -> llvm.ModuleRef:
-    """With no fast-math flags, nothing here reorders or fuses arithmetic."""
+    """Runs LLVM's optimiser. With no fast-math flags, it never reorders or fuses arithmetic."""
     module.verify()
     tuning = llvm.create_pipeline_tuning_options(speed_level=3)
     tuning.slp_vectorization, tuning.loop_vectorization = True, False
@@ -65,7 +65,10 @@ def _optimise(
 
 
 def _emit(module: llvm.ModuleRef, machine: llvm.TargetMachine, context: llvm.ContextRef) -> bytes:
-    """Only the code generator knows whether it needs `__multi3`, and it changes its input."""
+    """Generates object code, linking in `__multi3` (128-bit multiplication) if it is needed.
+
+    Only code generation shows whether it is, and that changes the module, so a clone goes first.
+    """
     code = machine.emit_object(module.clone())
     if b"__multi3" not in code:
         return code
@@ -74,7 +77,7 @@ def _emit(module: llvm.ModuleRef, machine: llvm.TargetMachine, context: llvm.Con
 
 
 def _without_custom_sections(code: bytes) -> bytes:
-    """They hold the names of symbols, which should not make one model differ from another."""
+    """Removes the custom sections, whose symbol names should not make two models differ."""
     return code[:8] + b"".join(section for section in _sections(code) if section[0] != 0)
 
 

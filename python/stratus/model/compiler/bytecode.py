@@ -112,7 +112,7 @@ def _basic_blocks(code: CodeType) -> list[BasicBlock]:
 
 
 def _splits_before(step: dis.Instruction, block: BasicBlock) -> bool:
-    """A `for` loop's header has no other instruction, even if nothing jumps back to it."""
+    """Whether `step` starts a new block, so that a `for` loop's header is a block by itself."""
     return step.opname == "FOR_ITER" and bool(block.instructions)
 
 

@@ -136,7 +136,7 @@ def _name(function: Any) -> str:
 def _call_intrinsic(
     flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]
 ) -> Any:
-    """An intrinsic is never given a `Choice`, unless it is marked as taking one."""
+    """Calls an intrinsic. It is never given a `Choice`, unless it is marked as taking one."""
     values = [*arguments, *keywords.values()]
     choices = (n for n, value in enumerate(values) if isinstance(value, Choice))
     if (number := next(choices, None)) is not None and not hasattr(function, "takes_choices"):

@@ -20,7 +20,7 @@ from stratus.model.compiler.values import (
 
 
 def apply(flow: Flow, function: Callable[..., Any], *operands: Any) -> Any:
-    """`function` is given a number from each operand. With no arrays, it is just called."""
+    """Applies `function` elementwise, with broadcasting. With no arrays, it is called once."""
     if all(map(number_type, operands)):
         return function(*operands)
     for operand in operands:

@@ -108,7 +108,7 @@ def _pick(flow: Flow, items: Sequence[Any], index: Value) -> Any:
 
 
 def _frozen(value: Any) -> Any:
-    """Constant lists of one length can be merged once they are tuples."""
+    """Turns nested lists into tuples, so that constant lists of one length can be merged."""
     if isinstance(value, list):
         return ConstantList(map(_frozen, value))
     return tuple.__new__(type(value), map(_frozen, value)) if isinstance(value, tuple) else value

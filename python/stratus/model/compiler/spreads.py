@@ -116,7 +116,7 @@ def loop_over_range(
 
 
 def _separable_ranges(flow: "ModelFlow", outer: Loop) -> dict[int, int] | None:
-    """If a nest of loops over ranges is a spread, the axis for the place of each loop."""
+    """Maps each loop's `place` to the axis that it runs along, if the nested loops are a spread."""
     # A cell that the ranges leave out gets a weight of zero, which only a sum ignores.
     only_sums = all(isinstance(fold, Sum) for fold in flow.model.transition.values())
     if not only_sums or outer.place in flow.hints.complete:

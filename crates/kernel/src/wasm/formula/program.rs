@@ -15,8 +15,8 @@ use super::simd::Simd;
 /// to would not fit the first-level cache.
 pub(super) const LANES: usize = 32;
 
-/// With more nodes, the columns would not fit the cache, and computing both sides of every branch
-/// would cost more than the sandbox.
+/// The most operations in a formula. With more, the columns would not fit the cache, and computing
+/// both sides of every branch would cost more than the sandbox.
 const MAX_NODES: usize = 4096;
 
 pub(super) const NO_FORMULA: &str = "uses the index of a cell, or reads a neighbouring cell";
@@ -71,7 +71,8 @@ pub(super) const SPARE: usize = 0;
 type Task = (Id, Operation, [Id; 3]);
 
 impl Program {
-    /// `fails` is nonzero for an item that fails. An error is the reason for an obstacle.
+    /// Compiles the part of `graph` that `results` and `fails` need, or says why it cannot. The
+    /// value of `fails` is nonzero for an observation or cell on which the model fails.
     pub fn new(graph: &Graph, results: &[Id], fails: Option<Id>) -> Result<Program, String> {
         let results = &Vec::from_iter(results.iter().copied().chain(fails));
         let needed = graph.needed_by(results.iter().copied());

@@ -16,7 +16,8 @@ pub(super) struct Layout {
 }
 
 impl Layout {
-    /// For records that have `lead_bytes` before their fields.
+    /// The layout of records that have `lead_bytes` before their fields. `column` maps a field's
+    /// number to its column.
     pub fn new(schema: &Schema, lead_bytes: usize, column: impl Fn(usize) -> usize) -> Layout {
         let (mut quads, mut singles) = (Vec::new(), Vec::new());
         let mut fields = schema.offsets().enumerate();

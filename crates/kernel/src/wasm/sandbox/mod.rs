@@ -54,7 +54,8 @@ impl Sandbox {
         Ok(Sandbox { model, module, safepoint, finite, idle })
     }
 
-    /// The module is held both as WebAssembly and as native code.
+    /// Estimates the memory of the idle workspaces and the module. The module counts twice, because
+    /// it is held both as WebAssembly and as native code.
     pub fn memory_bytes(&self) -> usize {
         2 * self.model.module.len() + self.idle.bytes()
     }

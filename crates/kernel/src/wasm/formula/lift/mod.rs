@@ -87,7 +87,8 @@ pub(super) fn total(model: &Model, field: usize) -> Source {
     if is_sum { Source::Sum(field) } else { Source::Extreme(field) }
 }
 
-/// The model's module must be valid. The inner error is the reason why the aggregate has no formula.
+/// Derives the formulas of the trigger and the aggregate from the model's module, which must be
+/// valid. The inner error is the reason why the aggregate has no formula.
 pub(super) fn lift(model: &Model) -> Result<(Trigger, Result<Aggregate, String>), Obstacle> {
     let module = Module::parse(&model.module);
     let module = module.ok_or_else(|| Part::Declaration.obstacle("has an unusual module"))?;

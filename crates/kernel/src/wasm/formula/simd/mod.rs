@@ -163,6 +163,6 @@ pub(super) trait Simd<const N: usize>: Copy {
 
     fn transpose(self, rows: [Self::Vector; N]) -> [Self::Vector; N];
 
-    /// From the totals of `N` cells, a vector for each field.
+    /// Transposes the totals of `N` cells into one vector for each field.
     fn fields_apart(self, totals: [Self::Vector; QUAD]) -> [Self::Vector; QUAD];
 }

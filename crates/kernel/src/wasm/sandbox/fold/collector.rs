@@ -20,7 +20,8 @@ use crate::wasm::shard::{Shard, ShardWriter};
 use crate::wasm::watchdog::{Pacer, Safepoint};
 use crate::{Failure, Model};
 
-/// With spreads of at most this many lanes, a whole log is folded in a fraction of a second.
+/// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
+/// takes a fraction of a second.
 const MAX_UNPACED_LANES: usize = 1 << 14;
 
 /// An observation that is being triggered.

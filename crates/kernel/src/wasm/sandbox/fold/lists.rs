@@ -25,7 +25,8 @@ struct Segment {
 }
 
 impl Segment {
-    /// One integer, so that comparing takes no branch.
+    /// The sort key: batch, row, and number within the row. It is one integer, so that a comparison
+    /// takes no branch.
     fn order(&self) -> u128 {
         let origin =
             self.origin.sequence() * Origin::MAX_ROWS as u64 + u64::from(self.origin.row());
