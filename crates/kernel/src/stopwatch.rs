@@ -9,9 +9,9 @@ thread_local!(static SPENT: Cell<PhaseTimes> = Cell::default());
 /// Wall time, since asking for processor time at every plane would take a system call.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PhaseTimes {
-    /// In triggering observations and combining their transitions.
+    /// The time spent triggering observations and combining their transitions.
     pub trigger: Duration,
-    /// In aggregating cells.
+    /// The time spent aggregating cells.
     pub aggregate: Duration,
 }
 
