@@ -65,6 +65,9 @@ Three nodes of one thread on one machine. The figure is the highest `RssAnon` of
 Free pages were first released within a sixteenth of the limit. A sweep of 70 forks then reached exactly
 256 MiB, because a node allocates more than 16 MiB between two measurements. The margin is now at least 40 MiB.
 
+That did not remove the overshoot. A later run, of a sweep of 70 forks and then batches of a million rows,
+peaked at 311 MiB, which is 1.21 times the limit. Its cause has not been found.
+
 One cycle of the storm ran at full size's load for each node (806 MB of state and 7.5 million observations),
 on three nodes that each had the default `--memory` of an 8 GiB machine, 6.87 GB. The answer was right, and
 the peak was 6.23 GB. The nodes shared four busy cores, so the time says nothing. A node held:
