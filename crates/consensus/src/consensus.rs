@@ -7,9 +7,10 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 
+use crate::config::Config;
 use crate::disk::Disk;
 use crate::event::{Event, EventSender};
-use crate::host::{Config, Host, Role};
+use crate::host::{Host, Role};
 use crate::membership_plan::WantedVoter;
 use crate::message::{Reply, encode};
 use crate::peers::{Transport, dial};
