@@ -33,6 +33,18 @@ runs differ by about 10%. The second column is the first version, 2aadc96.
 | **step threads** | **57.0** | **36.5** | **13.5** |
 | all other threads | 20.5 | 18.1 | |
 
+**The result**, at 237d2e9: `python -m bench --nodes 8 --cores N --check windows`, three runs on a 32-core EPYC VM whose host was busy.
+The limit itself took 20 to 26 s, so the ratios scatter. 0f04562 was not run beside it. On an earlier, quiet day it took 4.3 to 4.7
+times the limit, and 1.7 to 2.3 times the rival on 8 cores.
+
+| | three runs | target |
+|---|---|---|
+| 8 cores: processor time over the limit | 2.46, 3.34, 2.79 | 3 |
+| 8 cores: cycle over the rival | 1.06, 1.41, 1.49 | 1.25 |
+| 32 cores: cycle over the rival | 0.38, 0.82, 1.12 | 1 |
+
+The worst run misses each target. Steps were 70% of the processor time.
+
 ## What each change is worth
 
 Seconds a cycle for the step, digest and coding of the stand-in's 168 blocks on one Xeon core, three runs each. That loop
