@@ -10,7 +10,7 @@ Most of that served models that now take the fast path.
 **Choice.** Every record is a box of values, and one function folds it (`sandbox/fold/lanes.rs`). It checks the whole box,
 and then adds it eight lanes at a time, in plain Rust that the compiler vectorises. A box that fails the check is added one
 value at a time. The running bound on all totals is gone: once any sum reaches 2^62, the rest of the step is added singly.
-The host's interpolation and the staging of rows lost their special cases too. The crate has under 8,000 lines, comments included.
+The host's interpolation and the staging of rows lost their special cases too. At 73de002 the crate had 7,986 lines, comments included.
 
 Time of a dense step in the sandbox, over that of the specialised loops. Both ran at once on the same cores of an EPYC, with
 `cargo run --release -p stratus-kernel --example speed -- NAME`.
