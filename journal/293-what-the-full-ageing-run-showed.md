@@ -25,9 +25,10 @@ were 620 pages in about 130 runs, and each run costs up to one more zone. That a
 | always list runs, and merge the nearest when they do not fit | with thousands of runs it reads far more than the bits do |
 | **list the runs while they fit in the page, and otherwise write the bits** | |
 
-A node with more than 509 runs still reads up to one zone around each.
+A second full run then read 2.33 MB when young and 2.34 MB when old. A node with more than 509 runs still reads up to one zone around each.
 
 **The time of a restart.** We had suspected the scan of the archive. The logs of a restart show that the scan begins after
 the node has joined, and that the first iteration takes only 0.05 s. The rest is the voters' log: 0.43 s to open it, and
 0.48 s to apply its entries. The log is compacted at 8 MiB, so this time is bounded, and it should rise and fall with each
-snapshot. The ageing run compares two clusters at unrelated points of that cycle, so its limit on this time can fail with no growth.
+snapshot. The ageing run compares two clusters at unrelated points of that cycle, so its limit on this time may fail with no growth.
+That is not established: the second run gave nearly the same times, 0.98 s and 1.29 s, and the run still fails on them.
