@@ -42,6 +42,8 @@ struct Record {
     leaders: BTreeMap<u64, usize>,
     /// The id of the cluster under test. Some nodes may have copies of another cluster's disk.
     cluster: Option<[u8; 16]>,
+    /// Whether each node's latest request belonged to another cluster.
+    is_foreign: BTreeMap<usize, bool>,
     /// The node that first sent a request under each voter's id.
     holders: BTreeMap<VoterId, usize>,
     violations: BTreeSet<String>,
@@ -82,6 +84,11 @@ pub fn elections() -> usize {
     RECORD.with_borrow(|record| record.leaders.len())
 }
 
+/// Whether `node` last sent a request as a voter of another cluster.
+pub fn is_foreign(node: usize) -> bool {
+    RECORD.with_borrow(|record| record.is_foreign.get(&node) == Some(&true))
+}
+
 /// A hash of the history: equal only if two runs applied the same commands at the same indexes.
 pub fn fingerprint() -> u64 {
     RECORD.with_borrow(|record| record.history.last().map_or(0, |chain| chain.hash))
@@ -92,6 +99,7 @@ pub fn sent(node: usize, request: &[u8]) {
     let (cluster, id): ([u8; 16], VoterId) = postcard::from_bytes(request).expect("an envelope");
     let first = RECORD.with_borrow_mut(|record| {
         let is_own = *record.cluster.get_or_insert(cluster) == cluster;
+        record.is_foreign.insert(node, !is_own);
         is_own.then(|| *record.holders.entry(id).or_insert(node))
     });
     if let Some(first) = first.filter(|&first| first != node) {
