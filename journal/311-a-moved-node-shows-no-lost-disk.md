@@ -57,5 +57,4 @@ seeds. Another 900, from 7000, passed.
 | 20468, 21299, 21611 | addresses were swapped and a disk was lost. After one declaration the status names another voter, and the simulated operator does not act twice | **open.** Nothing is lost, and the status says what to do. The stall is the cost that is described above |
 | 20138 | no address changed. A pair's survivor still had `--lost-voter` when it was given a copy of its disk from before the replacement, and it led term 2 a second time | **open.** That is two bad disks by `docs/consensus.md`, so the nemesis passed its limit. The document wrongly called the option harmless afterwards, and now says to take it away |
 
-The simulated operator should repeat its declaration, and take the option away. Until it does, a soak fails on about one
-consensus seed in a thousand.
+[320](320-what-a-declaration-of-loss-can-promise.md) closes both open rows, and corrects the cause that is given here for the stalls.
