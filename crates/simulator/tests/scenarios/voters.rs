@@ -105,3 +105,20 @@ fn a_machine_gets_no_second_voter_when_its_other_node_takes_a_voters_address() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn a_machine_gets_no_second_voter_when_its_other_node_replaces_the_leader() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, [2, 3, 5][seed as usize % 3], |_| {});
+        let leader = scene.world.leader().unwrap();
+        let (node, second) = (scene.member(leader).id, scene.world.add_host(leader.0));
+        scene.world.until("it has joined", |it| it.is_ready(second));
+        scene.world.drain(leader);
+        scene.world.until("it has left", |it| {
+            let is_voter = |host: HostId| it.ledger().voters.contains(&host.address());
+            assert!(!(is_voter(leader) && is_voter(second)), "one machine has two voters");
+            it.ledger().member(node).health == NodeHealth::Gone
+        });
+        assert!(voters(&scene).contains(&second));
+    });
+}
