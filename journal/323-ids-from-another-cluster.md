@@ -39,8 +39,23 @@ give the option only for a disk that is really gone, and take the ids from the v
 | put the cluster's id into the argument of `--lost-voter` | would make this mistake harmless. Not done: it changes the option and the status, and needs tests on real processes |
 | **the simulated operator empties the foreign folder** | chosen. It is the documented remedy |
 
-The consensus code did not change, and no fault was removed. The operator acts at the same moment and under the same
+This needed no change to the consensus code, and no fault was removed. The operator acts at the same moment and under the same
 condition as before. Its ids now come only from nodes of the real cluster.
+
+## A real stall that the next sweeps found
+
+Seeds 7002381, 8001170 and 8008914 elected a leader that never committed. A pair had lost a disk, and then lost the
+replacement during the joint membership `{A, B}, {A, C}`. The operator rightly declared B and C lost. But the leader
+acknowledged entries for only one lost voter in the whole membership, so one set never had a majority. Nothing was lost.
+
+The leader now chooses one lost voter in each set that has lost half of its voters. It prefers a voter of both sets,
+because no set may count two: a set of four would then commit on one disk. The model checker has the same rule.
+
+## A planted bug that planted nothing
+
+`voter-id-given-to-another-disk.patch` passed 2,000 seeds. It looked for the verdict `Displaced` among the counted answers,
+but that verdict is dropped before the count. It now treats a missing answer with a report as another disk, and fails 11
+of the first 2,000 seeds, the first of which is 170.
 
 ## What is left
 
