@@ -174,6 +174,31 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
     });
 }
 
+/// A node repeats a report until it is acknowledged, and the leader ignores the repeats. So the
+/// link fails in both directions first, and the report is new to the leader when it arrives.
+#[test]
+fn a_silent_node_that_is_then_heard_but_cannot_hear_is_given_no_more_work() {
+    let scenario = |seed, silence| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (host, mut others) = (scene.non_voter(), scene.world.hosts());
+        others.retain(|&it| it != host);
+        scene.world.pass(5 * SECOND);
+        scene.world.cut(&[host], &others);
+        scene.world.pass(2 * SECOND);
+        scene.world.cut(&others, &[host]);
+        let node = scene.member(host).id;
+        scene.world.until("it is silent", |it| !it.ledger().member(node).is_reachable());
+        scene.world.pass(silence);
+        scene.world.mend(&[host], &others);
+        for _ in 0..1200 {
+            scene.world.pass(SECOND / 20);
+            assert!(!scene.member(host).is_reachable(), "after a silence of {silence:?}");
+        }
+        assert_eq!(scene.member(host).health, NodeHealth::Down);
+    };
+    each_seed(|seed| [1, 5, 60].into_iter().for_each(|seconds| scenario(seed, seconds * SECOND)));
+}
+
 #[test]
 fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
     each_seed(|seed| replace_all_but_a_paused_node(seed, true));
