@@ -10,7 +10,7 @@ with three good disks running. The promise is two lost disks in a cluster of fiv
 
 The protocol's simulator missed it because its fault injector skips damage that the present voters would
 not survive. It took its limit from the thing that it should have checked. It now requires that five
-voters stay five until one is drained or removed; 2 of 40 seeds fail with `down-voter-loses-its-seat`.
+voters stay five until one is drained or removed; 2 of 40 seeds fail with `down-voter-is-dropped`.
 
 ## The rule
 
