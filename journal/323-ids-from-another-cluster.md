@@ -57,6 +57,12 @@ because no set may count two: a set of four would then commit on one disk. The m
 but that verdict is dropped before the count. It now treats a missing answer with a report as another disk, and fails 11
 of the first 2,000 seeds, the first of which is 170.
 
+## The sweeps afterwards
+
+With these changes and those of commit 6415c72, no seed fails among 10,010 from 7000000, 12,000 from 8000000, 10,000 from
+9000000 and 10,010 from 10000000. Since that commit the simulated operator takes `--lost-voter` away before it restores a
+copy from before the replacement, so the sweeps say nothing about that case.
+
 ## What is left
 
 A person can make the same mistake if two clusters have the same certificates. `docs/consensus.md` now warns of it.
