@@ -206,13 +206,18 @@ impl<'a> Claim<'a> {
     fn of(ledger: &Ledger, id: RunId, run: &'a Run) -> Claim<'a> {
         let sim = &ledger.simulations[&run.sim];
         let rows = sim.live_rows(run.done + 1).max(sim.live_rows(run.opened() + 1));
+        // Blocks do not divide evenly, and forks share a plan, so the same node may have one block
+        // more than its share of every run. The cluster is full when that node is.
+        let state_bytes = sim.definition.state_bytes();
+        let blocks = ledger.plan_of(run).map_or(1, |plan| plan.assignments.len()) as u64;
+        let uneven_bytes = state_bytes / blocks * ledger.members.alive() as u64;
         Claim {
             id,
             run,
             priority: ledger.priority_of(run),
             is_blocked: false,
-            least_bytes: sim.definition.run_memory_bytes(rows, 1),
-            state_bytes: sim.definition.state_bytes(),
+            least_bytes: sim.definition.run_memory_bytes(rows, 1) + 3 * uneven_bytes,
+            state_bytes: state_bytes + uneven_bytes,
             target: 0,
             held: (run.open.len() as u64).max(run.is_prefetching.into()),
         }
