@@ -55,9 +55,8 @@ The first six were measured on 16 to 24 such machines, each against its parent, 
 | [Fewer corrections, and eight partners](261-moving-blocks-within-a-cycle.md) | about 1 s when calm, and 2 s at a kill | the same |
 | [Memory](262-page-faults-and-peak-memory.md) | about 200 MiB of the peak | the same |
 
-**The last three rows together did not shorten a calm cycle on this small cluster.** Before them, 46ca02c took 21.3 and 21.9 s
-on 18 machines, 25 minutes earlier and with one fast machine that was later lost. They were not timed in turn with it. They aim
-at large clusters, at faults and at memory.
+**The last three rows together did not shorten a calm cycle on this small cluster.** In turn on 17 machines, 46ca02c (before
+them) took 23.3 and 24.1 s, and b0149ce took 24.8 and 23.5 s. They aim at large clusters, at faults and at memory.
 
 ## A forecast day
 

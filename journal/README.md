@@ -2,11 +2,27 @@
 
 One entry for each key decision: the problem and how we knew, each option with its numbers, and the
 wrong guesses. An entry is true of the commit that it names; the [documents](../README.md#documents)
-are true of the present one. Numbers group the entries and are not dates. Start with 1, 2 and 3.
+are true of the present one. Numbers group the entries and are not dates. The line under each title says whether the
+decision is current, was replaced, or was not built.
+
+## Start here
+
+These ten entries explain today's design.
+
+- [1](001-pull-by-name.md) Everything is pulled by name
+- [2](002-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
+- [3](003-async-without-io.md) A protocol with no I/O, written as async functions
+- [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum
+- [30](030-two-layers.md) Plan in two layers, starting from the last plan
+- [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
+- [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
+- [156](156-a-fitted-recurrence.md) A predictor that is fitted to each tile
+- [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
+- [250](250-formulas.md) Derive formulas from a module, and compute them outside the sandbox
 
 ## The protocol
 
-- [1](001-pull-by-name.md) Everything is pulled by name: seven reasons to move data, and one mechanism
+- [1](001-pull-by-name.md) Everything is pulled by name
 - [2](002-one-ledger.md) Every node keeps the ledger, and a restart is a new incarnation
 - [121](121-departed-members.md) Forget departed members, and never reuse an id
 - [122](122-idle-simulations.md) Idle simulations cost nothing for each entry
@@ -19,74 +35,99 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
 - [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
 - [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
-- [62](062-sharing-a-cluster.md) Sharing a cluster: running the forecast's steps first was not enough
+- [62](062-sharing-a-cluster.md) Sharing a cluster
 - [135](135-the-forecast-beside-forty-users.md) The forecast beside forty users: limit the leader's work, not the nodes'
+- [210](210-checkpoints-are-never-replaced.md) A checkpoint is never replaced
+- [211](211-a-forks-batches.md) One rule chooses a fork's batches
+- [215](215-a-change-carries-its-callers-sequence-number.md) A change carries its caller's sequence number
+- [290](290-a-recomputed-block-counts-once-it-is-verified.md) A recomputed block counts only once it is verified
 
 ## Consensus
 
 - [15](015-disks-that-forget.md) A restarted voter counts only in a wide quorum
-- [114](114-empty-disks-and-quorums.md) An empty disk does not widen a quorum, and a retired voter is not an empty disk
-- [113](113-voters-that-are-down.md) A voter that is down keeps its seat
+- [114](114-empty-disks-and-quorums.md) An empty disk does not widen a quorum
+- [113](113-voters-that-are-down.md) A voter that is down keeps its seat *(replaced by 201)*
 - [112](112-one-founding-for-each-folder.md) Bind each folder to one founding of its cluster
 - [17](017-failover-time.md) Failing over within 3 s on disks that take 300 ms to flush
+- [200](200-voter-ids-are-never-reused.md) A voter's id is never given to another disk
+- [201](201-voters-follow-the-enrolled-machines.md) The number of voters follows the enrolled machines
+- [205](205-epochs-for-restores.md) Epochs separate a restored cluster from the history that it abandoned
+- [291](291-the-leader-names-the-process-to-recruit.md) The leader names the process to recruit
+- [311](311-a-moved-node-shows-no-lost-disk.md) A node that has moved does not show that a voter's disk is lost
 
 ## Plans and slow nodes
 
 - [30](030-two-layers.md) Plan in two layers, starting from the last plan
 - [85](085-one-territory.md) Where shares are small, give each node one territory
 - [172](172-crowded-cells-and-chunked-files.md) A crowded cell, and an initial state that is compressed by level
-- [31](031-noisy-measurements.md) Believe a block's cost only where noise cannot explain it
-- [4](004-when-to-take-over.md) When to take over, and when to wait
-- [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise
-- [165](165-backup-steps.md) Let either holder run a block: it pays for a busy node, and not for a paused one
+- [31](031-noisy-measurements.md) Believe a measurement only where noise cannot explain it
+- [4](004-when-to-take-over.md) When to take over, and when to wait *(replaced by 152)*
+- [76](076-what-to-believe.md) Most of what the leader saw on shared machines was noise *(replaced by 152 and 153)*
+- [165](165-backup-steps.md) Let either holder run a block
 - [152](152-one-measure-of-slowness.md) One measure of slowness, in place of eight detectors
 - [153](153-learning-speeds.md) Learn each machine's speed in small steps, and keep it in the ledger
+- [261](261-moving-blocks-within-a-cycle.md) Move blocks within a cycle only if that repays the moves
+- [270](270-overhead-explains-busy-time.md) A node's overhead explains its busy time
+- [271](271-who-takes-a-backup-step.md) Only the second holder takes a backup step, and a short pause is waited out
 
 ## Disks and memory
 
 - [21](021-one-file-no-index.md) The store: one file, overwritten in place, with no index
 - [170](170-direct-writes.md) Direct writes win, if the buffer is in huge pages
 - [7](007-raw-or-differences.md) Raw blocks, or differences?
-- [20](020-predicting-cells.md) Predict each value from its own past
-- [81](081-a-fifth-fewer-bytes.md) A fifth fewer bytes
+- [20](020-predicting-cells.md) Fewer bytes to flush: predict each value from its own past *(replaced by 156)*
+- [81](081-a-fifth-fewer-bytes.md) A fifth fewer bytes *(replaced by 156)*
 - [156](156-a-fitted-recurrence.md) A predictor that is fitted to each tile
-- [157](157-the-start-of-a-chain.md) What the start of a chain costs, and coding whole records by planes
-- [158](158-coding-halos.md) Send halos as differences from their own past
-- [159](159-what-stays-decoded.md) What a node keeps decoded, and how deep the history goes when memory is short
-- [71](071-a-lease-that-cost-nothing.md) Leases, replays and full disks
+- [157](157-the-start-of-a-chain.md) What the start of a chain costs
+- [158](158-coding-halos.md) Halos as differences from their own past
+- [159](159-what-stays-decoded.md) What a node keeps decoded
+- [71](071-a-lease-that-cost-nothing.md) One full disk, and every reader's commit was computed again
 - [125](125-archive-of-ids-and-commits.md) Keep batch ids, old commits and modules on disk, not in the ledger
 - [93](093-out-of-full-disks.md) Getting a run out of disks that are all full
-- [117](117-a-folder-deleted-under-a-running-node.md) Noticing a folder that is deleted under a running node
-- [118](118-the-size-of-a-cluster.md) Machines that are down still count when choosing the number of copies
+- [117](117-a-folder-deleted-under-a-running-node.md) A folder deleted under a running node
+- [118](118-the-size-of-a-cluster.md) Machines that are down still count towards the cluster's size
 - [119](119-reserving-disk-for-reads.md) Reserving the disk that retained commits need to be read
-- [72](072-the-fourth-cycle.md) Readers who say when they are done, and what a disk minds
+- [72](072-the-fourth-cycle.md) The fourth cycle: what readers kept, and what a disk minds
 - [26](026-allocator.md) jemalloc, in one arena, without huge pages
+- [206](206-an-older-copy-over-an-open-store.md) A generation number shows an older copy written over an open store
+- [220](220-what-a-drain-may-count.md) A drain counts only holders that have reported since it began
+- [221](221-files-page-by-page.md) Files of a bounded size, repaired page by page
+- [222](222-verifying-archives-after-joining.md) Verify the archive's pages after joining
+- [262](262-page-faults-and-peak-memory.md) Page faults and peak memory
+- [300](300-one-memory-pool.md) One memory pool, and admission of runs
 
 ## Models and kernels
 
-- [13](013-a-compiler-process.md) Numba as a front end, in a process of its own
+- [13](013-a-compiler-process.md) Numba as a front end, in a process of its own *(replaced by 231)*
 - [104](104-cross-check.md) Check each new model against plain Python, on a sample of its input
 - [105](105-random-models.md) Random models, in which an error counts only where the generator expected one
 - [10](010-the-host-folds.md) The module computes; the host folds
 - [14](014-the-plain-loop.md) A plain loop fills a box
 - [12](012-failing-the-same-way.md) A model fails in every layout, or in none
-- [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba
-- [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change
-- [80](080-where-a-step-goes.md) Where a step's time goes
-- [143](143-folding-spreads-together.md) Fold the spreads of one cell together
-- [144](144-totals-that-do-not-depend-on-the-state.md) Caching the total weight would save about 2%, so it is not built
-- [145](145-extremes-and-decimal-quanta.md) Vector loops for `Min`, `Max` and decimal quanta
+- [100](100-a-subset-of-numba.md) The compiler accepts a subset of Numba *(replaced by 231)*
+- [101](101-when-a-loop-may-be-clipped.md) A loop is clipped only if its turns touch nothing that can change *(replaced by 232)*
+- [80](080-where-a-step-goes.md) Where a step's time goes *(replaced by 181)*
+- [143](143-folding-spreads-together.md) Fold the spreads of one cell together *(replaced by 251)*
+- [144](144-totals-that-do-not-depend-on-the-state.md) Caching the total weight would save about 2%, so it is not built *(replaced by 250)*
+- [145](145-extremes-and-decimal-quanta.md) Vector loops for `Min`, `Max` and decimal quanta *(replaced by 251)*
 - [146](146-ordering-transitions.md) Sort observations, not transitions, for `Ordered` fields
 - [147](147-interpolating-in-the-host.md) The host interpolates the state at each observation
-- [148](148-copies-and-prefetching.md) Copies, prefetching and page faults in a step
-- [149](149-native-kernels.md) Native kernels would save 7% of a step, so models stay in WebAssembly
+- [148](148-copies-and-prefetching.md) Copies, prefetching and page faults in a step *(replaced by 250)*
+- [149](149-native-kernels.md) Native kernels would save 7% of a step, so models stay in WebAssembly *(replaced by 250)*
 - [150](150-separable-loops.md) Compile separable loops to spreads, and warn about slow lines
-- [181](181-the-profile-after-the-fold.md) The profile of a whole cycle, and prefetching the old state by rows
-- [182](182-huge-pages-again.md) Huge pages speed up a step, and slow down the first cycle
-- [183](183-larger-blocks.md) Larger blocks would save under 1%, so the sizes stay
+- [181](181-the-profile-after-the-fold.md) The profile after entries 143 to 159, and why no single change reaches three times the limit
+- [182](182-huge-pages-again.md) Huge pages speed up a step, and slow down the first cycle *(not built)*
+- [183](183-larger-blocks.md) Larger blocks would save under 1%, so the sizes stay *(not built)*
 - [129](129-compiling-in-a-child-process.md) Compile models in a child process, with limits
 - [130](130-preempting-steps.md) Pause, share and cancel running steps
 - [131](131-simulations-that-crash-nodes.md) Mark a simulation failed when its work keeps crashing nodes
+- [230](230-what-the-cross-check-missed.md) What the cross-check missed
+- [231](231-a-front-end-of-our-own.md) A front end of our own, in place of Numba
+- [232](232-loops-are-analysed-after-inlining.md) Loops are analysed after inlining
+- [250](250-formulas.md) Derive formulas from a module, and compute them outside the sandbox
+- [251](251-one-general-fold.md) The sandbox keeps one general fold
+- [252](252-the-assembler.md) The assembler is worth 8% of a cycle, so it stays
+- [253](253-trusting-a-formula.md) What makes a formula safe outside the sandbox
 
 ## Clients
 
@@ -95,26 +136,32 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [82](082-small-batches.md) Small batches: the nodes were starting processes
 - [161](161-prefetching-a-cycle.md) Plan from the first batches, and prefetch while the rest arrive
 - [162](162-the-cost-of-a-batch.md) A batch's cost was in fresh memory, not in sorting
-- [36](036-what-a-reader-sees.md) Reading: URLs that cannot mix, and errors that cannot be missed
+- [36](036-what-a-reader-sees.md) Reading: URLs that cannot mix, errors that cannot be missed, and two routes
 - [37](037-how-stale-a-token-may-be.md) How stale may a node's list of tokens be?
 - [107](107-inputs-read-by-their-labels.md) Read inputs by their labels, units and masks, or refuse them
 - [108](108-quotas.md) One table of quotas, with a reserve for the forecast
 - [48](048-radar-files.md) Radar files: one adapter, judged by Py-ART
+- [191](191-pacing-ordinary-work.md) Pace ordinary work where it enters, and count all that a simulation holds
+- [216](216-run-returns-the-commit-that-it-asked-for.md) `run` returns the commit that it asked for
+- [260](260-ingest-and-the-clients-machines.md) Keep the cluster's traffic off the machines that send batches
 
 ## Many nodes, and separate machines
 
 - [25](025-link.md) The link frames its own calls, inside rustls
-- [27](027-a-thousand-nodes.md) What a thousand nodes on one machine pay for
+- [27](027-a-thousand-nodes.md) What a thousand nodes on one machine pay for *(replaced by 70)*
 - [70](070-a-thousand-nodes-again.md) A thousand nodes, again: the profile was not flat
 - [171](171-many-cores-in-one-node.md) Many cores in one node, and the cost of everything but steps
-- [47](047-first-separate-machines.md) What separate machines showed that one box had hidden
-- [75](075-full-size.md) The first cycle at full size ran every machine out of memory
-- [77](077-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace
-- [140](140-the-full-size-simulator.md) Simulate the full-size job with the real protocol and no cell data
-- [141](141-what-limits-400-nodes.md) What else limits a cycle on 400 nodes: speeds, the window and the leader
+- [47](047-first-separate-machines.md) What separate machines showed that one box had hidden *(replaced by 187)*
+- [75](075-full-size.md) The first cycle at full size ran every machine out of memory *(replaced by 187)*
+- [77](077-two-hundred-machines.md) Two hundred machines: the leader's core, and the slowest machine's pace *(replaced by 187)*
+- [140](140-the-full-size-simulator.md) Simulate the full-size job with the real protocol and no cell data *(replaced by 190)*
+- [141](141-what-limits-400-nodes.md) What else limits a cycle on 400 nodes
 - [142](142-plans-as-differences.md) Log a plan as its difference from the one before
 - [185](185-one-pressing-entry-an-iteration.md) Send nodes one entry an iteration, not two
 - [187](187-270-machines.md) Forecast days on 270 machines, and what the simulator predicted
+- [263](263-where-a-cycle-goes.md) Where a cycle's time goes on separate machines, before and after
+- [280](280-relays.md) Relays: the leader hears from one node in every 20
+- [281](281-a-thousand-nodes-with-fewer-plans.md) A thousand nodes: raw halos, one plan, and longer rests
 
 ## Testing
 
@@ -122,22 +169,31 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [126](126-the-ageing-run.md) The ageing run: how to compare a young cluster with an old one
 - [120](120-seeds-that-guarded-nothing.md) Replacing old failing seeds with scenarios and planted bugs
 - [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed
-- [16](016-simulating-consensus.md) Simulating consensus, with one paused runtime for each node
+- [16](016-simulating-consensus.md) Simulating consensus with one paused runtime for each node
 - [115](115-model-checking-the-voters.md) Model-checking the rules for old and empty disks
 - [116](116-consensus-seeds-that-replay.md) Consensus seeds that replay, and scenarios in place of kept seeds
-- [32](032-faults-on-real-processes.md) Check the promises from the clients' side, on real processes
+- [32](032-faults-on-real-processes.md) Check the promises from the clients' side, on real processes *(replaced by 310)*
 - [5](005-power-cuts.md) Power cuts on separate machines
 - [38](038-fuzzing.md) What fuzzing found, and a fuzzer that passed by doing nothing
 - [109](109-definitions-at-their-limits.md) Two valid definitions that aborted nodes, and a fuzzer for their kind
-- [60](060-audit.md) The audit from outside: each promise, its attack and its record
-- [180](180-auditing-forks-cones-and-full-disks.md) Auditing forks, cones and full disks: two defects of nearly full clusters
+- [60](060-audit.md) The audit from outside
+- [180](180-auditing-forks-cones-and-full-disks.md) Auditing forks, cones and full disks
+- [225](225-cutting-the-power-of-real-processes.md) Cutting the power of real processes
+- [226](226-a-machine-that-computes-wrong-bits.md) A machine that computes wrong bits
+- [227](227-three-scenarios-on-other-seeds.md) Three scenarios that failed on other seeds, and three looser tests
+- [292](292-what-fresh-seeds-found.md) What fresh seeds found after the safety fixes
+- [293](293-what-the-full-ageing-run-showed.md) What the full ageing run showed
+- [310](310-one-fault-rig.md) One fault rig on real processes
+- [312](312-review-of-changed-fault-tests.md) A review of the fault tests that changed since 0f04562
 
 ## Measuring
 
-- [45](045-checking-at-any-size.md) A workload made in pieces, and a check that fits any size
+- [45](045-checking-at-any-size.md) A workload that can be made again in pieces, and a check that fits any size
 - [46](046-baseline.md) The baseline
 - [86](086-what-the-figures-hid.md) Three figures of balance that misled us
 - [169](169-the-limit-and-the-rival.md) New yardsticks: the arithmetic in C, and a rival in C and MPI
+- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
+- [190](190-deleting-the-performance-simulator.md) Delete the performance simulator, and the one-off tools
 
 ## Installing, starting and reading it
 
@@ -148,8 +204,7 @@ are true of the present one. Numbers group the entries and are not dates. Start 
 - [90](090-walking-the-house.md) A walk through the whole tree
 - [91](091-the-first-five-minutes.md) The first five minutes
 - [92](092-a-second-walk.md) A second walk: reading the newest code for bugs
-- [133](133-when-an-iteration-starts.md) Start an iteration only when a block is ready for it
-- [134](134-forks-and-retention.md) A fork depends on its commit alone, and a retention can change
-- [173](173-dependency-cones.md) Recompute a dependency cone, not the grid
-- [184](184-review-of-changed-fault-tests.md) A review of the fault tests that were changed
-- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
+- [192](192-restructuring-and-renaming.md) Order the modules, and rename by rule
+- [240](240-the-wheel.md) One wheel for glibc 2.28, linked by zig, under the name stratus-sim
+- [241](241-golden-folders.md) A golden cluster folder for each release
+- [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
