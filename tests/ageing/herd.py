@@ -11,7 +11,7 @@ from pathlib import Path
 import numpy as np
 
 import stratus
-from ageing.forecast import Forecast
+from ageing.workload import Forecast
 
 #: The grid has this many cells for each node, so that the planner gives every node some blocks.
 CELLS_PER_NODE = 64 * 1024

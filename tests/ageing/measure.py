@@ -8,7 +8,7 @@ from pathlib import Path
 
 from stratus.local import LocalNode
 
-from .forecast import Forecast
+from .workload import Forecast
 
 #: A time is the median of this many tries.
 TRIES = 11

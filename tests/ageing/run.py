@@ -9,7 +9,7 @@ from typing import Any
 import stratus
 
 from . import herd, measure
-from .forecast import PASSING_NODES, Forecast
+from .workload import PASSING_NODES, Forecast
 
 #: The length of a run at scale 1, which makes 2 million batches and 100,000 iterations.
 CYCLES, FORKS, DEPARTURES = 2000, 1000, 5000

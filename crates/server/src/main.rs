@@ -2,12 +2,12 @@
 
 mod allocator;
 mod cluster_folder;
+mod cross_check;
 mod explain;
 mod http_listener;
 mod logs;
 mod reference;
 mod run;
-mod sample;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -62,7 +62,7 @@ fn main() -> ExitCode {
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
         Command::Explain => explain::run(),
-        Command::Sample => sample::run(),
+        Command::Sample => cross_check::run(),
     };
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
