@@ -420,3 +420,26 @@ def test_a_number_that_may_be_none_has_a_truth_value():
         cell.t = 1.0 if unless_first(cell.x) else 0.25
 
     assert_same_as_python(model, (4,), (False,))
+
+
+@pytest.mark.parametrize("count", [16, 17, 256])
+def test_an_emit_can_name_many_fields(count):
+    names = [f"f{n}" for n in range(count)]
+    model = Model(
+        state=dict.fromkeys(names, "f8"),
+        observation={"t": "f8"},
+        transition={name: Sum() for name in names},
+    )
+    source = f"""
+def trigger(obs, state, emit):
+    emit(0, {", ".join(f"{name}=obs.t + {n}" for n, name in enumerate(names))})
+
+def aggregate(cell, total):
+    {"; ".join(f"cell.{name} = total.{name}" for name in names)}
+"""
+    exec(source, functions := {})
+    model.trigger(functions["trigger"])
+    model.aggregate(functions["aggregate"])
+    initial, batch = {name: np.zeros(2) for name in names}, {"x": [0.0], "t": [0.5]}
+    result = stratus.reference(model, initial, [(1, batch)], until=1)
+    assert [result[name].values[0] for name in names] == [n + 0.5 for n in range(count)]

@@ -29,8 +29,10 @@ from stratus.model.compiler.registry import is_library
 from stratus.model.compiler.values import (
     UNBOUND,
     Closure,
+    Instance,
     Message,
     Variable,
+    VirtualList,
     describe,
     is_constant,
     python_type,
@@ -405,7 +407,28 @@ class Frame:
         self._add_to_container(step, "extend" if is_list else "update")
 
     def MAP_ADD(self, step: Instruction) -> None:
-        self._add_to_container(step, "__setitem__", 2)
+        # Python passes the keywords of a long call in a dict. Searching that dict in compiled code
+        # would lose which key is which, so a new constant key is added at compile time.
+        target, (key, value) = self.stack[-step.argument - 2], self.stack[-2:]
+        known = self._known_keywords(target)
+        if known is None or not isinstance(key, str) or key in known:
+            self._add_to_container(step, "__setitem__", 2)
+            return
+        self._pop(2)
+        key_list, value_list = target.values
+        self.flow.assign(key_list.state, (*known, key))
+        self.flow.assign(value_list.state, (*known.values(), value))
+
+    def _known_keywords(self, value: Any) -> dict[str, Any] | None:
+        """The items of a dict that the model made, if all its keys are constant strings."""
+        if not isinstance(value, Instance) or value.cls is not containers.Dict:
+            return None
+        if not all(isinstance(part, VirtualList) for part in value.values):
+            return None
+        keys, values = (lists.known_items(self.flow, part) for part in value.values)
+        if keys is None or values is None or not all(isinstance(key, str) for key in keys):
+            return None
+        return dict(zip(keys, values, strict=True))
 
     def DICT_MERGE(self, step: Instruction) -> None:
         self._add_to_container(step, "add_keywords")
@@ -502,9 +525,10 @@ class Frame:
         self.stack.append(self.flow.invoke(*given, **keywords))
 
     def CALL_FUNCTION_EX(self, step: Instruction) -> None:
-        keywords = {}
-        if step.argument & 1:
-            pairs = self.flow.invoke(containers.pairs_of, self.stack.pop())
+        given = self.stack[-1]
+        keywords = self._known_keywords(self.stack.pop()) if step.argument & 1 else {}
+        if keywords is None:
+            pairs = self.flow.invoke(containers.pairs_of, given)
             keywords = dict(iteration.fixed_items(self.flow, pairs))
         if not all(isinstance(name, str) for name in keywords):
             raise UserCodeError("the keys of a dict after `**` must be constant strings.")
