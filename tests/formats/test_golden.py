@@ -1,0 +1,61 @@
+"""This version opens each golden folder, finds everything in it, and continues with the right bits.
+
+If this fails after a change of format, do not write the folder again. See docs/upgrades.md.
+"""
+
+import json
+import tarfile
+
+import pytest
+
+import stratus
+from formats import contents
+
+ARCHIVES = sorted(contents.FOLDER.glob("*.tar.xz"))
+MODELS = {"main": contents.pulled, "fork": contents.pulled, "ordered": contents.ordered}
+
+
+def test_there_is_a_golden_folder():
+    assert ARCHIVES
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_released_folder_is_read_and_continued(archive, tmp_path):
+    with tarfile.open(archive) as file:
+        file.extractall(tmp_path, filter="tar")
+    expected = json.loads((tmp_path / "expected.json").read_text())
+
+    with contents.local_cluster(tmp_path / "cluster") as cluster:
+        sims = {each["name"]: cluster.open(each["name"]) for each in cluster.simulations()}
+        assert {name: contents.facts(sim) for name, sim in sims.items()} == expected["simulations"]
+
+        with stratus.connect(cluster.url, expected["token"]) as ada:
+            assert ada.limits()["tags"]["limit"] == 7
+            assert ada.open("main").read().attrs["title"] == "golden"
+
+        # A fork lists only the batches that were live at its start. The reference needs them all.
+        main_acks = list(sims["main"].batches())
+        for name, sim in sims.items():
+            acks = list(sim.batches())
+            inherited = main_acks[: acks[0].sequence] if name == "fork" else []
+            check_simulation(sim, MODELS[name], inherited, acks)
+
+
+def check_simulation(sim, model, inherited, acks):
+    def check_commit(iteration):
+        batches = [(ack.first_iteration, contents.batch(ack.id)) for ack in inherited + acks]
+        right = stratus.reference(model, contents.initial(), batches, until=iteration)
+        found = sim.read(iteration)
+        for field in model.state:
+            assert found[field].values.tobytes() == right[field].values.tobytes()
+
+    status = sim.status()
+    for iteration in {status["oldest"], status["committed"], *status["tags"].values()}:
+        check_commit(iteration)
+
+    # Every old id still counts once.
+    assert [sim.observe(contents.batch(ack.id), id=ack.id) for ack in acks] == acks
+
+    acks.append(sim.observe(contents.batch("scan-200"), id="scan-200"))
+    sim.run(until=status["committed"] + 15)
+    check_commit(status["committed"] + 15)
