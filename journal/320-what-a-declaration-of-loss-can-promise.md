@@ -34,6 +34,6 @@ the first start need not hear anybody either. So **no rule about a start-up opti
 So the system is unchanged, and **the hazard remains for an operator who leaves the option on**. `docs/consensus.md` and the
 option's help say to take it away.
 
-The simulation was beyond that limit by accident. It discarded the disk copies from before a declaration, but not those made
-between the declaration and the replacement. It still restores such a copy, and now removes the option when it does. The option
-stays on in every other case, where it must be harmless. No checker, timeout or random draw changed.
+Commit 6415c72 made the simulated operator remove the option before restoring such a copy, so that the seed passed. An
+independent review found that less strict, and it was undone. The simulation therefore still finds this defect on rare seeds,
+and `make soak` can fail on it until the declaration is sent to the running process.
