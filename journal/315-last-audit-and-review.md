@@ -17,6 +17,7 @@ has a check for each, and for forks, failures, tokens, leases, drains, plans and
 | e9d5464 | `--seed 148018 --duration-s 1 --scenario storm --nodes 12 --faults join_during_crash` | 5,271 | 731 | 425 | 1 | 0 |
 | 3d06b12 | `--seed 148019 --duration-s 160 --faults`, with the 17 faults that the first run had not drawn | 21,887 | 2,953 | 4,001 | 22 | 0 |
 | 28de937 | `--seed 887287 --duration-s 180` | 28,974 | 3,972 | 4,735 | 23 | 0 |
+| c7d26b1 | `--seed 887288 --duration-s 50` | 9,157 | 1,066 | 1,319 | 9 | 0 |
 
 The audit does not check the bound on memory, quotas or pacing, and its load is too small to make a run wait for memory.
 It kills processes, so it cannot see a missing flush; `tests/power_cut` does. It never gives `--lost-voter`.
