@@ -20,7 +20,9 @@ pub(super) async fn respond(
     };
     let response = match call {
         Some(call) => decide(cx, call, request).await?,
-        None => decide(cx, new_call(cx), request).await.map_err(|error| match error {
+        // With no call there is no other attempt, so a refusal need not be logged. Logging it could
+        // fail too: the ledger may have forgotten the call's index during a long compilation.
+        None => attempt(cx, new_call(cx), request).await.map_err(|error| match error {
             Error::StaleCall(_) => Error::Unavailable("this node was behind; try again".into()),
             error => error,
         })?,
