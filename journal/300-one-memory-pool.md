@@ -66,7 +66,8 @@ Free pages were first released within a sixteenth of the limit. A sweep of 70 fo
 256 MiB, because a node allocates more than 16 MiB between two measurements. The margin is now at least 40 MiB.
 
 That did not remove the overshoot. A later run, of a sweep of 70 forks and then batches of a million rows,
-peaked at 311 MiB, which is 1.21 times the limit. Its cause has not been found.
+peaked at 311 MiB, which is 1.21 times the limit. Blocks do not divide evenly and forks share a plan, so one node had a block more of
+every run. Admission now allows for that, and the sweep then peaked at 262 and 269 MiB.
 
 One cycle of the storm ran at full size's load for each node (806 MB of state and 7.5 million observations),
 on three nodes that each had the default `--memory` of an 8 GiB machine, 6.87 GB. The answer was right, and
