@@ -30,7 +30,7 @@ def test_a_released_folder_is_read_and_continued(archive, tmp_path):
         assert {name: contents.facts(sim) for name, sim in sims.items()} == expected["simulations"]
 
         with stratus.connect(cluster.url, expected["token"]) as ada:
-            assert ada.limits()["tags"]["limit"] == 7
+            assert ada.limits()["simulations"]["limit"] == 7
             assert ada.open("main").read().attrs["title"] == "golden"
 
         # A fork lists only the batches that were live at its start. The reference needs them all.
