@@ -42,6 +42,24 @@ experiment does 43 iterations a second, and 34 beside a reader of an ordinary si
 A request's headers may take 16 KiB, where the default let 2,040 connections hold 822 MB. A connection counts as idle
 until its token has been accepted, so requests with a wrong token are closed first when connections run short.
 
+## Beside 40 users
+
+`python -m bench --hosts ... --size real-load --scenario shared --spare 4`, with 12 nodes on one-core VMs:
+
+| | a cycle over the calm cycle | a node's processor time, s |
+|---|---|---|
+| before ([135](135-the-forecast-beside-forty-users.md)) | 1.28 to 1.47 | |
+| e9d5464 | 1.56, 1.25, 1.43, 1.57 | 18.5 to 23.5, against about 12 when calm |
+| with the throttle on ordinary steps put back | 1.45; a second run did not finish in 300 s, and was not examined | 17.2 |
+
+**Pacing did not help here, and the target of 1.15 is missed.** We guessed that slow models were again filling the gaps
+between the forecast's steps. The throttle removed some of that processor time, and the cycle stayed within the same range, so it stays
+out. The cause is not found.
+
+Each run of e9d5464 also got 503 for an oversized model. A refusal was logged under a call that was made before the compilation,
+and the ledger had probably forgotten that call's index by then. A request that names no call no longer logs its refusal, and
+the one run that finished after that change passed.
+
 ## What is not done
 
 The quota and the cluster's reservation are still two formulas. The quota reserves a run's anchors when the run is asked

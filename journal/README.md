@@ -54,6 +54,8 @@ These ten entries explain today's design.
 - [205](205-epochs-for-restores.md) Epochs separate a restored cluster from the history that it abandoned
 - [291](291-the-leader-names-the-process-to-recruit.md) The leader names the process to recruit
 - [311](311-a-moved-node-shows-no-lost-disk.md) A node that has moved does not show that a voter's disk is lost
+- [320](320-what-a-declaration-of-loss-can-promise.md) What a declaration of loss can promise
+- [321](321-a-leader-is-not-replaced-on-its-own-machine.md) A leader transfers leadership before a node of its own machine replaces it
 
 ## Plans and slow nodes
 
@@ -162,6 +164,7 @@ These ten entries explain today's design.
 - [263](263-where-a-cycle-goes.md) Where a cycle's time goes on separate machines, before and after
 - [280](280-relays.md) Relays: the leader hears from one node in every 20
 - [281](281-a-thousand-nodes-with-fewer-plans.md) A thousand nodes: raw halos, one plan, and longer rests
+- [193](193-270-machines-again.md) Forecast days on 270 machines again: 42 s at real load, and 64 s at full size
 
 ## Testing
 
@@ -185,6 +188,9 @@ These ten entries explain today's design.
 - [293](293-what-the-full-ageing-run-showed.md) What the full ageing run showed
 - [310](310-one-fault-rig.md) One fault rig on real processes
 - [312](312-review-of-changed-fault-tests.md) A review of the fault tests that changed since 0f04562
+- [315](315-last-audit-and-review.md) The last audit of 0.2, and a second review of changed fault tests
+- [323](323-ids-from-another-cluster.md) Six lost or forked histories came from another cluster's voter ids
+- [324](324-known-defects.md) The last sweep, and the defects that are still open
 
 ## Measuring
 
@@ -192,8 +198,8 @@ These ten entries explain today's design.
 - [46](046-baseline.md) The baseline
 - [86](086-what-the-figures-hid.md) Three figures of balance that misled us
 - [169](169-the-limit-and-the-rival.md) New yardsticks: the arithmetic in C, and a rival in C and MPI
-- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
 - [190](190-deleting-the-performance-simulator.md) Delete the performance simulator, and the one-off tools
+- [186](186-one-box-before-and-after.md) One box, before and after: only three nodes got faster
 
 ## Installing, starting and reading it
 
