@@ -8,7 +8,7 @@ No seed gave a wrong answer. **Three stalled**, and none is diagnosed. Each repl
 | seed | what the checker waited for in vain | the last thing logged |
 |---|---|---|
 | 910370362 | every node is ready or has left | the founder drains, six seconds into the run |
-| 910370769 | all copies are rebuilt, with two of five machines down. One block of a retained commit stays at two copies | leases end |
+| 910370769 | all copies are rebuilt, with two of five machines down. At least one block of a retained commit stays at two copies | leases end |
 | 910370926 | iteration 15 commits | a new plan, and iterations up to 13 start |
 
 Other open defects, the most serious first:
