@@ -12,6 +12,8 @@ pub struct View<'a> {
     pub id: Option<NodeId>,
     /// The node's counters since it started.
     pub counters: Counters,
+    /// The time since a leader acknowledged a report of this node, if one ever has.
+    pub leader_silence: Option<std::time::Duration>,
 }
 
 /// The driver's end of an open request.
@@ -24,7 +26,7 @@ pub(crate) enum DriverMessage {
     Event(Event),
     Request(Ticket, Option<Call>, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
-    /// The store's file has been deleted, replaced or truncated.
+    /// The store's file has been deleted, replaced or truncated, or cannot be read.
     FolderLost,
 }
 

@@ -4,7 +4,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
-mod backups;
+mod archive;
+mod assignments;
 mod cones;
 mod copies;
 mod differences;
@@ -17,12 +18,15 @@ mod loading;
 mod lsm;
 mod memory;
 mod prefetching;
+mod probes;
 mod relays;
 mod restarts;
 mod room;
 mod scene;
 mod sharing;
+mod slack;
 mod starting;
+mod statistics;
 mod stopping;
 mod stragglers;
 mod takeovers;
