@@ -24,7 +24,7 @@ APT_INSTALL = $(if $(filter 0,$(shell id -u)),,sudo) env DEBIAN_FRONTEND=noninte
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
-.PHONY: alerts quick test-arm docs wheel test-wheel licences hooks golden
+.PHONY: quick test-arm docs wheel test-wheel licences hooks golden
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -89,11 +89,6 @@ launchers: setup
 	STRATUS_TEST_NETWORK=192.0.2 unshare --net sh -c \
 		'ip link set lo up && ip address add 192.0.2.1/24 dev lo && "$$@"' - pytest -m launchers $(ARGS)
 
-## Fire each alert in a real Prometheus, and verify the systemd units. It installs Debian's.
-alerts: setup
-	which prometheus systemd-analyze || $(APT_INSTALL) prometheus systemd
-	$(BIN)/pytest -m alerts -n $(TEST_PROCESSES) $(ARGS)
-
 ## Test the dashboard in Chromium. If there is none, it installs Debian's.
 browser: setup
 	command -v chromium || command -v chromium-browser || command -v google-chrome || \
@@ -146,11 +141,10 @@ hooks: dependencies
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: dependencies .venv/built
 
-# Where Python may not write bytecode, every process would otherwise spend seconds compiling pandas.
 dependencies: $(BIN)/uv
 	@echo "Checking the Python packages in .venv."
 	@$(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt \
-		--compile-bytecode -r pyproject.toml $(PACKAGES)
+		-r pyproject.toml $(PACKAGES)
 
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies

@@ -48,12 +48,7 @@ def _describe_job(add) -> None:
     add("--scenario", choices=SCENARIOS, default="calm")
     add("--cycles", type=int, help="default: the scenario's own")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
-    add(
-        "--retention",
-        type=int,
-        default=...,  # `None` would keep every commit for ever.
-        help="iterations that stay readable; default: Stratus's own",
-    )
+    add("--retention", type=int, help="iterations that stay readable; default: Stratus's own")
 
 
 def _describe_measuring(add) -> None:

@@ -1,6 +1,6 @@
 # 321. A leader transfers leadership before a node of its own machine replaces it
 
-Status: replaced by 331
+Status: current
 
 ## The problem
 

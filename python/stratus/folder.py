@@ -43,31 +43,21 @@ class ClusterFolder:
 
     def write(self, record: dict[str, Any]) -> None:
         """Replaces `nodes.json` atomically and durably."""
-        write_json(self._nodes, record)
+        draft = self._nodes.with_suffix(f".{os.getpid()}.new")
+        with draft.open("w") as file:
+            json.dump(record, file, indent=1)
+            file.flush()
+            os.fsync(file.fileno())
+        draft.replace(self._nodes)
+        folder = os.open(self.path, os.O_RDONLY)
+        try:
+            os.fsync(folder)
+        finally:
+            os.close(folder)
 
     def urls(self) -> list[str]:
         """The HTTP addresses of the recorded nodes."""
         return [node["url"] for node in self.read()["nodes"]]
-
-
-def write_json(path: Path, record: dict[str, Any]) -> None:
-    """Replaces a file atomically and durably."""
-    draft = path.with_suffix(f".{os.getpid()}.new")
-    with draft.open("w") as file:
-        json.dump(record, file, indent=1)
-        file.flush()
-        os.fsync(file.fileno())
-    draft.replace(path)
-    flush(path.parent)
-
-
-def flush(path: Path) -> None:
-    """Makes a file's contents durable, or a folder's list of names."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def read_token(path: Path) -> str:

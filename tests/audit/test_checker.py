@@ -13,7 +13,6 @@ import pyarrow.parquet
 
 from . import arithmetic, record, runs
 from .client import Client
-from .experiments import Experiment
 from .families import Family
 from .load import Load
 from .mutations import MUTATIONS
@@ -62,7 +61,6 @@ def sound_record(folder: Path) -> list[Event]:
         Workflows(workflows.client, threading.Event()).reorder(rng)
         workflows.lease(random.Random(1), named_only=True)
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
-        Experiment(workflows, threading.Event(), random.Random(1)).live(calls=25)
     return record.load(folder / runs.RECORD)
 
 
@@ -70,9 +68,7 @@ def test_a_mutated_record_fails(tmp_path: Path) -> None:
     events = sound_record(tmp_path)
     assert check(events).violations == {}
     for mutation, (promise, complaint) in MUTATIONS.items():
-        # Repeating an experiment takes a second, so only its own mutations do.
-        kept = [e for e in events if e.kind != "experiment" or promise is Promise.REPEATABLE]
-        mutated = copy.deepcopy(kept)
+        mutated = copy.deepcopy(events)
         mutation(mutated)
         complaints = check(mutated).violations.get(promise, [])
         assert any(complaint in each.partition(": {")[0] for each in complaints), mutation.__name__

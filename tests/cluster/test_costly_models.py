@@ -12,7 +12,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
-import psutil
 import pytest
 
 import stratus
@@ -48,20 +47,6 @@ def running_steps(node) -> list[int]:
             if stat.read_text().split()[1:3] == ["(step)", "R"]:
                 found.append(int(stat.parent.name))
     return found
-
-
-def thread_in_a_long_step(node) -> int:
-    """A runnable thread may still be waiting for a core, before its job. This one has computed."""
-    process, first_seen_s = psutil.Process(node.pid), {}
-
-    def has_computed(thread):
-        return thread.user_time > first_seen_s.setdefault(thread.id, thread.user_time) + 0.1
-
-    def found():
-        running = running_steps(node)
-        return [it.id for it in process.threads() if it.id in running and has_computed(it)]
-
-    return until(found)[0]
 
 
 def compilers(node) -> list[str]:
@@ -145,11 +130,11 @@ def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
         assert creating.result().error in [(429, "busy"), (400, "invalid")]
 
 
-def test_a_step_that_would_exhaust_a_nodes_memory_is_refused(cluster, name):
+def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
     model = stratus.Model(
         state={f"f{n}": "f8" for n in range(32)},
         observation={"v": "f4"},
-        transition={"w": stratus.Sum(2**-24)},
+        transition={"w": stratus.Sum()},
         reach=1,
         neighbours=90,
         lifetime=1,
@@ -166,21 +151,17 @@ def test_a_step_that_would_exhaust_a_nodes_memory_is_refused(cluster, name):
             cell.f0 = 3.9 * cell.f0 * (1 - cell.f0)
 
     initial = {f"f{n}": np.zeros((24, 24, 24)) for n in range(32)}
-    with pytest.raises(stratus.CapacityError, match="node has 768 MiB for all its work"):
-        cluster.simulation(name, model, initial, periodic=True)
+    greedy = cluster.simulation(name, model, initial, periodic=True)
+    with pytest.raises(stratus.ModelError, match="a node has 768 MiB for all its work"):
+        greedy.run(1)
 
 
 def test_a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared(cluster, name):
     slow = start_slow(cluster, user(cluster, name), name)
     crashes = [signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS]
-    steps = [thread_in_a_long_step(node) for node in cluster.nodes]
-    # The nodes crash together, or the first crash could cancel the steps of the others.
-    for node in cluster.nodes:
-        os.kill(node.pid, signal.SIGSTOP)
+    steps = [until(lambda node=node: running_steps(node))[0] for node in cluster.nodes]
     for node, step, crash in zip(cluster.nodes, steps, crashes, strict=True):
         ctypes.CDLL(None).tgkill(node.pid, step, crash)
-    for node in cluster.nodes:
-        os.kill(node.pid, signal.SIGCONT)
     restart(cluster, cluster.nodes)
     with pytest.raises(stratus.ModelError, match="crashed nodes 3 times"):
         slow.wait(1)

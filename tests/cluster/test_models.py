@@ -140,18 +140,3 @@ def test_a_window_of_a_forks_old_commit_equals_the_reference_without_a_replay(
             assert np.array_equal(fork.read(iteration)[field][window], expected[field][window])
         path = f"/v1/simulations/{fork.name}/iterations/{iteration}/cells?if_stored=true"
         assert Client(cluster.url, cluster.token).send("GET", path).status == 409
-
-
-@pytest.mark.parametrize("neighbours", [0, 1], ids=["fast path", "sandbox"])
-def test_forks_that_share_compiled_code_keep_their_own_parameters(cluster, name, neighbours):
-    model = stratus.Model({"t": "f8"}, neighbours=neighbours, parameters={"rate": 1.0})
-
-    @model.aggregate
-    def aggregate(cell, total, state):
-        old = state[cell.x + cell.iteration % 2].t if neighbours else cell.t
-        cell.t = old + state.parameters.rate
-
-    parent, rates = cluster.simulation(name, model, {"t": np.zeros(500)}), [0.0, 0.5, -2.0]
-    forks = [parent.fork(f"{name}-{r}", model=model.with_parameters(rate=r)) for r in rates]
-    for fork, rate in zip([*forks, parent], [*rates, 1.0], strict=True):
-        assert (fork.run(2).t == 2 * rate).all()

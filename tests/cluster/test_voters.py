@@ -2,8 +2,6 @@
 
 import re
 import shutil
-import subprocess
-import sys
 import urllib.error
 import urllib.request
 
@@ -33,38 +31,6 @@ def commit_and_cut_power(cluster):
     return simulation, state
 
 
-def declaration(node, gone):
-    """The code and the voter's name, once `node` waits for the voter of `gone`."""
-    advice = rf"Start voter (\S+) at {re.escape(gone.address)}\. .*declare-lost URL (\w+) "
-    voter, code = eventually(lambda: re.search(advice, complaint(node))).groups()
-    return code, voter
-
-
-def declare_lost(cluster, node, code, voter):
-    """Runs the command, and returns its complaint, if it has one."""
-    command = [sys.executable, "-m", "stratus", "declare-lost", node.url, code, voter]
-    done = subprocess.run([*command, "--cluster", cluster.dir], capture_output=True, text=True)
-    assert bool(done.returncode) == bool(done.stderr)
-    return done.stderr
-
-
-def test_a_declaration_works_for_one_process_and_one_cluster():
-    with stratus.LocalCluster(2, threads=1) as cluster:
-        commit_and_cut_power(cluster)
-        gone, survivor = cluster.nodes
-        survivor.start()
-        code, voter = declaration(survivor, gone)
-        foreign = "0" * 16 + voter[16:]
-        assert "this cluster's voters begin with" in declare_lost(cluster, survivor, code, foreign)
-        assert not declare_lost(cluster, survivor, code, voter)
-        eventually(lambda: survivor.health() == 200)
-
-        survivor.kill()
-        survivor.start()
-        assert declaration(survivor, gone)[1] == voter
-        assert "does not wait under that code" in declare_lost(cluster, survivor, code, voter)
-
-
 @pytest.mark.parametrize("machines", [2, 3])
 def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
     with stratus.LocalCluster(machines, threads=1) as cluster:
@@ -72,11 +38,13 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
         gone, *rest = cluster.nodes
         for node in rest:
             node.start()
-        first, *others = [(node, *declaration(node, gone)) for node in rest]
-        assert not declare_lost(cluster, *first)
-        for other in others:
-            # This is refused if the first voter has been elected meanwhile.
-            declare_lost(cluster, *other)
+        advice = rf"Start voter (\S+) at {re.escape(gone.address)}\. .* --lost-voter"
+        voter = eventually(lambda: re.search(advice, complaint(rest[0])))[1]
+
+        for node in rest:
+            node.kill()
+            node.arguments += ["--lost-voter", voter]
+            node.start()
         if machines == 2:
             gone.wipe()
             gone.start()

@@ -6,8 +6,7 @@ from http_api.client import Client
 
 @pytest.fixture(scope="module")
 def cluster():
-    # The limit on uploads follows the memory, which must not depend on the machine.
-    with stratus.LocalCluster(nodes=3, memory="8GiB") as cluster:
+    with stratus.LocalCluster(nodes=3) as cluster:
         yield cluster
         assert all(node.running for node in cluster.nodes)
 

@@ -8,7 +8,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
-import psutil
 import pytest
 
 import stratus
@@ -16,7 +15,6 @@ from http_api.client import SHAPE, Client, arrow, definition, model, table
 
 CELL_BYTES = 12
 STATE_BYTES = SHAPE[0] * SHAPE[1] * CELL_BYTES
-PAGE_BYTES = 4096
 _numbers = itertools.count()
 
 
@@ -104,31 +102,24 @@ def test_empty_simulations_leave_room_for_other_users_and_for_the_forecast(admin
 
 
 def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, user):
-    ada, module = user(), 3 * len(model.compile(len(SHAPE)).module)
+    module = 3 * len(model.compile(len(SHAPE)).module)
+    # The records of 300 expired commits take less than two states.
+    ada = user(disk_bytes=19 * STATE_BYTES + module)
     path = ada.simulation("growing", retention=None)
-
-    def commits(count):
-        blocks = ada.ok("GET", f"{path}/blocks")["blocks"]
-        return count * (STATE_BYTES + len(blocks) * PAGE_BYTES) + module
-
-    cluster.set_limits(name_of(ada), disk_bytes=commits(17))
-    assert used(ada, "disk_bytes") == commits(11)
+    assert used(ada, "disk_bytes") == 11 * STATE_BYTES + module
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
-    for tag in "ab":
-        ada.ok("PUT", f"{path}/tags/{tag}", {"iteration": 0})
-    assert_refused(ada.send("PUT", f"{path}/tags/c", {"iteration": 0}), "disk_bytes")
-    assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
-    for tag in "ab":
-        ada.ok("DELETE", f"{path}/tags/{tag}")
-    ada.ok("POST", f"{path}/batches/a", arrow(table()))
-    batch = 3 * (100 * 24 + PAGE_BYTES)
-    assert used(ada, "disk_bytes") == commits(11) + batch
     ada.ok("PUT", f"{path}/retention", {"retention": 50})
-    ada.run(path, 50)
-    assert used(ada, "disk_bytes") == commits(14) + batch
-    # The batch expires, and the records of a hundred expired commits take less than it did.
     ada.run(path, 150)
-    while used(ada, "disk_bytes") >= commits(14) + batch:
+    ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
+    assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
+    cluster.set_limits(name_of(ada), disk_bytes=17 * STATE_BYTES + module)
+    assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
+    ada.ok("DELETE", f"{path}/tags/a")
+    ada.ok("POST", f"{path}/batches/a", arrow(table()))
+    records = used(ada, "disk_bytes") - (14 * STATE_BYTES + module + 3 * (100 * 24 + 4096))
+    assert 0 <= records < STATE_BYTES
+    ada.run(path, 300)
+    while used(ada, "disk_bytes") > 16 * STATE_BYTES + module:
         time.sleep(0.05)
     ada.ok("POST", f"{path}/run", {"until": 50_000})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")
@@ -214,58 +205,10 @@ def test_slow_bodies_hold_only_their_users_share_until_the_token_is_revoked(
     uploads[count][0].close()
 
 
-def test_descriptions_count_as_responses(admin, user):
-    # Eight copies of the state leave 9 kB of a user's 128 MiB for responses.
-    metadata, eve = {"attributes": {"a": "a" * 200_000}}, user("read")
-    path = admin.simulation("long", shape=[1000, 1398], readers=["*"], metadata=metadata)
-    routes = path, f"{path}/iterations/0/state.zarr/zarr.json"
-    with contextlib.ExitStack() as stack:
-        for _ in range(8):
-            unread = stack.enter_context(contextlib.closing(eve.connect()))
-            headers = {"Authorization": f"Bearer {eve.token}"}
-            unread.request("GET", f"{path}/iterations/0/cells", headers=headers)
-            assert stack.enter_context(unread.getresponse()).status == 200
-        assert eve.send("GET", "/v1/simulations").status == 200
-        for route in routes:
-            assert_busy(eve.send("GET", route), "bytes of responses")
-            user("read").ok("GET", route)
-
-
-def test_the_forecasts_batches_pass_its_owners_limits_on_disk_and_uploads(cluster, admin, user):
-    ada = user()
-    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
-    cluster.set_limits(name_of(ada), disk_bytes=0)
-    with contextlib.ExitStack() as stack:
-        for _ in range(8):
-            stack.enter_context(ada.announce(f"{own}/release", 16 << 20)[0])
-        assert_busy(ada.send("POST", f"{own}/batches/a", arrow(table())), "bytes of uploads")
-        ada.ok("POST", f"{forecast}/batches/a", arrow(table()))
-
-
-def test_the_forecasts_batches_pass_its_owners_limit_on_decoders(cluster, admin, user):
-    ada = user()
-    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
-    node = next(psutil.Process(it.pid) for it in cluster.nodes if it.url == ada.url)
-    large, stopped = arrow(table(500_000)), set()
-    with ThreadPoolExecutor(2) as pool, contextlib.ExitStack() as stack:
-        # Stop the user's two decoders in the middle of their tables.
-        sending = []
-        while len(stopped) < 2:
-            sending = [it for it in sending if not it.done()]
-            if len(sending) < 2:
-                sending.append(pool.submit(ada.send, "POST", f"{own}/batches/a", large))
-            with contextlib.suppress(psutil.NoSuchProcess):
-                for child in set(node.children()) - stopped:
-                    if child.name() == "exe" and child.memory_info().data > len(large):
-                        child.suspend()
-                        stack.callback(resume, child)
-                        stopped.add(child)
-        ada.ok("POST", f"{forecast}/batches/a", arrow(table()))
-
-
-def resume(process):
-    with contextlib.suppress(psutil.NoSuchProcess):
-        process.resume()
+def test_the_forecasts_batches_pass_its_owners_limits(admin, user):
+    ada = user(disk_bytes=0)
+    path = admin.simulation("forecast", priority=1, owner=name_of(ada))
+    ada.ok("POST", f"{path}/batches/a", arrow(table()))
 
 
 def test_uploads_wait_while_a_forecast_runs_and_not_afterwards(admin, user):

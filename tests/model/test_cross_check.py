@@ -11,7 +11,6 @@ import pytest
 import stratus
 from stratus import Sum, nearby
 from stratus.crosscheck import CrossCheck
-from stratus.crosscheck.deadline import OutOfTime, time_limit
 from stratus.crosscheck.trial import Trial
 
 pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")
@@ -35,7 +34,7 @@ def nudging(gain=1.0, counted=1.0, limit=math.inf, shifted_at=-1, **options):
     model = stratus.Model(
         state={"t": "f4"},
         observation={"t": "f4"},
-        transition={"pull": Sum(2**-24)},
+        transition={"pull": Sum()},
         statistics={"count": Sum(quantum=1)},
         reach=1,
         **options,
@@ -78,7 +77,7 @@ def run(model, shape=(40, 50), rows=30, seed=0, **options):
     ("change", "where"),
     [
         ({"gain": 1.001}, r"`t` of cell \(y=\d+, x=\d+\) is .* compiled(.|\n)*cell.t \+= total"),
-        ({"counted": 2.0}, r"statistic `count` is 1.0 compiled, but 2.0"),
+        ({"counted": 2.0}, r"statistic `count` is 1 compiled, but 2"),
         ({"limit": -99.0}, r"Only Python fails(.|\n)*raise ValueError"),
     ],
 )
@@ -213,16 +212,3 @@ def test_weights_that_fall_to_nothing_harmlessly_give_no_warning(seed):
     batch = {name: random.uniform(0, 19, 3) for name in model.observation}
     with warnings.catch_warnings(action="error", category=stratus.RoundingWarning):
         stratus.reference(model, dict.fromkeys(model.state, 0), [(1, batch)], shape=(20, 20, 20))
-
-
-@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
-@pytest.mark.parametrize("offset", range(6))
-def test_the_time_limit_is_not_lost_in_a_generator_that_is_being_closed(offset):
-    def work():
-        for _ in range(offset):
-            pass
-        for _ in range(1000):
-            any(it for it in (1, 2))
-
-    with pytest.raises(OutOfTime):
-        time_limit(stratus.Model(state={"t": "f4"}), -1)(work)

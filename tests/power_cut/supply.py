@@ -58,11 +58,6 @@ class PowerSupply:
         """How many writes have been journalled."""
         return self._shared[WRITES]
 
-    @property
-    def has_failed(self) -> bool:
-        """Whether the operations that `fail_after` allowed are used up."""
-        return self._shared[COUNTDOWN] < 0
-
     def connect(self, node: LocalNode) -> None:
         self._journal(node).mkdir(parents=True)
         node.environment |= {

@@ -44,14 +44,6 @@ def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     assert spent["trigger"] + spent["aggregate"] < spent["step"]
 
 
-def test_disk_use_stops_growing_once_commits_expire(tmp_path):
-    options = ("--cycles", 12, "--limit", "skip", "--dir", tmp_path)
-    result = result_of(start("bench", "--size", "tiny", "--nodes", 3, *options))
-    assert result["correct"]
-    disk_bytes = result["each_cycle"]["cluster_disk_bytes"]
-    assert min(disk_bytes[-3:]) < 1.25 * max(disk_bytes[:5])
-
-
 def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):
     options = ("--scenario", "forecast-day", "--cycles", 2, "--limit", "skip", "--dir", tmp_path)
     result = result_of(start("bench", "--size", "tiny", "--nodes", 5, *options))

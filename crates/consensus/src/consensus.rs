@@ -10,16 +10,14 @@ use tokio::sync::mpsc;
 use crate::config::Config;
 use crate::disk::Disk;
 use crate::event::{Event, EventSender};
-use crate::file::Contents;
 use crate::host::{Host, Role};
-use crate::log::Log;
 use crate::membership_plan::WantedVoter;
 use crate::message::{Reply, encode};
-use crate::peers::Transport;
+use crate::peers::{Transport, dial};
 use crate::proposals::Proposals;
 use crate::state_machine::StateMachine;
 use crate::status::Status;
-use crate::types::{Snapshot, SnapshotMeta, lock};
+use crate::types::lock;
 
 /// A node's handle on consensus. It has no file, task or timer until a leader adds the node.
 #[derive(Clone)]
@@ -27,7 +25,7 @@ pub struct Consensus(Arc<Host>);
 
 impl Consensus {
     /// Opens the disk. The caller must keep reading the events, or the voter stalls.
-    pub async fn start<M: StateMachine + Default>(
+    pub async fn start<M: StateMachine>(
         config: Config,
         disk: impl Disk,
         transport: impl Transport,
@@ -35,9 +33,8 @@ impl Consensus {
         let (event_sender, events) = EventSender::new();
         let host = Arc::new(Host {
             config,
-            runtime: tokio::runtime::Handle::current(),
             disk: Arc::new(disk),
-            transport: Arc::new(transport),
+            dial: dial(transport),
             new_state: || Box::new(M::default()),
             event_sender: Arc::new(event_sender),
             role: Mutex::new(Role::Absent(Status::Abstaining)),
@@ -45,21 +42,6 @@ impl Consensus {
         });
         host.start().await?;
         Ok((Self(host), events))
-    }
-
-    /// Writes the log of a new cluster's only voter, whose state machine begins as `snapshot`.
-    pub fn found_with(disk: &dyn Disk, address: SocketAddr, snapshot: Bytes) -> io::Result<()> {
-        let mut contents = Contents::founding(address);
-        let log = Log::new(contents.clone());
-        let meta = SnapshotMeta { last_log_id: log.last(), last_membership: log.membership() };
-        (contents.snapshot, contents.entries) = (Some(Snapshot { meta, snapshot }), Vec::new());
-        contents.write(disk).map(drop)
-    }
-
-    /// This voter's snapshot, and the commands after it. The last few may not be committed.
-    pub fn log(&self) -> Option<(Option<Bytes>, Vec<Bytes>)> {
-        let Role::Voting(voter) = self.0.role() else { return None };
-        Some(voter.me.log.commands())
     }
 
     /// Responds to another node's [`Transport::call`]. Calls must be handled concurrently.
@@ -115,13 +97,6 @@ impl Consensus {
         }
     }
 
-    /// Counts `voters` as lost, until this voter next opens its disk. The names and the `code` come
-    /// from this node's [`Status::Waiting`]. A code works once, and for no later process.
-    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> io::Result<()> {
-        // Use a separate task, so that the change completes even if the caller is cancelled.
-        self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
-    }
-
     /// This node's role in consensus, and anything that prevents it from voting.
     pub fn status(&self) -> Status {
         match self.0.role() {
@@ -143,8 +118,6 @@ impl Consensus {
 
     /// Stops voting, and closes the file.
     pub async fn stop(&self) {
-        let life = &mut *self.0.life.lock().await;
-        life.stopped = true;
-        self.0.end(life, Status::Idle).await;
+        self.0.stop().await;
     }
 }

@@ -1,6 +1,7 @@
 //! A leader's changes of membership, one log entry at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -10,7 +11,7 @@ use openraft::{ChangeMembers, EntryPayload};
 use crate::check_quorum::QuorumCheck;
 use crate::message::Request;
 use crate::peers::FLUSH_TIMEOUT;
-use crate::types::{Location, LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
+use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
 use crate::voter::Voter;
 
 /// A membership change, which resolves when it commits or fails. After a failure, the leader plans
@@ -29,8 +30,8 @@ impl<'a> MembershipChange<'a> {
         self.from.voter_ids().collect()
     }
 
-    fn nodes(&self) -> BTreeMap<VoterId, Location> {
-        self.from.membership().nodes().map(|(&id, at)| (id, at.clone())).collect()
+    fn nodes(&self) -> BTreeMap<VoterId, SocketAddr> {
+        self.from.membership().nodes().map(|(&id, &address)| (id, address)).collect()
     }
 
     /// Starts a change to `goal`, always through a joint membership. openraft would skip that step
@@ -53,25 +54,26 @@ impl<'a> MembershipChange<'a> {
         self.append(sets, nodes).boxed()
     }
 
-    pub fn readdress(self, moved: BTreeMap<VoterId, Location>) -> Change<'a> {
-        Box::pin(async move {
+    pub fn readdress(self, moved: BTreeMap<VoterId, SocketAddr>) -> Change<'a> {
+        let change = async move {
             let (raft, change) = (&self.voter.raft, ChangeMembers::SetNodes(moved));
-            tracing::info!(term = self.term, %change, "recording new addresses and machines");
+            tracing::info!(term = self.term, %change, "recording new addresses");
             raft.change_membership_if(change, true, self.preconditions()).await.ok();
-        })
+        };
+        change.boxed()
     }
 
     /// Gives each responding node in `vacant` a new voter id, and adds it as a learner.
     pub fn add_learner(
         self,
-        vacant: BTreeMap<Location, u64>,
+        vacant: BTreeMap<SocketAddr, u64>,
         quorum_check: &QuorumCheck,
         recruits: &mut u64,
         since: Option<LogId>,
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
         let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
-        for ((address, machine), process) in vacant {
+        for (address, process) in vacant {
             let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
                 continue;
             };
@@ -79,22 +81,25 @@ impl<'a> MembershipChange<'a> {
                 *recruits += 1;
                 let id = VoterId { term: self.term, serial: *recruits };
                 let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
-                ids.insert(address, (id, (address, machine)));
-                let request = Request::VoterIdentity(report.boot_id, identity, Some(process));
-                calls.insert(address, request);
+                ids.insert(address, id);
+                calls.insert(
+                    address,
+                    Request::VoterIdentity(report.boot_id, identity, Some(process)),
+                );
             }
         }
         if calls.is_empty() {
             return None;
         }
-        Some(Box::pin(async move {
+        let change = async move {
             let added = peers.gather(calls, FLUSH_TIMEOUT, |_| None).await;
             if !added.is_empty() {
-                nodes.extend(added.into_keys().map(|address| ids[&address].clone()));
+                nodes.extend(added.into_keys().map(|address| (ids[&address], address)));
                 let sets = vec![self.voters()];
                 self.append(sets, nodes).await;
             }
-        }))
+        };
+        Some(change.boxed())
     }
 
     fn preconditions(&self) -> [Precondition<Types>; 2] {
@@ -104,7 +109,7 @@ impl<'a> MembershipChange<'a> {
         ]
     }
 
-    async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, Location>) {
+    async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, SocketAddr>) {
         let membership = Membership::new(sets, nodes).expect("every voter is a member");
         tracing::info!(term = self.term, %membership, "changing membership");
         let raft = &self.voter.raft;

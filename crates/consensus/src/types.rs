@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::net::SocketAddr;
+use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -14,16 +15,14 @@ openraft::declare_raft_types!(
         D = Command,
         R = (),
         NodeId = VoterId,
-        Node = Location,
+        Node = SocketAddr,
         LeaderId = leader_id_std::LeaderId<u64, VoterId>,
 );
 
-/// A member's address and machine, as a leader last recorded them.
-pub(crate) type Location = (SocketAddr, String);
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-pub(crate) type Membership = openraft::Membership<VoterId, Location>;
+pub(crate) type Membership = openraft::Membership<VoterId, SocketAddr>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
@@ -48,6 +47,17 @@ impl fmt::Display for VoterId {
     }
 }
 
+impl FromStr for VoterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(term, serial): (&str, &str)| {
+            Some(Self { term: term.parse().ok()?, serial: serial.parse().ok()? })
+        };
+        text.split_once('.').and_then(parse).ok_or("a voter's id is two numbers, such as 3.1")
+    }
+}
+
 /// A cluster's id, drawn at random when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ClusterId(pub [u8; 16]);
@@ -56,11 +66,6 @@ pub(crate) struct ClusterId(pub [u8; 16]);
 /// disk was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BootId(pub [u8; 16]);
-
-/// The first 64 bits of a random id, as an operator sees them.
-pub(crate) fn short_id(id: [u8; 16]) -> String {
-    format!("{:016x}", u128::from_le_bytes(id) as u64)
-}
 
 /// The cluster and the voter that a disk belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,12 +78,18 @@ pub(crate) struct VoterIdentity {
     pub since: Option<LogId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Command(pub Bytes);
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes", self.0.len())
+    }
+}
+
+impl fmt::Debug for Command {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
     }
 }
 

@@ -61,15 +61,8 @@ fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::
     for iteration in 1..8 {
         let before = processor_time();
         let steps = state.iter().zip(&observations).map(|(old, observations)| {
-            let input = Input {
-                grid,
-                region: old.region(),
-                iteration,
-                substep: 0,
-                state: &state,
-                observations,
-                statistics: &[],
-            };
+            let input =
+                Input { grid, region: old.region(), iteration, state: &state, observations };
             Ok(kernel.step(&input, &[])?.cells)
         });
         state = steps.collect::<Result<_, stratus_kernel::Failure>>()?;
@@ -101,10 +94,8 @@ fn fastest_step_ns(
     let count = (density * grid.whole().volume() as f64) as usize;
     let observations = &[scatter(model, grid, near, count, &mut random)];
 
-    let (input, started) = (
-        Input { grid, region, iteration: 1, substep: 0, state, observations, statistics: &[] },
-        Instant::now(),
-    );
+    let (input, started) =
+        (Input { grid, region, iteration: 1, state, observations }, Instant::now());
     let mut fastest = f64::INFINITY;
     while started.elapsed().as_secs() < 1 {
         let before = processor_time();

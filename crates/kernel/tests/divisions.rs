@@ -99,18 +99,8 @@ impl Specimen {
         let rows =
             Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
         let (grid, state, observations) = (&case.grid, &[state], &[rows]);
-        self.sandbox.step(
-            &Input {
-                grid,
-                region: grid.whole(),
-                iteration: 7,
-                substep: 0,
-                state,
-                observations,
-                statistics: &[],
-            },
-            &[],
-        )
+        self.sandbox
+            .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
     }
 
     /// Gives the region no more than the contract promises, and its rows in another order.
@@ -128,21 +118,13 @@ impl Specimen {
                 shares[share].push(Observations::sort(format, &[row.into()]));
             }
         }
-        let input = |observations| Input {
-            grid,
-            region,
-            iteration: 7,
-            substep: 0,
-            state,
-            observations,
-            statistics: &[],
-        };
+        let input = |observations| Input { grid, region, iteration: 7, state, observations };
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)
     }
 
     fn divided(&self, case: &Case) -> Result<Outcome, Failure> {
-        let (mut parts, mut statistics) = (Vec::new(), vec![0; self.model.statistic_words()]);
+        let (mut parts, mut statistics) = (Vec::new(), vec![0; self.model.statistics.len()]);
         for region in case.regions() {
             let outcome = self.block(case, region)?;
             statistics.iter_mut().zip(outcome.statistics).for_each(|(sum, part)| *sum += part);
@@ -171,17 +153,6 @@ fn sums_spread_over_a_box_do_not_depend_on_the_division() {
 fn every_fold_type_and_reach_is_independent_of_the_division() {
     assert_division_changes_nothing("mixed");
     assert_division_changes_nothing("tabulated");
-}
-
-#[test]
-fn stencils_do_not_depend_on_the_division() {
-    ["acoustic", "upwind", "wandering"].into_iter().for_each(assert_division_changes_nothing);
-}
-
-#[test]
-fn exact_sums_of_any_magnitude_do_not_depend_on_the_division() {
-    assert_division_changes_nothing("exact");
-    assert_division_changes_nothing("storm_with_exact_statistics");
 }
 
 #[test]

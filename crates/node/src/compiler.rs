@@ -16,9 +16,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
-use stratus_kernel::{Compiled, Failure, Kernel, Model, with_stages};
+use stratus_kernel::{Compiled, Failure, Kernel, Model};
 
-use crate::isolation::{self, Limits, MEASURE_PERIOD, read_frame, write_frame};
+use crate::isolation::{self, Limits, read_frame, write_frame};
 use crate::scheduler;
 
 /// The hidden subcommand on which this program must call [`run_compiler`].
@@ -31,8 +31,10 @@ const LOAD_LIMITS: Limits = Limits { memory_bytes: 512 << 20, cpu_s: 60 };
 /// The most native code and tables for one model. Every node that runs it keeps them in memory.
 const MAX_NATIVE_BYTES: usize = 24 << 20;
 const MAX_CACHE_BYTES: usize = 8 << 20;
+/// How often the job is checked, so that the child is paused or killed along with it.
+const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
-/// Recently compiled modules without their tables, the newest first. Forks and parameter sweeps share a module.
+/// Recently compiled modules, the newest first. Forks and parameter sweeps share a module.
 static CACHE: Mutex<VecDeque<Cached>> = Mutex::new(VecDeque::new());
 
 struct Cached {
@@ -60,20 +62,11 @@ fn kernel(
     over_limit: fn(String) -> Failure,
 ) -> Result<Arc<dyn Kernel>, Failure> {
     stratus_kernel::check_declaration(model)?;
-    with_stages(model, scheduler::safepoint, |sweep| sweep_kernel(sweep, limits, over_limit))
-}
-
-fn sweep_kernel(
-    model: &Model,
-    limits: Limits,
-    over_limit: fn(String) -> Failure,
-) -> Result<Arc<dyn Kernel>, Failure> {
-    let module = Bytes::from(stratus_kernel::without_tables(&model.module));
     let cached = {
         let mut cache = CACHE.lock();
-        cache.iter().position(|it| it.module == module).and_then(|at| cache.remove(at))
+        cache.iter().position(|it| it.module == model.module).and_then(|at| cache.remove(at))
     };
-    let entry = cached.map_or_else(|| compile(&module, limits, over_limit), Ok)?;
+    let entry = cached.map_or_else(|| compile(&model.module, limits, over_limit), Ok)?;
     let compiled = entry.compiled.clone();
     remember(entry);
     compiled.kernel(model, scheduler::safepoint)
@@ -94,15 +87,13 @@ fn compile(
     limits: Limits,
     over_limit: fn(String) -> Failure,
 ) -> Result<Cached, Failure> {
-    let capacity_bytes = scheduler::memory_capacity_bytes();
-    let limits = limits.within(capacity_bytes);
     let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
     // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
     let mut compiler = Compiler(child.map_err(failed)?);
     compiler.send(limits, module).map_err(failed)?;
-    compiler.await_answer(capacity_bytes)?;
+    compiler.await_answer()?;
     let code = match compiler.receive() {
         Ok(answer) => answer?,
         Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
@@ -113,7 +104,8 @@ fn compile(
     };
     // SAFETY: the child is this same program, and its answer is what `compile` returned.
     let compiled = unsafe { Compiled::from_native(&code) }?;
-    Ok(Cached { module: module.clone(), compiled, bytes: module.len() + code.len() })
+    // The module may be a slice of a far larger buffer, which the cache must not keep alive.
+    Ok(Cached { module: module.to_vec().into(), compiled, bytes: module.len() + code.len() })
 }
 
 impl Compiler {
@@ -123,16 +115,12 @@ impl Compiler {
         write_frame(&mut input, module)
     }
 
-    /// Waits until the child answers or ends. Its memory is this job's workspace, and it is stopped
-    /// for as long as this job is paused.
-    fn await_answer(&self, capacity_bytes: u64) -> Result<(), Failure> {
+    /// Waits until the child answers or ends, and stops it for as long as this job is paused.
+    fn await_answer(&self) -> Result<(), Failure> {
         let output = self.0.stdout.as_ref().expect("it was piped");
         let signal = |signal| _ = kill_process(Pid::from_child(&self.0), signal);
-        let period = Timespec::try_from(MEASURE_PERIOD).expect("it is short");
-        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&period)), Ok(1)) {
-            // A child that needs more than the pool is ended by its own limit.
-            let bytes = isolation::resident_bytes(self.0.id()).unwrap_or(0).min(capacity_bytes);
-            scheduler::reserve(bytes)?;
+        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&POLL_PERIOD)), Ok(1))
+        {
             if scheduler::must_yield() {
                 signal(Signal::STOP);
                 scheduler::safepoint(false, 0)?;

@@ -9,7 +9,6 @@ use std::net::SocketAddr;
 use std::num::NonZeroU64;
 
 use bytes::Bytes;
-use futures_util::future::BoxFuture;
 use stratus_consensus::{
     Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
 };
@@ -98,8 +97,8 @@ impl StateMachine for Replica {
         self.0.snapshot()
     }
 
-    fn restore(&mut self, snapshot: &[u8]) -> io::Result<()> {
-        Log::restore(snapshot).map(|log| self.0 = log).map_err(io::Error::other)
+    fn restore(snapshot: &[u8]) -> io::Result<Self> {
+        Log::restore(snapshot).map(Self).map_err(io::Error::other)
     }
 }
 
@@ -107,21 +106,18 @@ impl StateMachine for Replica {
 struct Voters(Link, ClusterIdentity);
 
 impl Transport for Voters {
-    fn call(&self, to: SocketAddr, request: Bytes) -> BoxFuture<'_, io::Result<Bytes>> {
-        Box::pin(async move {
-            let Self(link, cluster_identity) = self;
-            cluster_identity
-                .call(link, to, Lane::Consensus, [request])
-                .await
-                .map_err(io::Error::other)
-        })
+    async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
+        let Self(link, cluster_identity) = self;
+        cluster_identity.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
     }
 }
 
 /// Converts a consensus event into a protocol event.
 pub(crate) fn event(news: ConsensusEvent) -> Event {
     match news {
-        ConsensusEvent::Leading { term, snapshot } => Event::Leading { term: Term(term), snapshot },
+        ConsensusEvent::Leading { term, snapshot, .. } => {
+            Event::Leading { term: Term(term), snapshot }
+        }
         ConsensusEvent::Applied { command, .. } => Event::Applied(command),
         ConsensusEvent::LostLeadership => Event::LostLeadership,
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),

@@ -30,6 +30,7 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         machine: Some(name.into()),
         join: Vec::new(),
         found: false,
+        lost_voters: Vec::new(),
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,
@@ -229,10 +230,6 @@ fn copy_folder(from: &Path, to: &Path) {
 }
 
 async fn crash_all(nodes: Vec<Node>) -> Vec<Config> {
-    // A node that has not joined yet never would, once the others have crashed.
-    for node in &nodes {
-        node.address().await;
-    }
     let mut configs = Vec::new();
     for node in nodes {
         configs.push(node.crash().await);

@@ -43,18 +43,14 @@ pub enum MemoryUse {
     Halos,
     /// Earlier iterations of blocks for the codec, and recently used blocks and parcels.
     Cache,
-    /// The child processes that compile models and decode tables.
-    Helpers,
-    /// The simulations' metadata in this node's replica of the ledger.
-    Ledger,
-    /// Resident memory that has no reservation, such as messages in transit. It is measured when
-    /// the node comes close to its limit.
+    /// Resident memory that has no reservation: the ledger, and messages in transit. It is
+    /// measured when the node comes close to its limit.
     Other,
 }
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 14] = [
+    const NAMES: [(MemoryUse, &str); 12] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -66,8 +62,6 @@ impl MemoryUse {
         (MemoryUse::Http, "http"),
         (MemoryUse::Halos, "halos"),
         (MemoryUse::Cache, "cache"),
-        (MemoryUse::Helpers, "helpers"),
-        (MemoryUse::Ledger, "ledger"),
         (MemoryUse::Other, "other"),
     ];
 }
@@ -92,8 +86,7 @@ pub struct Reservation {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemoryUsage {
     used: [u64; MemoryUse::NAMES.len()],
-    /// The resident memory of the node and its helper processes. It includes freed pages that the
-    /// allocator keeps for reuse.
+    /// The process's resident memory. It includes freed pages that the allocator keeps for reuse.
     pub resident_bytes: u64,
 }
 
@@ -154,13 +147,18 @@ impl MemoryPool {
         Reservation { pool: self.clone(), memory_use, bytes: 0 }
     }
 
-    /// A reservation of `bytes`, if [`Reservation::try_resize`] allows it.
+    /// Reserves `bytes` if they fit both the pool and the use's share of it. A use's only
+    /// reservation is always granted, so that no use can stop another for good.
     pub fn try_reserve(self: &Arc<Self>, memory_use: MemoryUse, bytes: u64) -> Option<Reservation> {
-        let mut reservation = self.reservation(memory_use);
-        reservation.try_resize(bytes).then_some(reservation)
+        let used = self.used_bytes(memory_use);
+        let fits = used + bytes <= self.max_bytes(memory_use)
+            && (memory_use == MemoryUse::PriorityInput || bytes <= self.available_bytes());
+        let mut reservation = (used == 0 || fits).then(|| self.reservation(memory_use))?;
+        reservation.resize(bytes);
+        Some(reservation)
     }
 
-    /// Records the node's resident memory. Whatever has no reservation is charged to
+    /// Records the process's resident memory. Whatever has no reservation is charged to
     /// [`MemoryUse::Other`], so that the caches make room for it. Unless the allocator has just
     /// released its free pages, the figure is only an upper bound for that charge.
     pub fn set_resident(&self, bytes: u64, includes_free_pages: bool) {
@@ -184,20 +182,6 @@ impl Reservation {
     /// The reservation's size.
     pub fn bytes(&self) -> u64 {
         self.bytes
-    }
-
-    /// Sets the size if the growth fits both the pool and the use's share of it. A use's only
-    /// reservation may always grow, so that no use can stop another for good.
-    pub fn try_resize(&mut self, bytes: u64) -> bool {
-        let (pool, memory_use) = (&self.pool, self.memory_use);
-        let (used, more) = (pool.used_bytes(memory_use), bytes.saturating_sub(self.bytes));
-        let fits = used + more <= pool.max_bytes(memory_use)
-            && (memory_use == MemoryUse::PriorityInput || more <= pool.available_bytes());
-        let is_granted = used == self.bytes || more == 0 || fits;
-        if is_granted {
-            self.resize(bytes);
-        }
-        is_granted
     }
 
     /// Sets the size, whether or not it fits.

@@ -7,8 +7,7 @@ use std::ptr::null_mut;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratus_node::isolation::ResidentMemory;
-use stratus_node::{MemoryPool, MemoryUse};
+use stratus_node::MemoryPool;
 use tikv_jemalloc_sys::mallctl;
 
 use tikv_jemallocator::Jemalloc;
@@ -95,8 +94,6 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     let margin = (pool.limit_bytes() / RELEASE_MARGIN_DIVISOR).max(MIN_RELEASE_MARGIN_BYTES);
     let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
     let watch = move || {
-        let Some(own) = ResidentMemory::of("self") else { return };
-        let resident_bytes = || Some(own.bytes()? + pool.used_bytes(MemoryUse::Helpers));
         while let Some(mut resident) = resident_bytes() {
             let is_close = resident > threshold;
             if is_close {
@@ -110,6 +107,13 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// The resident memory, without the program's own file, which the system can read again.
+fn resident_bytes() -> Option<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 
 fn release_free_pages() {

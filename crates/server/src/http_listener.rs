@@ -1,7 +1,7 @@
 //! Where and how a node listens for clients.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use stratus_http::Tls;
@@ -25,7 +25,7 @@ pub struct Options {
     /// the host of --advertise, or else the host name].
     #[arg(long, value_name = "HOST")]
     http_host: Option<String>,
-    /// Your own certificate chain for HTTPS. A renewal needs no restart [default: one issued by the cluster's ca.pem].
+    /// Your own certificate chain for HTTPS [default: one issued by the cluster's ca.pem].
     #[arg(long, value_name = "PEM_FILE", requires = "tls_key")]
     tls_cert: Option<PathBuf>,
     /// The private key of --tls-cert.
@@ -52,7 +52,7 @@ impl Options {
             bind(self.http).with_context(|| format!("cannot listen on {}", self.http))?;
         let host = self.host(advertise);
         let tls = match self.tls_cert.as_ref().zip(self.tls_key.as_ref()) {
-            Some((chain, key)) => Some(Tls::from_files(chain, key)?),
+            Some((chain, key)) => Some(Tls::from_pem(&read(chain)?, &read(key)?)?),
             None if self.http.ip().is_loopback() => None,
             None => {
                 // The loopback names are for tunnels.
@@ -86,4 +86,8 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+fn read(path: &Path) -> Result<Vec<u8>> {
+    std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }

@@ -1,12 +1,11 @@
 //! `stratus-node run`.
 
 use std::net::SocketAddr;
-use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
-use std::process::{Command, ExitCode};
+use std::process::ExitCode;
 
 use anyhow::Result;
-use stratus_node::{Handle, Quit};
+use stratus_node::{Handle, Quit, VoterId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{cluster_folder, http_listener, logs};
@@ -38,6 +37,11 @@ pub struct Options {
     /// ignored if --dir, or a running node named by --join, belongs to a cluster already.
     #[arg(long)]
     found: bool,
+    /// Voters whose disks are gone for good, by the ids that /v1/health gives while the cluster
+    /// waits for them. Each counts as a destroyed disk. Give it to every other voter, and only
+    /// until the cluster has replaced them.
+    #[arg(long, value_name = "ID", value_delimiter = ',')]
+    lost_voter: Vec<VoterId>,
     /// Compute threads [default: the cores that this process may use].
     #[arg(long, value_name = "N")]
     threads: Option<std::num::NonZeroUsize>,
@@ -60,9 +64,6 @@ fn bytes(text: &str) -> Result<u64, parse_size::Error> {
     parse_size::parse_size(text)
 }
 
-/// A node that has drained leaves this file in its folder, so that a supervisor need not start it.
-const DRAINED_FILE: &str = "drained";
-
 /// The exit status of a node that could not drain. It lets a supervisor tell this from a crash.
 const NOT_DRAINED: u8 = 3;
 
@@ -78,8 +79,6 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
     logs::init(options.log_format);
-    // A node's files hold every user's models and data.
-    rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.
@@ -92,7 +91,6 @@ async fn serve(options: Options) -> Result<()> {
     let authority = cluster_folder::authority(&options.cluster)?;
     let token = cluster_folder::token(&options.cluster)?;
     let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
-    let drained = options.dir.join(DRAINED_FILE);
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,
@@ -102,6 +100,7 @@ async fn serve(options: Options) -> Result<()> {
         machine: options.machine,
         join: options.join,
         found: options.found,
+        lost_voters: options.lost_voter,
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,
@@ -109,19 +108,9 @@ async fn serve(options: Options) -> Result<()> {
     })
     .await?;
     crate::allocator::monitor(handle.memory().clone())?;
-    if std::fs::remove_file(&drained).is_ok() {
-        tracing::warn!("this node had drained, and is joining again");
-    }
     tokio::select! {
-        outcome = driver.run() => {
-            outcome?;
-            std::fs::File::create(&drained)?.sync_all()?;
-        }
+        outcome = driver.run() => outcome?,
         never = stratus_http::serve(http_listener.listener, handle.clone(), http_listener.config) => match never {},
-        () = handle.must_restart() => {
-            let program = std::env::current_exe()?;
-            return Err(Command::new(program).args(std::env::args_os().skip(1)).exec().into());
-        }
         outcome = signals.obey(&handle) => outcome?,
     }
     tracing::info!("stopped");

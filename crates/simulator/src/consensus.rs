@@ -31,8 +31,8 @@ pub(crate) struct Consensus {
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
     election_at: Duration,
-    /// Whether the operator has declared the missing voter of a pair lost. A larger cluster
-    /// must recover without that.
+    /// Whether the operator has named the lost voter of a pair with `--lost-voter`. A larger
+    /// cluster must recover without that.
     pub are_losses_declared: bool,
     /// How many machines may lose their disks at once, by `docs/guarantees.md`.
     pub max_lost_disks: usize,
@@ -52,7 +52,7 @@ struct Leadership {
     /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
-    told_configured: Vec<(SocketAddr, String)>,
+    told_configured: Vec<SocketAddr>,
 }
 
 impl Consensus {
@@ -63,12 +63,6 @@ impl Consensus {
     /// Restores `backup` in a new term, which invalidates events scheduled for earlier terms.
     pub fn restore(&mut self, backup: Consensus) {
         *self = Consensus { term: Term(self.term.0 + 1), ..backup };
-    }
-
-    /// Begins a cluster with `log`, whose only voter is `founder`.
-    pub fn refound(&mut self, log: Log, founder: HostId, address: SocketAddr) {
-        *self = Consensus { log, ..Consensus::default() };
-        self.add_voter(founder, address);
     }
 
     /// Records that `host` no longer has the disk that it voted with.
@@ -116,11 +110,6 @@ impl Consensus {
         self.voters.contains_key(&host)
     }
 
-    /// Whether a configured voter has the disk of `host`, or has lost it and is still at `address`.
-    pub fn has_voter_on(&self, host: HostId, address: SocketAddr) -> bool {
-        self.voters.get(&host).is_some_and(|it| it.has_disk || it.address == address)
-    }
-
     pub fn voters_with_disks(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().filter(|(_, voter)| voter.has_disk).map(|(&host, _)| host)
     }
@@ -139,11 +128,6 @@ impl World {
             .leaderships
             .get(&self.consensus.term)
             .map(|leadership| leadership.leader.host)
-    }
-
-    /// How many voters are configured, including those that do not respond.
-    pub fn configured_voters(&self) -> usize {
-        self.consensus.voters.len()
     }
 
     /// Elects an eligible voter, even if the present leader is healthy.
@@ -175,10 +159,8 @@ impl World {
             .map_or(Vec::new(), |it| it.told_configured.clone());
         let is_too_few = |ledger: &Ledger| {
             let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
-            let is_configured = |it: &Member| {
-                it.health != NodeHealth::Gone
-                    && configured.iter().any(|voter| voter.0 == it.address)
-            };
+            let is_configured =
+                |it: &Member| it.health != NodeHealth::Gone && configured.contains(&it.address);
             wanted.len()
                 < promised.min(count_machines(ledger, |it| it.is_staying() || is_configured(it)))
         };
@@ -322,35 +304,23 @@ impl World {
     fn change_voters(&mut self, leader: ProcessId) {
         let Consensus { wanted, voters, .. } = &self.consensus;
         let answers = |host: HostId| self.linked(leader.host, host);
-        let is_on = |host: HostId, machine: &str| format!("m{}", self[host].machine) == machine;
-        let answering = |&WantedVoter { address, process, ref machine }: &WantedVoter| {
+        let answering = |&WantedVoter { address, process }: &WantedVoter| {
             let (host, process) = (self.host_at(address), process?);
             let is_named = self[host].process.as_ref().is_some_and(|it| it.number == process);
             let is_voter = voters.get(&host).is_some_and(|it| it.has_disk);
-            (answers(host) && is_on(host, machine) && (is_named || is_voter)).then_some(host)
+            (answers(host) && (is_named || is_voter)).then_some(host)
         };
         let holder = |wanted: &WantedVoter| {
-            let mut at_address = voters.iter().filter(|&(&host, it)| {
-                it.address == wanted.address && is_on(host, &wanted.machine)
-            });
+            let mut at_address = voters.iter().filter(|(_, it)| it.address == wanted.address);
             let unready = at_address.find(|&(&host, it)| !(answers(host) && it.has_disk));
             answering(wanted).or(unready.map(|(&host, _)| host))
         };
         let recruits = Vec::from_iter(wanted.iter().filter_map(answering));
         let filled = Vec::from_iter(wanted.iter().filter_map(holder));
         let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
-        let replaces = |new: HostId, old: HostId| {
-            !self.consensus.counts(new)
-                && !filled.contains(&old)
-                && self[new].machine == self[old].machine
-        };
-        let staying = filled.iter().copied().filter(|&new| !replaces(new, leader.host));
-        let mut target = BTreeSet::from_iter(staying.chain([leader.host]));
         let mut others = Vec::from_iter(voters.keys().copied());
-        let is_replaced = |&old: &HostId| target.iter().any(|&new| replaces(new, old));
-        let replaced = Vec::from_iter(others.extract_if(.., |old| is_replaced(old)));
-        target.retain(|host| !replaced.contains(host));
-        others.sort_by_key(|it| !(voters[it].has_disk && answers(*it)));
+        others.sort_by_key(|host| !(voters[host].has_disk && answers(*host)));
+        let mut target = BTreeSet::from_iter(filled.iter().copied().chain([leader.host]));
         for host in others {
             if target.len() < wanted.len().min(voters.len()) {
                 target.insert(host);
@@ -359,8 +329,7 @@ impl World {
         let is_ready =
             |host: &&HostId| answers(**host) && (recruits.contains(host) || voters[host].has_disk);
         let ready = Vec::from_iter(target.iter().filter(is_ready).copied());
-        if 2 * ready.len() > target.len() && target.len() >= wanted.len().min(voters.len()) {
-            self.check_one_vote_for_each_machine(&target);
+        if 2 * ready.len() > target.len() {
             self.consensus.voters.retain(|voter, _| target.contains(voter));
             ready
                 .into_iter()
@@ -368,16 +337,6 @@ impl World {
             if is_leader_unwanted {
                 self.hand_over(leader);
             }
-        }
-    }
-
-    /// Requires that no new voter of `target` joins a machine on which another one has its disk.
-    fn check_one_vote_for_each_machine(&self, target: &BTreeSet<HostId>) {
-        for &new in target.iter().filter(|&&it| !self.consensus.counts(it)) {
-            let mut kept = self.consensus.voters_with_disks().filter(|it| target.contains(it));
-            let other = kept.find(|&old| self[old].machine == self[new].machine);
-            Promise::Durable
-                .require(other.is_none(), format_args!("{new:?} is to vote beside {other:?}"));
         }
     }
 
@@ -398,9 +357,7 @@ impl World {
             return;
         }
         let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
-        let located =
-            |(&host, it): (&HostId, &Voter)| (it.address, format!("m{}", self[host].machine));
-        let configured = Vec::from_iter(self.consensus.voters.iter().map(located));
+        let configured = self.consensus.configured();
         let leadership =
             self.consensus.leaderships.get_mut(&self.consensus.term).expect("it leads");
         let told_voters = std::mem::replace(&mut leadership.told_voters, voters.clone());

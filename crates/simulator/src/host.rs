@@ -180,6 +180,10 @@ impl World {
         let id = ProcessId { host, start: self[host].starts };
         self.trace(format_args!("{id} starts with {} records", entries.len()));
         self.oracle.disks.reopened(host);
+        // A blank disk has nothing to read at the start, so the damage shows only later.
+        if self[host].disk.failure() == Some(Failure::Reads) {
+            self.leave_ghost(host);
+        }
         let processor = Processor::new(self.rng.usize(1..4));
         let number = self.rng.u64(..);
         let config = Config {
@@ -204,7 +208,6 @@ impl World {
             },
             relays: self.relays,
             min_prefetch_bytes: 2,
-            trial_bytes: 1024,
             last_crash: self[host].last_crash.clone(),
             checker: |_| Ok(()),
             loader: kernel::loader(processor.gauge.clone()),
@@ -342,7 +345,6 @@ impl World {
             }
             Effect::Write { op, record } => self.queue_write(id, op, record),
             Effect::Read { op, name } => self.read_record(id, op, name),
-            Effect::Release(_) if self.undoes_releases => {}
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
@@ -383,7 +385,7 @@ impl World {
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
-        let is_spared = !self.consensus.has_voter_on(id.host, self[id.host].address);
+        let is_spared = !self.consensus.counts(id.host);
         Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;

@@ -13,8 +13,6 @@
 //! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
 
-mod archive;
-mod assignments;
 mod check;
 mod client;
 mod clock;
@@ -30,7 +28,6 @@ pub mod model;
 mod nemesis;
 mod network;
 mod processor;
-mod rescue;
 mod restore;
 mod run;
 mod sweep;
@@ -38,7 +35,6 @@ mod workload;
 mod world;
 mod wrong_bits;
 
-pub use assignments::Assigned;
 pub use client::Reply;
 pub use host::Slowness;
 pub use ids::HostId;

@@ -9,7 +9,6 @@
 //! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
 //! - No write succeeds once the file has been deleted, replaced, truncated or overwritten, even by
 //!   an older copy of itself.
-//! - No write succeeds once the disk has failed every read, so the next opening finds its records.
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
 //! records that nobody expects. Of several writings of one name, it lists the newest.
@@ -41,7 +40,6 @@ mod error;
 mod file;
 mod fragment;
 mod guarded;
-mod read_guard;
 mod record;
 mod recovery;
 mod scan_map;

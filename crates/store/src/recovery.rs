@@ -13,6 +13,7 @@ use crate::{Disk, Entry, PAGE_BYTES};
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
+const MAX_THREADS: u64 = 8;
 
 /// What a disk holds.
 pub struct Recovered {
@@ -30,7 +31,7 @@ struct Writing {
 }
 
 /// Finds the records that lie wholly within `extents`, no two of which touch.
-pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent], max_threads: u64) -> Recovered {
+pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |fragment: Fragment, extent| {
         let mut writings = writings.lock().expect("no thread panics");
@@ -44,7 +45,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent], max_threads: u
     };
     // Each fragment is handled by the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
-    let threads = (pages / MIN_THREAD_PAGES).clamp(1, max_threads);
+    let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
     let scan = |thread: u64| {
         let (cuts, mut before) = ([thread, thread + 1].map(|cut| pages * cut / threads), 0);
         let mut buffer = Buffer::default();

@@ -24,8 +24,6 @@ pub enum Failure {
     Writes,
     /// Reads fail.
     Reads,
-    /// Reads that include this page fail.
-    BadSector(u64),
     /// After this many more writes and flushes nothing happens any more, as if the process died.
     StopAfter(u32),
 }
@@ -184,9 +182,7 @@ impl Disk for SimulatedDisk {
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.state();
-        let mut pages = page..page + (buffer.len() / PAGE_BYTES) as u64;
-        let has_bad_sector = pages.any(|at| state.failure == Some(Failure::BadSector(at)));
-        if has_bad_sector || state.failure == Some(Failure::Reads) {
+        if state.failure == Some(Failure::Reads) {
             return Err(io::Error::other("a simulated read failed"));
         }
         for (at, out) in (page..).zip(buffer.chunks_mut(PAGE_BYTES)) {

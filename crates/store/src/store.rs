@@ -10,7 +10,6 @@ use bytes::Bytes;
 
 use crate::disk::Buffer;
 use crate::fragment::{Fragment, Place, Stamp};
-use crate::read_guard::ReadGuard;
 use crate::recovery::recover;
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
@@ -19,9 +18,7 @@ use crate::writer::Layout;
 use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Record};
 
 /// Free pages that are never worth returning to the file system.
-const KEPT_PAGES: u64 = 256;
-
-const MAX_OPENING_THREADS: u64 = 8;
+const KEPT_PAGES: u64 = 4096;
 
 type LabelTest = fn(&[u8]) -> bool;
 
@@ -63,10 +60,8 @@ struct Index {
     space: Space,
     /// The last name that this round of scrubbing has reached.
     scrubbed: Option<Vec<u8>>,
-    /// The most pages in use since the last call of `end_period`.
+    /// The most pages in use since `tidy` last looked.
     peak_pages: u64,
-    /// The period ends when this many more pages have been released.
-    pages_to_release: u64,
 }
 
 /// How full the store is. A record takes its size plus a header, rounded up to a page.
@@ -98,7 +93,7 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
-        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, None)
+        Store::open_with(Box::new(disk), cluster, budget_bytes, None)
     }
 
     /// As [`Store::open`], but neither reads nor lists the records whose labels satisfy
@@ -110,7 +105,7 @@ impl Store {
         budget_bytes: u64,
         is_deferred: LabelTest,
     ) -> Result<(Store, Vec<Entry>), Error> {
-        Store::open_with(Box::new(ReadGuard::new(disk)), cluster, budget_bytes, Some(is_deferred))
+        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred))
     }
 
     fn open_with(
@@ -131,8 +126,7 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
-        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS);
-        disk.check()?;
+        let recovered = recover(&*disk, superblock.secret, &extents);
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -151,14 +145,7 @@ impl Store {
             is_deferred,
             writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
             deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
-            index: Mutex::new(Index {
-                places,
-                covered,
-                space,
-                scrubbed: None,
-                peak_pages: end,
-                pages_to_release: 0,
-            }),
+            index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
         };
         Ok((store, entries))
     }
@@ -169,16 +156,10 @@ impl Store {
         std::mem::take(&mut self.read_the_rest().found)
     }
 
-    /// How much [`Store::verify_deferred`] has yet to read.
-    pub fn unverified_bytes(&self) -> u64 {
-        lock(&self.deferred).unread.iter().map(|extent| extent.pages * PAGE_BYTES as u64).sum()
-    }
-
     fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
         let mut deferred = lock(&self.deferred);
         let unread = std::mem::take(&mut deferred.unread);
-        // The node is at work by now, and a deep queue of reads would delay its flushes.
-        let recovered = recover(&*self.disk, self.superblock.secret, &unread, 1);
+        let recovered = recover(&*self.disk, self.superblock.secret, &unread);
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
             // Any other record here was released or was never confirmed.
@@ -253,14 +234,6 @@ impl Store {
             index.remove(&record.name);
             index.places.insert(record.name.clone(), place);
         }
-        // Each time the contents have been replaced, the space that they did not need is returned.
-        // Otherwise each file would keep its greatest size, and a cluster's total would rise for as
-        // long as large records reach nodes that have not had one.
-        if index.pages_to_release == 0 {
-            let peak_pages = index.end_period();
-            drop(index);
-            self.shrink_towards(peak_pages + peak_pages / 8 + KEPT_PAGES, &writer);
-        }
         Ok(())
     }
 
@@ -286,12 +259,11 @@ impl Store {
         Ok(())
     }
 
-    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated, overwritten or
-    /// unreadable. Every write checks this; call it now and then, so that an idle node notices too.
+    /// Gives [`Error::Lost`] if the file has been deleted, replaced, truncated or overwritten.
+    /// Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
-        self.flushed_superblock().check(&*self.disk)?;
-        // This comes second, because reading the superblock may have found the disk unreadable.
-        Ok(self.disk.check()?)
+        self.disk.check()?;
+        self.flushed_superblock().check(&*self.disk)
     }
 
     fn flushed_superblock(&self) -> Superblock {
@@ -368,8 +340,11 @@ impl Store {
         if is_damaged && self.check().is_ok() {
             self.flushed_superblock().repair(&*self.disk);
         }
-        let peak_pages = lock(&self.index).end_period();
-        self.shrink_towards(2 * peak_pages + KEPT_PAGES, &writer);
+        let mut index = lock(&self.index);
+        let used_pages = index.space.used_pages();
+        let goal = 2 * std::mem::replace(&mut index.peak_pages, used_pages) + KEPT_PAGES;
+        drop(index);
+        self.shrink_towards(goal, &writer);
     }
 
     fn shrink_towards(&self, goal: u64, _exclusive: &Writer) {
@@ -411,12 +386,6 @@ impl Store {
 }
 
 impl Index {
-    /// Starts a new period of measurement, and returns the most pages that the last one used.
-    fn end_period(&mut self) -> u64 {
-        self.pages_to_release = self.space.used_pages();
-        std::mem::replace(&mut self.peak_pages, self.space.used_pages())
-    }
-
     fn is_current(&self, name: &[u8], place: &Place) -> bool {
         self.places.get(name).is_some_and(|current| current.stamp == place.stamp)
     }
@@ -424,7 +393,6 @@ impl Index {
     fn remove(&mut self, name: &[u8]) {
         for extent in self.places.remove(name).into_iter().flat_map(|place| place.extents) {
             self.covered.remove(&extent.first);
-            self.pages_to_release = self.pages_to_release.saturating_sub(extent.pages);
             self.space.give_back(extent);
         }
     }

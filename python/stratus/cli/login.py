@@ -9,9 +9,8 @@ from typing import Any
 import click
 
 from stratus.client.cluster import Cluster, connect
-from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport
-from stratus.errors import InvalidError
-from stratus.folder import ClusterFolder, read_token
+from stratus.client.transport import DEFAULT_TIMEOUT_S
+from stratus.folder import ClusterFolder
 from stratus.local import processes
 
 DEFAULT_FOLDER = "stratus-cluster"
@@ -58,16 +57,6 @@ def log_in(
     return connect(where, token, ca=ca, timeout_s=timeout_s)
 
 
-def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> Transport:
-    """A transport to the node at `url` alone, which need not have a leader."""
-    if not url.startswith(("http://", "https://")):
-        raise InvalidError(f"A node's URL starts with http:// or https://, unlike {url}.")
-    folder = ClusterFolder(where)
-    token = read_token(token_file) if token_file else os.environ.get("STRATUS_TOKEN")
-    trusted = Path(ca) if ca else folder.ca
-    return Transport([url], token or folder.token(), trusted, IMPATIENT_S, False)
-
-
 def _seems_stopped(where: str) -> bool:
     record = {} if "://" in where else ClusterFolder(where).read()
     return record.get("founded", False) and not processes.recorded(record)
@@ -89,12 +78,4 @@ def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:
     return decorate
 
 
-def patient(command: Command) -> Command:
-    """As `connected`, for long requests. It still fails early if the cluster has no leader."""
-
-    @functools.wraps(command)
-    def run(cluster: Cluster, **arguments: Any) -> Any:
-        cluster._transport.send(Request("GET", "/v1/simulations"), IMPATIENT_S)
-        return command(cluster, **arguments)
-
-    return connected(DEFAULT_TIMEOUT_S)(run)
+patient = connected(DEFAULT_TIMEOUT_S)

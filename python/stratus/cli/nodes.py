@@ -2,7 +2,6 @@
 
 import json
 import os
-from pathlib import Path
 
 import click
 
@@ -70,6 +69,14 @@ def node(arguments: tuple[str, ...]) -> None:
     os.execv(program, [program, "run", *arguments])
 
 
+@click.command(add_help_option=False, context_settings={"ignore_unknown_options": True})
+@click.argument("arguments", nargs=-1, type=click.UNPROCESSED)
+def restore(arguments: tuple[str, ...]) -> None:
+    """Mark node folders that were put back from a backup."""
+    program = str(binary.path())
+    os.execv(program, [program, "restore", *arguments])
+
+
 @click.command()
 @click.argument("folder")
 @click.option("--url", "urls", multiple=True, help="A node's URL, for clients of this folder.")
@@ -88,7 +95,7 @@ def init(folder: str, urls: tuple[str, ...]) -> None:
 @click.option("--all", "every_node", is_flag=True, help="List every node of a large cluster.")
 @login.connected()
 def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
-    """Show nodes, simulations, and what holds up each commit."""
+    """Show the nodes, the simulations, and who is holding up each commit."""
     now = cluster.status()
     click.echo(json.dumps(now, indent=2) if as_json else render(now, every_node=every_node))
 
@@ -97,7 +104,7 @@ def status(cluster: Cluster, as_json: bool, every_node: bool) -> None:
 @click.argument("which", metavar="NODE_OR_MACHINE")
 @login.connected()
 def drain(cluster: Cluster, which: str) -> None:
-    """Move a node's or a machine's work and data to the others."""
+    """Move the work and data of a node, or of a machine's nodes, to the others."""
     for node_id in _named(cluster, which):
         cluster.drain(node_id)
         click.echo(f"Node {node_id} is draining.")
@@ -113,30 +120,6 @@ def remove(cluster: Cluster, which: str) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
-@click.command()
-@click.argument("url")
-@click.argument("code")
-@click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
-@login.where("The cluster folder, whose token is the only one that works without a leader.")
-@login.credentials
-def declare_lost(
-    url: str,
-    code: str,
-    voters: tuple[str, ...],
-    where: str,
-    token_file: Path | None,
-    ca: str | None,
-) -> None:
-    """Tell a waiting voter that other voters' disks are gone.
-
-    Copy CODE and each VOTER from URL/v1/health, and repeat this for every voter that waits. Each
-    VOTER counts as a destroyed disk until the node at URL restarts. A code works only once.
-    """
-    transport = login.one_node(url, where, token_file, ca)
-    transport.json("POST", "/v1/lost-voters", {"code": code, "voters": voters}, repeatable=False)
-    click.echo(f"The node at {url} counts {', '.join(voters)} as lost.")
-
-
 def _named(cluster: Cluster, which: str) -> list[int]:
     nodes = cluster.status()["nodes"]
     for key in "id", "machine":
@@ -145,4 +128,4 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-COMMANDS = (up, down, node, init, status, drain, remove, declare_lost)
+COMMANDS = (up, down, node, init, status, drain, remove, restore)

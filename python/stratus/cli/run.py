@@ -17,7 +17,6 @@ from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
 from stratus.client.cluster import Cluster
 from stratus.errors import InvalidError
-from stratus.stop import Below
 
 if TYPE_CHECKING:
     from stratus.client.history import Ack
@@ -75,14 +74,6 @@ class Job:
 @click.option(
     "--nodes", type=click.IntRange(min=2), help="Start that many for this job alone.  [default: 4]"
 )
-@click.option("--seed", type=int, help="The key of the model's random numbers.  [default: 0]")
-@click.option(
-    "--stop-below",
-    type=(str, float),
-    metavar="STATISTIC VALUE",
-    help="Stop at the first iteration in which this statistic is below this value.",
-)
-@click.option("--drop-invalid", is_flag=True, help="Leave out bad rows, and count them by reason.")
 @login.credentials
 def run(
     model_file: str,
@@ -95,17 +86,13 @@ def run(
     priority: int | None,
     where: str | None,
     nodes: int | None,
-    seed: int | None,
-    stop_below: tuple[str, float] | None,
-    drop_invalid: bool,
     **credentials: Any,
 ) -> None:
     """Run a model on Parquet or radar files, or folders of them.
 
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
-    stays up, the same command again counts no file twice and carries on from the last commit. To
-    run a forecast on a schedule, use `stratus cycle`.
+    stays up, the same command again sends only what is new and carries on from the last commit.
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -113,18 +100,12 @@ def run(
     paths = [path for source in observations for path in _files(source)]
     with _cluster(where, nodes, credentials) as cluster:
         simulation = cluster.simulation(
-            name or job.name,
-            job.model,
-            initial or job.initial,
-            grid=job.grid,
-            priority=priority,
-            seed=seed,
+            name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
         )
-        acks = _ingest(simulation, paths, drop_invalid)
+        acks = _ingest(simulation, paths)
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
-        stop = Below(*stop_below) if stop_below else None
-        until = int(simulation.run(until, stop=stop).stratus_iteration)
+        simulation.run(until)
         state = simulation.read(until)
         click.echo(f"{simulation.name}: iteration {until} has digest {state.stratus_digest}.")
         if output:
@@ -150,13 +131,13 @@ def _cluster(
         yield cluster
 
 
-def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool) -> list["Ack"]:
+def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> list["Ack"]:
     from stratus.client.batches import SUFFIXES
 
     tables = [path for path in paths if path.suffix in SUFFIXES]
     scans = [path for path in paths if path.suffix not in SUFFIXES]
     dropped: Counter[str] = Counter()
-    acks = simulation.ingest(tables, invalid="drop" if drop_invalid else "raise") if tables else []
+    acks = simulation.ingest(tables) if tables else []
     if scans:
         acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
     if paths:
@@ -165,8 +146,6 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path], drop_invalid: bool)
         click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
     for reason, count in dropped.most_common():
         click.echo(f"  dropped {count:,} gates: {reason}")
-    for reason, count in sum((Counter(ack.dropped) for ack in acks), Counter[str]()).most_common():
-        click.echo(f"  dropped {count:,} rows: {reason}")
     return acks
 
 

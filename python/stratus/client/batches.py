@@ -16,16 +16,13 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.client import members
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
-from stratus.units import conversion, in_units, split_units
+from stratus.units import conversion, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
-#: The columns that can give a vertical position in the units of the grid's levels.
-VERTICAL = ("height", "level")
-PLACE = ("latitude", "longitude", *VERTICAL)
+PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
 #: A smaller table is copied into one buffer, which is cheaper than one send for each column.
 MIN_UNCOPIED_BYTES = 256 << 10
@@ -53,11 +50,7 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
     if isinstance(observations, str | os.PathLike):
         file = _open(Path(observations))
         _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
-        names = set(file.schema_arrow.names)
-        # A node would take Parquet's durations for plain integers.
-        has_durations = any(pa.types.is_duration(it) for it in file.schema_arrow.types)
-        is_placed = "x" in names and ("z" in names or names.isdisjoint(VERTICAL))
-        if is_placed and names.isdisjoint(_vector_sizes(fields)) and not has_durations:
+        if "x" in file.schema_arrow.names:
             with Path(observations).open("rb") as raw:
                 return (memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ)),)
         observations = file.read()
@@ -68,22 +61,6 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
     with pa.ipc.new_stream(sink, table.schema) as writer:
         writer.write_table(table)
     return tuple(sink.pieces) if is_large else (memoryview(sink.getvalue()).cast("B"),)
-
-
-def positions(table: Any, grid: Grid) -> tuple[np.ndarray, dict[str, Any]]:
-    """A table's positions in cells, with a row for each, and all its other columns."""
-    table = _open(Path(table)).read() if isinstance(table, str | os.PathLike) else table
-    placed = _table(table, grid.axes, grid)
-    cells = [in_units(axis, np.asarray(placed[axis]), "1") for axis in grid.axes]
-    others = {k: v for k, v in _columns(table, grid.axes).items() if k not in AXES}
-    return np.stack(cells, axis=1), others
-
-
-def check_invalid(invalid: str) -> str:
-    """Returns `invalid`, or raises unless it names a way to treat invalid rows."""
-    if invalid not in ("raise", "drop"):
-        raise InvalidError(f'`invalid` is "raise" or "drop", not {invalid!r}.')
-    return invalid
 
 
 def content_id(body: Pieces) -> str:
@@ -160,7 +137,7 @@ def _open(path: Path) -> Any:
 
     try:
         return pq.ParquetFile(path)
-    except (OSError, UnicodeError, pa.ArrowException) as error:
+    except (OSError, pa.ArrowException) as error:
         advice = " Use `sim.ingest` for a folder." if path.is_dir() else ""
         raise InvalidError(f"{path} is not a readable Parquet file: {error}{advice}") from error
 
@@ -174,10 +151,16 @@ def _check_size(rows: int, size_bytes: int) -> None:
 
 
 def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
-    columns = _with_members(_columns(observations, fields), fields)
+    columns = _columns(observations, fields)
     for name in columns.keys() & fields:
         _check_units(name, columns[name])
-    columns |= _positions(columns, grid)
+    if "x" not in columns and "longitude" in columns:
+        if "latitude" not in columns:
+            raise InvalidError("The batch has a column `longitude` but no `latitude`.")
+        if "z" in columns and "height" not in columns and grid.vertical:
+            columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
+        else:
+            columns |= grid.cells(*(columns[name] for name in PLACE if name in columns))
     # Report a missing column here. Only the client can list the other columns, one of which may be
     # a misspelling.
     for name in fields:
@@ -189,49 +172,6 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
     return pa.Table.from_arrays(list(arrays.values()), list(arrays))
-
-
-def _positions(columns: dict[str, Any], grid: Grid) -> dict[str, Any]:
-    """The positions in cells that follow from a table's geographic and vertical columns."""
-    is_geographic = "x" not in columns and "longitude" in columns
-    if is_geographic and "latitude" not in columns:
-        raise InvalidError("The batch has a column `longitude` but no `latitude`.")
-    has_level = "level" in columns and (grid.levels or grid.vertical)
-    if "z" in grid.axes and "z" not in columns and has_level:
-        vertical = {"z": grid.vertical_cells(columns["level"])}
-    elif "z" not in columns and "height" in columns and grid.levels and not grid.vertical:
-        vertical = {"z": grid.vertical_cells(columns["height"])}
-    elif "z" in columns and "height" not in columns and (grid.vertical or grid.levels):
-        vertical = {}
-    elif is_geographic:
-        return grid.cells(columns["latitude"], columns["longitude"], columns.get("height"))
-    else:
-        return {}
-    if is_geographic:
-        return vertical | grid.horizontal_cells(columns["latitude"], columns["longitude"])
-    return vertical
-
-
-def _vector_sizes(fields: Sequence[str]) -> Counter[str]:
-    return Counter(name.partition("[")[0] for name in fields if "[" in name)
-
-
-def _with_members(columns: dict[str, Any], fields: Sequence[str]) -> dict[str, Any]:
-    """Adds a column such as `u[3]` for each member of a vector that is given as one column."""
-    for name, size in _vector_sizes(fields).items():
-        if name not in columns:
-            continue
-        _check_units(name, columns[name])
-        try:
-            rows: Any = np.ma.asarray(columns[name])
-            rows = np.ma.stack(list(rows)) if rows.dtype == object else rows
-            if rows.shape[1:] != (size,) and rows.size:
-                raise ValueError(f"its shape is {rows.shape}")
-        except (TypeError, ValueError) as error:
-            raise InvalidError(f"Column `{name}` needs {size} numbers a row: {error}") from error
-        rows = (rows if np.ma.is_masked(rows) else rows.data).reshape(-1, size)
-        columns = columns | {f"{name}[{number}]": rows[:, number] for number in range(size)}
-    return columns
 
 
 def _check_units(name: str, column: Any) -> None:
@@ -281,15 +221,10 @@ def _flattened(labelled: Any, fields: Sequence[str]) -> list[tuple[str, Any]]:
 
     dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
     dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
-    for name, size in _vector_sizes(fields).items():
-        if name in dataset.variables:
-            for number, member in enumerate(members.split(name, dataset[name], size, None)):
-                dataset[f"{name}[{number}]"] = member
-            dataset = dataset.drop_vars(name)
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
-    wanted = [*fields, *(PLACE if placed else () if "z" in known else VERTICAL)]
+    wanted = [*fields, *(PLACE if placed else ())]
     used = {name: dataset[name].variable for name in wanted if name in known}
     sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
     columns = {str(name): variable for name, variable in dataset.variables.items()}
@@ -298,21 +233,11 @@ def _flattened(labelled: Any, fields: Sequence[str]) -> list[tuple[str, Any]]:
     return list(columns.items())
 
 
-def _is_nullable(column: Any) -> bool:
-    """Whether this is a pandas column of numbers that marks its missing values with `pd.NA`."""
-    return hasattr(getattr(column, "dtype", None), "numpy_dtype")
-
-
 def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     try:
-        # NumPy has no time zones, and Arrow has no units of time above a second.
-        if getattr(getattr(column, "dtype", None), "tz", None) or _is_nullable(column):
-            return pa.array(column)
         values = np.asanyarray(column)
-        if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] in "YMWDhm":
-            values = values.astype(f"{values.dtype.kind}8[s]")
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         values = values.astype(values.dtype.newbyteorder("="), copy=False)

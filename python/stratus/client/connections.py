@@ -9,10 +9,8 @@ import http.client
 import os
 import socket
 import ssl
-import sys
 import threading
 from collections import deque
-from collections.abc import Iterator
 from dataclasses import dataclass
 from urllib.parse import urlsplit
 
@@ -26,18 +24,6 @@ Body = bytes | memoryview | tuple[memoryview, ...]
 def body_bytes(body: Body | None) -> int:
     """A body's length."""
     return sum(map(len, body)) if isinstance(body, tuple) else len(body or b"")
-
-
-@contextlib.contextmanager
-def _full_packets(sock: socket.socket) -> Iterator[None]:
-    """Sends no partial packet until the block ends. TLS would send one for each record."""
-    if sys.platform == "linux":
-        sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
-    try:
-        yield
-    finally:
-        if sys.platform == "linux":
-            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)
 
 
 @dataclass(frozen=True)
@@ -146,8 +132,7 @@ class Attempt:
                     raise ConnectionAbortedError("abandoned")
                 self._socket, self.sent = connection.sock, True
             # A node may refuse a request and hang up before it has read the body.
-            hang_ups = BrokenPipeError, ConnectionResetError, ssl.SSLEOFError
-            with contextlib.suppress(*hang_ups), _full_packets(connection.sock):
+            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, urlsplit(self.url).path + path, body, headers)
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())

@@ -6,11 +6,9 @@ import time
 from typing import Any
 
 from stratus import errors
-from stratus.client.history import listed
 from stratus.client.transport import Request, Transport
 from stratus.progress import bar
 from stratus.status import describe_wait
-from stratus.stop import Below
 
 #: Each long poll lasts this long, which limits the delay if its node is paused.
 POLL_S = 1
@@ -21,31 +19,21 @@ class Wait:
     """One wait for iteration `until` of the simulation that `status` describes.
 
     If the caller `asked` for that iteration and the simulation's target falls below it, then the
-    run was cancelled. With `stop`, the first commit from the status's `stop_from` on that meets
-    the rule also ends the wait. It is found in the history, which no other caller can change.
+    run was cancelled.
     """
 
     def __init__(
-        self,
-        transport: Transport,
-        status: dict[str, Any],
-        until: int,
-        *,
-        asked: bool,
-        stop: Below | None = None,
+        self, transport: Transport, status: dict[str, Any], until: int, *, asked: bool
     ) -> None:
         self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
-        self._stop, self._unchecked = stop, status["stop_from"] if stop else until
-        #: The commit that ends the wait, as far as is known now.
-        self.goal = until
 
     def finish(self, timeout_s: float | None, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
         started = moved = time.monotonic()
         seen, until = committed(self.status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
-            while not self._has_ended():
+            while seen < until:
                 self._check_can_reach()
                 if timeout_s is not None and time.monotonic() - started > timeout_s:
                     raise self._timed_out(timeout_s, seen)
@@ -58,25 +46,11 @@ class Wait:
                     shown.set_postfix_str(self._held_up_by().removeprefix(", "))
         return seen
 
-    def _has_ended(self) -> bool:
-        def page(query: str) -> Any:
-            return self._transport.json("GET", f"/v1/simulations/~{self._id}/history?{query}")
-
-        newest = committed(self.status)
-        for commit in listed(page, "commits", self._unchecked, min(newest + 1, self.goal)):
-            if self._stop and commit["statistics"][self._stop.statistic] < self._stop.threshold:
-                self.goal = commit["iteration"]
-                break
-            self._unchecked = commit["iteration"] + 1
-        return newest >= self.goal
-
     def _poll(self, iteration: int) -> None:
         if self.status["until"] < iteration:
             # Nobody has asked for that iteration yet, so the node answers at once.
             time.sleep(0.02)
         path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
-        if self._stop and self.status["stopped_at"] is None:
-            path += "&or_stopped=true"
         try:
             self.status = self._transport.json("GET", path, held_s=POLL_S, long_timeout=True)
         except KeyboardInterrupt as interrupt:

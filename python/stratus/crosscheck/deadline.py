@@ -33,24 +33,19 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
     own = {function.__code__.co_filename for function in functions}
     receiving, events = Trial.receive.__code__, 0
 
-    def tick() -> None:
+    def tick(*_: Any) -> Any:
         nonlocal events
         events += 1
         if events % 256 == 0 and time.thread_time() > end:
             raise OutOfTime
-
-    def on_event(_: FrameType, event: str, __: Any) -> Any:
-        # Closing a generator causes other events, and Python would ignore an exception there.
-        if event == "line":
-            tick()
-        return on_event
+        return tick
 
     def on_call(frame: FrameType, *_: Any) -> Any:
         file = frame.f_code.co_filename
         # One line of the user's can emit many transitions, as `emit.spread` does.
         if frame.f_code is receiving:
             tick()
-        return None if file.startswith(_LIBRARIES) and file not in own else on_event
+        return None if file.startswith(_LIBRARIES) and file not in own else tick
 
     def limited(work: Callable[..., Any], *arguments: Any) -> Any:
         previous = sys.gettrace()

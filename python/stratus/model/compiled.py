@@ -14,7 +14,6 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ModelError, SpeedWarning
-from stratus.model import vectors
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.folds import Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
@@ -36,63 +35,48 @@ class CompiledModel:
 
     resolved: ResolvedModel
     lifetime: int | None
-    #: How far an iteration emits and reads. The trigger's code may read less than was declared.
-    reach: dict[str, Margin]
-    #: How far the aggregate's code can read.
-    neighbours: Margin
+    #: How far the trigger's code can read, which may be less than was declared.
+    read: Margin
     module: bytes = field(repr=False)
     #: The lines that failures cite. They are not part of the model's identity.
     source: dict[str, Any] = field(repr=False, compare=False)
-    #: A hash of the Python that it came from, and of the compiler. It leaves out the values of
-    #: parameters that are floats.
+    #: A hash of the Python that it came from, and of the compiler.
     key: str = field(repr=False, compare=False)
     #: For the trigger and the aggregate, the lines that can keep it off the fast path.
     obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
-    #: Whether the code reads `state.statistics`, so that each iteration waits for the one before.
-    reads_statistics: bool
-    #: Whether it uses `np.linalg.eigh`, whose eigenvectors differ from NumPy's.
-    uses_eigh: bool = field(repr=False, compare=False)
-    #: How nodes divide an iteration, if it has several sweeps.
-    stages: dict[str, Any] | None = None
-
-    @property
-    def read(self) -> Margin:
-        """How far the trigger's code can read."""
-        return self.reach["read"]
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
         model = self.resolved
+        reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
         return {
-            "state": vectors.described(model.state, model.missing_state),
-            "observation": vectors.described(model.observation, model.missing_observation),
-            "transition": [{"name": k, "fold": _fold(v)} for k, v in model.lanes.items()],
-            "reach": {name: list(cells) for name, cells in self.reach.items()},
+            "state": _schema(model.state),
+            "observation": _schema(model.observation),
+            "transition": [{"name": k, "fold": _fold(v)} for k, v in model.transition.items()],
+            "reach": {name: list(cells) for name, cells in reach.items()},
             "lifetime": None if self.lifetime is None else int(self.lifetime),
             "ordered": model.ordered,
             "statistics": [
-                {"name": name, "quantum": float(fold.quantum or 0)}
+                {"name": name, "quantum": float(fold.quantum)}
                 for name, fold in model.statistics.items()
             ],
-            "reads_statistics": self.reads_statistics,
-            "diagnostics": vectors.described(model.diagnostics, ()),
-            "stages": self.stages,
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
 
 
+def _schema(fields: dict[str, str]) -> list[dict[str, str]]:
+    return [{"name": name, "dtype": dtype} for name, dtype in fields.items()]
+
+
 def _fold(fold: Fold) -> Any:
-    if isinstance(fold, Sum):
-        return {"sum": float(fold.quantum)} if fold.quantum else "exact"
-    return type(fold).__name__.lower()
+    return {"sum": float(fold.quantum)} if isinstance(fold, Sum) else type(fold).__name__.lower()
 
 
 def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> CompiledModel:
     """Compiles a model's `code`, or raises a `ModelError` that cites the line at fault."""
     # LLVM is slow to import, and most users of this package never compile anything.
     from stratus.model.compiler.backend import to_webassembly
-    from stratus.model.compiler.parameters import fill
 
     with _explaining():
         translation = _translate(model, code)
@@ -104,23 +88,13 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
     for site, advice in translation.advice.items():
         shown = _WARNED.setdefault(site.file, {})
         warnings.warn_explicit(advice, SpeedWarning, site.file, site.line, registry=shown)
-    module = fill(module, translation.variable_parameters)
     source = {
         "sites": [str(site) for site in translation.sites],
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
     }
     return CompiledModel(
-        model,
-        lifetime,
-        {"emit": model.emit, "read": translation.read, "neighbours": model.neighbours},
-        translation.neighbours,
-        module,
-        source,
-        key,
-        translation.obstacles,
-        translation.reads_statistics,
-        translation.uses_eigh,
+        model, lifetime, translation.read, module, source, key, translation.obstacles
     )
 
 

@@ -66,12 +66,6 @@ impl Process {
         });
     }
 
-    /// Hands over an operator's declaration, which the process may refuse.
-    pub fn declare_lost(&self, code: String, voters: Vec<String>) {
-        let consensus = self.consensus.clone();
-        self.runtime.spawn(async move { consensus.declare_lost(code, voters).await });
-    }
-
     pub fn with<T>(&self, act: impl FnOnce(&Consensus) -> T) -> T {
         let _clock = self.runtime.enter();
         act(&self.consensus)
@@ -85,8 +79,8 @@ impl Process {
 
     fn hear(&mut self, event: Event) {
         match (event, &mut self.leadership) {
-            (Event::Leading { term, snapshot }, None) => {
-                let replica = postcard::from_bytes(&snapshot).expect("a snapshot");
+            (Event::Leading { term, snapshot, .. }, None) => {
+                let replica = Chain::restore(&snapshot).expect("a snapshot");
                 checker::leading(term, &replica);
                 let (voters, configured_voters) = Default::default();
                 self.leadership =
@@ -97,8 +91,7 @@ impl Process {
             }
             (Event::ReadyVoters(voters), Some(leadership)) => leadership.voters = voters,
             (Event::ConfiguredVoters(configured_voters), Some(leadership)) => {
-                leadership.configured_voters =
-                    configured_voters.into_iter().map(|it| it.0).collect()
+                leadership.configured_voters = configured_voters
             }
             (Event::LostLeadership, Some(_)) => self.leadership = None,
             (Event::LeaderIs(_), _) => {}

@@ -5,7 +5,6 @@ mod isolation;
 mod packer;
 #[cfg(test)]
 mod tests;
-mod times;
 
 use std::fmt;
 
@@ -30,20 +29,6 @@ pub struct Target {
     pub dimensions: usize,
     /// The model's observation fields.
     pub schema: Schema,
-    /// What to do with a row that has an unusable value.
-    pub invalid: InvalidRows,
-}
-
-/// What happens to a table that has rows with unusable values.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum InvalidRows {
-    /// The whole table is refused.
-    #[default]
-    Raise,
-    /// Each such row becomes a [gap](stratus_grid::RowFormat::is_gap), and is counted under its
-    /// first defect.
-    Drop,
 }
 
 /// Why a table was refused.
@@ -56,7 +41,7 @@ pub enum Refusal {
     #[error("{0}; send it as several smaller batches")]
     TooLarge(String),
     /// Some of the table's values are unusable.
-    #[error("the batch was refused whole: {}; mend those rows, or send it with invalid=\"drop\"", list(.0))]
+    #[error("the batch was refused whole: {}; mend or drop those rows", list(.0))]
     BadRows(Vec<BadRows>),
 }
 
@@ -84,16 +69,15 @@ enum Defect {
 /// A hostile `body` can make the readers panic or exhaust memory, so a node uses a [`Decoder`].
 pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
     let mut packed = Vec::new();
-    decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|_| packed)
+    decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|()| packed)
 }
 
 /// Passes rows to `emit`, a few at a time. Discard them if this function returns an error.
-/// Returns why rows were dropped.
 fn decode_in_stripes(
     target: &Target,
     body: Bytes,
     mut emit: impl FnMut(&[u8]),
-) -> Result<Vec<BadRows>, Refusal> {
+) -> Result<(), Refusal> {
     let mut table = formats::open(target, body)?;
     let mut packer = packer::Packer::new(target, &table.schema)?;
     table.parts.try_for_each(|part| packer.push(&part?, &mut emit))?;

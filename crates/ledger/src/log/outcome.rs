@@ -14,7 +14,7 @@ pub enum Applied {
     Done,
     /// A simulation.
     Simulation(SimId),
-    /// An iteration.
+    /// A committed iteration.
     Iteration(Iteration),
     /// A batch is durable.
     Ack(Ack),

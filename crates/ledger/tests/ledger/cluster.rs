@@ -33,11 +33,6 @@ impl Cluster {
         postcard::to_stdvec(self.ledger()).unwrap().len()
     }
 
-    /// The ledger's size if every integer took one byte. Only an integer's last byte is below 128.
-    pub fn encoded_values(&self) -> usize {
-        postcard::to_stdvec(self.ledger()).unwrap().iter().filter(|&&byte| byte < 128).count()
-    }
-
     pub fn entry(&self, decisions: Vec<Decision>, commands: Vec<Command>) -> Entry {
         let commands = commands.into_iter().map(Into::into).collect();
         Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }
@@ -69,7 +64,6 @@ impl Cluster {
             threads: 1,
             memory_bytes: 1 << 40,
             disk_bytes: 1 << 40,
-            version: String::new(),
             disk_works: true,
             holdings: Holdings { as_of: self.ledger().index, ..Holdings::default() },
         }))

@@ -1,4 +1,4 @@
-//! Reserves the workspaces of steps in the node's memory pool. A compiler's process counts as one.
+//! Reserves the workspaces of steps in the node's memory pool.
 //!
 //! A step learns its size only as it runs. Two steps that each waited for the other's memory would
 //! deadlock, so a large step that does not fit is postponed instead: it frees all that it has, and
@@ -22,7 +22,7 @@ const SMALL_STEP_DIVISOR: u64 = 32;
 /// A postponed step loses its claim if it is not tried again within this time.
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(3);
 
-pub(crate) struct JobMemory {
+pub(super) struct StepMemory {
     pool: Arc<MemoryPool>,
     large_steps: Mutex<LargeSteps>,
 }
@@ -44,18 +44,19 @@ struct Claim {
 
 /// The memory of one step. It is given back when this is dropped.
 pub(super) struct Workspace {
-    memory: Arc<JobMemory>,
+    memory: Arc<StepMemory>,
     owner: (i64, Account),
     reservation: Reservation,
 }
 
-impl JobMemory {
-    pub fn new(pool: Arc<MemoryPool>) -> Arc<JobMemory> {
-        Arc::new(JobMemory { pool, large_steps: Mutex::default() })
+impl StepMemory {
+    pub fn new(pool: Arc<MemoryPool>) -> Arc<StepMemory> {
+        Arc::new(StepMemory { pool, large_steps: Mutex::default() })
     }
 
-    pub(super) fn workspace(self: &Arc<Self>, owner: (i64, Account), of: MemoryUse) -> Workspace {
-        Workspace { memory: self.clone(), owner, reservation: self.pool.reservation(of) }
+    pub fn workspace(self: &Arc<Self>, class: i64, account: Account) -> Workspace {
+        let reservation = self.pool.reservation(MemoryUse::Steps);
+        Workspace { memory: self.clone(), owner: (class, account), reservation }
     }
 
     fn is_large(&self, bytes: u64) -> bool {
@@ -64,10 +65,6 @@ impl JobMemory {
 }
 
 impl Workspace {
-    pub fn capacity_bytes(&self) -> u64 {
-        self.memory.pool.capacity_bytes()
-    }
-
     /// Grows to at least `bytes`, or says why the step must end.
     pub fn grow_to(&mut self, bytes: u64) -> Result<(), Failure> {
         let (held, pool) = (self.reservation.bytes(), &self.memory.pool);
@@ -122,13 +119,15 @@ impl Drop for Workspace {
 
 #[cfg(test)]
 mod tests {
-    use super::super::fair_share::key;
+    use stratus_protocol::Priority;
+
     use super::super::fair_share::tests::step;
     use super::*;
 
     /// A step of `user` in a pool with a capacity of 3,000 bytes.
-    fn start(memory: &Arc<JobMemory>, class: i64, user: u64) -> Workspace {
-        memory.workspace(key(step(class, user, user)), MemoryUse::Steps)
+    fn start(memory: &Arc<StepMemory>, class: i64, user: u64) -> Workspace {
+        let Priority::Step { account, .. } = step(class, user, user) else { unreachable!() };
+        memory.workspace(class, account)
     }
 
     fn is_postponed(outcome: Result<(), Failure>) -> bool {
@@ -137,7 +136,7 @@ mod tests {
 
     #[test]
     fn a_step_fails_only_if_it_could_never_fit() {
-        let memory = JobMemory::new(MemoryPool::new(4000));
+        let memory = StepMemory::new(MemoryPool::new(4000));
         let (mut first, mut second) = (start(&memory, 0, 1), start(&memory, 0, 2));
         first.grow_to(3000).unwrap();
         second.grow_to(90).unwrap();
@@ -147,7 +146,7 @@ mod tests {
 
     #[test]
     fn a_postponed_step_goes_before_another_users_next_step() {
-        let memory = JobMemory::new(MemoryPool::new(4000));
+        let memory = StepMemory::new(MemoryPool::new(4000));
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, 0, 2).grow_to(2000)));
@@ -160,7 +159,7 @@ mod tests {
 
     #[test]
     fn a_step_of_higher_priority_takes_the_memory_of_a_running_step() {
-        let memory = JobMemory::new(MemoryPool::new(4000));
+        let memory = StepMemory::new(MemoryPool::new(4000));
         let mut running = start(&memory, 0, 1);
         running.grow_to(2000).unwrap();
         assert!(is_postponed(start(&memory, -1, 2).grow_to(2000)));

@@ -90,10 +90,7 @@ impl Admission {
         if self.reviewed.replace(ledger.index) == Some(ledger.index) && !is_tick {
             return;
         }
-        let replicas = ledger.members.iter().filter(|it| it.is_schedulable()).count() as u64;
-        let pools_bytes = ledger.pool_bytes(Member::is_schedulable);
-        // With no capacity at all, every run would count as the first, and none would take turns.
-        self.capacity_bytes = pools_bytes.saturating_sub(replicas * ledger.memory_bytes()).max(1);
+        self.capacity_bytes = ledger.pool_bytes(Member::is_schedulable);
         let mut claims = self.claims(ledger, now);
         let widest = claims.iter().fold(0u64, |sum, it| sum.saturating_add(it.bytes(MAX_WINDOW)));
         if widest <= self.capacity_bytes {
@@ -208,10 +205,7 @@ impl Admission {
 impl<'a> Claim<'a> {
     fn of(ledger: &Ledger, id: RunId, run: &'a Run) -> Claim<'a> {
         let sim = &ledger.simulations[&run.sim];
-        // The estimate must not depend on what is open. Otherwise a run could fit until it has
-        // opened its window, and so be admitted and preempted for ever.
-        let last = ledger.goal(run).clamp(run.done, run.done + MAX_WINDOW);
-        let rows = (run.done..=last).map(|k| sim.live_rows(k + 1)).max().unwrap_or(0);
+        let rows = sim.live_rows(run.done + 1).max(sim.live_rows(run.opened() + 1));
         // Blocks do not divide evenly, and forks share a plan, so the same node may have one block
         // more than its share of every run. The cluster is full when that node is.
         let state_bytes = sim.definition.state_bytes();

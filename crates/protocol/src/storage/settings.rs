@@ -26,7 +26,7 @@ pub const SPARE_BYTES: usize = 192 << 20;
 /// rebuilding a lost block would have to recompute its neighbours too.
 pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
-// Used by `step_queue.rs`.
+// Used by `group_flush.rs`.
 
 /// The longest that a write waits to share a flush, so that the disk works while the steps do.
 pub const MAX_LINGER: Duration = Duration::from_millis(150);

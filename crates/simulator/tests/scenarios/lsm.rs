@@ -46,26 +46,16 @@ fn an_id_that_was_sealed_after_a_node_checked_it_counts_once() {
         let (sim, rows, behind) = (scene.sim, scene.rows(3), scene.follower());
         // The node finds that the id is new, and is stopped while it stores the parcel.
         scene.world.set_times(SECOND, QUICK_CELL);
-        let first = Request::Observe {
-            sim,
-            id: "twice".into(),
-            rows: rows.clone().into(),
-            booking: Default::default(),
-            sender: None,
-        };
+        let first =
+            Request::Observe { sim, id: "twice".into(), rows: rows.clone().into(), sender: None };
         assert!(scene.world.call_once(behind, first, SECOND / 100).is_none());
         scene.world.set_paused(behind, true);
         scene.world.set_times(SECOND / 1000, QUICK_CELL);
 
         let leader = scene.world.leader().unwrap();
         for id in ["twice", "2", "3", "4", "5"] {
-            let batch = Request::Observe {
-                sim,
-                id: id.into(),
-                rows: rows.clone().into(),
-                booking: Default::default(),
-                sender: None,
-            };
+            let batch =
+                Request::Observe { sim, id: id.into(), rows: rows.clone().into(), sender: None };
             scene.world.call_once(leader, batch, 60 * SECOND).unwrap().unwrap();
         }
         scene.await_sealing();

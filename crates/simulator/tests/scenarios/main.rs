@@ -4,8 +4,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod age;
-mod archive;
-mod assignments;
+mod backups;
 mod cones;
 mod copies;
 mod differences;
@@ -18,15 +17,12 @@ mod loading;
 mod lsm;
 mod memory;
 mod prefetching;
-mod probes;
 mod relays;
 mod restarts;
 mod room;
 mod scene;
 mod sharing;
-mod slack;
 mod starting;
-mod statistics;
 mod stopping;
 mod stragglers;
 mod takeovers;

@@ -151,13 +151,7 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
         let rows = scene.rows(1).into();
         for request in [
             Request::Run { sim, until: 200_000 },
-            Request::Observe {
-                sim,
-                id: "a".into(),
-                rows,
-                booking: Default::default(),
-                sender: None,
-            },
+            Request::Observe { sim, id: "a".into(), rows, sender: None },
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
         ] {
             assert!(is_refused_for_space(&mut scene, request));
@@ -218,7 +212,6 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             sim,
             id: number.to_string(),
             rows: scene.rows(1000).into(),
-            booking: Default::default(),
             sender: None,
         };
         !is_refused_for_space(&mut scene, request)

@@ -32,24 +32,6 @@ fn five_machines_survive_two_lost_disks_while_another_is_off() {
 }
 
 #[test]
-fn five_voters_stay_five_when_one_stops_just_after_it_has_changed_its_address() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 5, |_| {});
-        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
-        let host = scene.follower();
-        let before = scene.member(host);
-        scene.world.move_disk(host, host.0);
-        scene
-            .world
-            .until("it has joined", |it| it.ledger().member(before.id).address != before.address);
-        let moved = scene.host_of(before.id);
-        switch_off(&mut scene, moved);
-        assert_eq!(scene.world.configured_voters(), 5);
-        scene.world.recover();
-    });
-}
-
-#[test]
 fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
@@ -58,19 +40,6 @@ fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
         assert_eq!(voters(&scene).len(), 4);
         scene.world.call(Request::Remove { node: scene.member(host).id }).unwrap();
         scene.world.until("three vote", |it| it.ledger().voters.len() == 3);
-    });
-}
-
-#[test]
-fn a_node_that_is_down_does_not_keep_a_removed_voter_among_the_voters() {
-    each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
-        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
-        let (spare, removed) = (scene.non_voter(), scene.follower());
-        switch_off(&mut scene, spare);
-        switch_off(&mut scene, removed);
-        scene.world.call(Request::Remove { node: scene.member(removed).id }).unwrap();
-        scene.world.until("four are configured", |it| it.configured_voters() == 4);
     });
 }
 

@@ -7,11 +7,9 @@ inlines every call, computes whatever is constant, and generates instructions fo
     bytecode, interpreter      decode one function, and run it
     flow, merging, values      variables, branches and loops; the types of values where paths meet
     calls, recursion, objects  calls and attributes; `registry` maps Python's functions to ours
-    operators, iteration       dispatch by type to `arithmetic`, `unsigned`, `lists` and `arrays`
+    operators, iteration       dispatch by type to `arithmetic`, `lists`, `arrays` and `elementwise`
     functions, library         Python's, `math`'s and NumPy's functions
     views, scope               `obs`, `state`, `emit`, `cell` and `total`
-    parameters                 the table from which floats in `state.parameters` are read
-    random_numbers             `random()` and `normal()` of `cell` and `obs`
     nearby_loops, spreads      faster forms of loops that emit, as `loop_analysis` allows
     ir, assembly, backend      the instructions, their text for LLVM, and LLVM itself
 """

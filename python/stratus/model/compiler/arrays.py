@@ -46,7 +46,7 @@ def check_dtype(given: Any) -> np.dtype:
         dtype = None
     if dtype is None:
         raise UserCodeError(f"{describe(given)} is not a dtype.")
-    for part in [dtype[name].base for name in dtype.names] if dtype.names else [dtype]:
+    for part in [dtype[name] for name in dtype.names] if dtype.names else [dtype]:
         if part.str[1:] not in NUMPY_DTYPES:
             raise UserCodeError(f"an array may hold booleans, integers and floats, not {part}.")
     return dtype.newbyteorder("<")
@@ -110,9 +110,6 @@ def as_array(flow: Flow, value: Any) -> Array:
 @intrinsic(np.array, fold=False)
 def array(flow: Flow, source: Any, /, dtype: Any = None) -> Any:
     """A single number stays one, since there are no arrays of no dimensions."""
-    # A variable that is None on some path is compiled for that case too, even after a test.
-    if source is None:
-        flow.fail("TypeError: an array holds only real numbers, and cannot be made from None")
     if lists.is_sequence(source) and is_constant(source):
         try:
             source = np.array(source)
@@ -252,14 +249,9 @@ def field(flow: Flow, of: Array | Record, name: str) -> Any:
         known = ", ".join(of.dtype.names or ()) or "none"
         raise UserCodeError(f"there is no field `{name}`. The fields are: {known}.")
     dtype, offset = of.dtype.fields[name][:2]  # type: ignore[index]
-    pointer, shape, strides = (
-        of.pointer.offset(offset),
-        dtype.shape,
-        _c_strides(dtype.base, dtype.shape),
-    )
     if isinstance(of, Record):
-        return load(flow, Array(dtype.base, len(shape), False, False, pointer, shape, strides))
-    return view(of, pointer, of.shape + shape, of.strides + strides, dtype=dtype.base)
+        return load(flow, Array(dtype, 0, False, False, of.pointer.offset(offset), (), ()))
+    return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
 
 
 def slice_bounds(flow: Flow, part: slice, length: Any) -> tuple[Any, Any, Any]:
@@ -392,7 +384,7 @@ def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     return view(of, of.pointer, shape, strides, permuted=permuted)
 
 
-def is_contiguous(flow: Flow, of: Array) -> Any:
+def _is_contiguous(flow: Flow, of: Array) -> Any:
     packed: Any = True
     for length, stride, wanted in zip(
         of.shape, of.strides, _c_strides(of.dtype, of.shape), strict=True
@@ -424,7 +416,7 @@ def _reshape(flow: Flow, source: Any, shape: Any, may_copy: bool) -> Any:
         flow.require(may_copy or not of.writable, "ValueError: reshape a `.copy()` of this view")
         return reshaped(array(flow, of))
 
-    return flow.choose(is_contiguous(flow, of), lambda: reshaped(of), copied)
+    return flow.choose(_is_contiguous(flow, of), lambda: reshaped(of), copied)
 
 
 @intrinsic(np.reshape, fold=False)

@@ -39,7 +39,7 @@ MAX_SIZE = 300_000
 
 RANDOM = (
     "it draws random numbers, which would differ between machines. "
-    "Use `cell.random()`, `cell.normal()` or `obs.random()` instead."
+    "Hash the cell's position and the iteration instead."
 )
 PRINT = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
 

@@ -118,8 +118,6 @@ def _mapped(count: int, on_numbers: Callable[..., Any]) -> Callable[..., Any]:
 
 def _rounding(name: str) -> Callable[..., Any]:
     def apply(flow: Flow, value: Any = 0, /) -> Any:
-        if type_of(flow, value).dtype == "u8" and not is_constant(value):
-            return typed(value.value, NumberType("u8"))
         if type_of(flow, value).dtype[0] != "f":
             return as_index(flow, value)
         x = as_float(flow, value)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stratus.model.compiler import arrays, parameters, registry
+from stratus.model.compiler import arrays, registry
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import Value
 from stratus.model.compiler.registry import Intrinsic, intrinsic
@@ -55,12 +55,6 @@ class View(Symbolic):
 
 class StateCell:
     """The class of `state[k, j, i]`."""
-
-
-def widened_copy(flow: "ModelFlow", field: Any) -> Any:
-    """What the model gets for a field that it cannot change. A vector is copied at each use."""
-    is_vector = isinstance(field, Array)
-    return arrays.array(flow, field, np.dtype(field.dtype.kind + "8")) if is_vector else field
 
 
 def _read_only(name: str) -> str:
@@ -155,8 +149,6 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
 
 
 def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
-    if value is flow.parameters and name in flow.variable_parameters:
-        return parameters.load(flow, flow.variable_parameters, name)
     if type(value) is dict and name == "get":
         return Method(Intrinsic(_get_from_dict), value)
     stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
@@ -178,8 +170,7 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
 
 def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
-        found = value.values[value.names.index(name)]
-        return widened_copy(flow, found) if value.cls is StateCell else found
+        return value.values[value.names.index(name)]
     if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
         return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
     if isinstance(value, Array | Record) and name in (value.dtype.names or ()):

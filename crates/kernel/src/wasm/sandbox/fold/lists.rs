@@ -3,9 +3,6 @@
 //! They are ordered by cell, then by origin, then as emitted. They arrive in *segments* that are
 //! already in order. So closing a plane sorts only the segments, and then distributes their
 //! transitions to the cells with a counting sort.
-//!
-//! An observation often sends one vector to many cells. So a transition keeps only the place of
-//! each of its vectors, and a vector that repeats the one before it is not stored again.
 
 use std::ops::Range;
 
@@ -42,15 +39,11 @@ struct Plane {
     segments: Vec<Segment>,
     /// Each transition's cell, counted along the plane.
     cells: Vec<u32>,
-    /// A word for each variable of each transition: a scalar, or a place in `vectors`.
     values: Vec<Word>,
-    vectors: Vec<Word>,
 }
 
 pub(super) struct Lists {
-    /// The values in a transition, and which of them each variable has.
-    lanes: usize,
-    variables: Vec<Range<usize>>,
+    fields: usize,
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -60,39 +53,29 @@ pub(super) struct Lists {
     /// end.
     sorted: Vec<Word>,
     ends: Vec<u32>,
-    vectors: Vec<Word>,
 }
 
 impl Lists {
     pub fn new(model: &Model) -> Lists {
         let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
-        let schema = model.transition_schema();
-        let variables = schema.variables();
         Lists {
-            lanes: model.transition.len(),
-            variables: variables.iter().map(|it| it.bytes.start / 8..it.bytes.end / 8).collect(),
+            fields: model.transition.len(),
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             ring: (0..widths[0]).map(|_| Plane::default()).collect(),
             open_bytes: 0,
             sorted: Vec::new(),
             ends: Vec::new(),
-            vectors: Vec::new(),
         }
     }
 
     fn bytes_of(&self, segments: usize, transitions: usize) -> usize {
-        segments * size_of::<Segment>() + transitions * (4 + 8 * self.variables.len())
+        segments * size_of::<Segment>() + transitions * (4 + 8 * self.fields)
     }
 
-    /// Includes what sorting the fullest plane will take, so that the memory is reserved in time.
     pub fn bytes(&self) -> usize {
-        let of_plane = |it: &Plane| {
-            self.bytes_of(it.segments.capacity(), it.cells.capacity()) + 8 * it.vectors.capacity()
-        };
-        let to_sort =
-            self.ring.iter().map(|it| it.values.len()).fold(self.sorted.capacity(), usize::max);
-        let sorted = 8 * (to_sort + self.vectors.capacity()) + 4 * self.ends.capacity();
+        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), it.cells.capacity());
+        let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
         sorted + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
@@ -133,42 +116,16 @@ impl Lists {
         &mut self,
         [z, y, x]: [usize; 3],
         order: (Origin, u64),
-        values: &[Word],
+        values: impl Iterator<Item = f64>,
     ) -> Result<(), FoldError> {
         let index = (y * self.region.extent()[2] as usize + x) as u32;
-        let z = self.region.low[0] + z as u32;
-        self.extend(z, order, 1, true)?.cells.push(index);
-        self.append(z, values)
-    }
-
-    /// Appends the values of some transitions to plane `z`.
-    #[inline(always)]
-    fn append(&mut self, z: u32, values: &[Word]) -> Result<(), FoldError> {
-        let floats = values.iter().map(|&word| f64::from_le_bytes(word));
-        if !floats.clone().fold(true, |all, value| all & value.is_finite())
-            && let Some((index, value)) = floats.enumerate().find(|(_, it)| !it.is_finite())
-        {
-            return Err(FoldError::Value(index % self.lanes, value));
-        }
-        let (slot, count) = (z as usize % self.ring.len(), self.variables.len());
-        let Plane { values: kept, vectors, .. } = &mut self.ring[slot];
-        if count == self.lanes {
-            kept.extend_from_slice(values);
-            return Ok(());
-        }
-        for transition in values.chunks(self.lanes) {
-            for members in self.variables.iter().map(|lanes| &transition[lanes.clone()]) {
-                let before = kept.len().checked_sub(count).map(|index| kept[index]);
-                kept.push(match before {
-                    _ if members.len() == 1 => members[0],
-                    Some(place) if vector_at(vectors, place, members.len()) == members => place,
-                    _ => {
-                        self.open_bytes += 8 * members.len();
-                        vectors.extend_from_slice(members);
-                        ((vectors.len() - members.len()) as u64).to_le_bytes()
-                    }
-                });
+        let plane = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
+        plane.cells.push(index);
+        for (field, value) in values.enumerate() {
+            if !value.is_finite() {
+                return Err(FoldError::Value(field, value));
             }
+            plane.values.push(value.to_le_bytes());
         }
         Ok(())
     }
@@ -181,20 +138,25 @@ impl Lists {
         (origin, number): (Origin, u64),
         values: &[Word],
     ) -> Result<(), FoldError> {
-        let (fields, [_, height, width]) = (self.lanes, self.widths);
+        let (fields, [_, height, width]) = (self.fields, self.widths);
         let region_width = self.region.extent()[2] as usize;
         for (z, plane) in (self.region.low[0] + first[0] as u32..).zip(planes.clone()) {
             let corner = (plane * height + rows.start) * width + cells.start;
             let plane =
                 self.extend(z, (origin, number + corner as u64), rows.len() * cells.len(), false)?;
+            let before = plane.values.len();
             for y in first[1]..first[1] + rows.len() {
                 let index = (y * region_width + first[2]) as u32;
                 plane.cells.extend(index..index + cells.len() as u32);
             }
-            // Whole rows are consecutive in the box.
-            let run = if cells.len() == width { rows.len() } else { 1 };
-            for start in (corner..).step_by(width).take(rows.len() / run) {
-                self.append(z, &values[start * fields..][..run * cells.len() * fields])?;
+            for start in (corner..).step_by(width).take(rows.len()) {
+                plane.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
+            }
+            let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
+            if !added.clone().fold(true, |all, value| all & value.is_finite())
+                && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
+            {
+                return Err(FoldError::Value(index % fields, value));
             }
         }
         Ok(())
@@ -205,8 +167,6 @@ impl Lists {
         self.open_bytes -=
             self.bytes_of(self.ring[slot].segments.len(), self.ring[slot].cells.len());
         let plane = &mut self.ring[slot];
-        self.open_bytes -= 8 * plane.vectors.len();
-        std::mem::swap(&mut self.vectors, &mut plane.vectors);
         plane.segments.sort_unstable_by_key(Segment::order);
 
         // Each cell's entry first holds its count, then its start, and after distributing, its end.
@@ -218,11 +178,10 @@ impl Lists {
             start += std::mem::replace(entry, start);
         }
         if self.sorted.len() < plane.values.len() {
-            self.sorted.reserve_exact(plane.values.len() - self.sorted.len());
             self.sorted.resize(plane.values.len(), [0; 8]);
         }
         // A copy of a constant length needs no call.
-        match self.variables.len() {
+        match self.fields {
             1 => plane.distribute(1, &mut self.ends, &mut self.sorted),
             2 => plane.distribute(2, &mut self.ends, &mut self.sorted),
             3 => plane.distribute(3, &mut self.ends, &mut self.sorted),
@@ -232,51 +191,32 @@ impl Lists {
         plane.segments.clear();
         plane.cells.clear();
         plane.values.clear();
-        plane.vectors.clear();
     }
 
-    /// Where the transitions of each cell of `patch` end, and the range of all those transitions. A patch
+    /// Where the transitions of each cell of `patch` end, and the range of all their words. A patch
     /// is whole rows or part of one row, so its cells are consecutive in the plane.
     fn span(&self, patch: &Region) -> (&[u32], Range<usize>) {
         let first = self.region.plane(patch.low[0]).index_of(patch.low);
         let before = &self.ends[..first];
         let [start, end] = [before, &self.ends[..first + patch.volume()]]
-            .map(|ends| ends.last().map_or(0, |&end| end as usize));
+            .map(|ends| ends.last().map_or(0, |&end| end as usize * self.fields));
         (&self.ends[first..][..patch.volume()], start..end)
     }
 
     pub fn patch_bytes(&self, patch: &Region) -> usize {
-        8 * self.lanes * self.span(patch).1.len()
+        8 * self.span(patch).1.len()
     }
 
     /// Writes the transitions of `patch` at `address`, and where each cell's start at `starts`.
     pub fn deliver(&self, patch: &Region, memory: &mut [u8], starts: usize, address: usize) {
-        let (ends, range) = self.span(patch);
-        let ends = ends.iter().map(|&end| address + 8 * self.lanes * (end as usize - range.start));
+        let (ends, words) = self.span(patch);
+        let ends = ends.iter().map(|&end| address + 8 * (end as usize * self.fields - words.start));
         let table = memory[starts..].as_chunks_mut().0.iter_mut();
         for (word, address) in table.zip([address].into_iter().chain(ends)) {
             *word = (address as u64).to_le_bytes();
         }
-        let count = self.variables.len();
-        let kept = &self.sorted[range.start * count..range.end * count];
-        let out = &mut memory[address..].as_chunks_mut().0[..range.len() * self.lanes];
-        if count == self.lanes {
-            return out.copy_from_slice(kept);
-        }
-        for (transition, kept) in out.chunks_mut(self.lanes).zip(kept.chunks(count)) {
-            for (lanes, &word) in self.variables.iter().zip(kept) {
-                match &mut transition[lanes.clone()] {
-                    [scalar] => *scalar = word,
-                    vector => vector.copy_from_slice(vector_at(&self.vectors, word, vector.len())),
-                }
-            }
-        }
+        memory[address..][..8 * words.len()].copy_from_slice(self.sorted[words].as_flattened());
     }
-}
-
-#[inline(always)]
-fn vector_at(vectors: &[Word], place: Word, size: usize) -> &[Word] {
-    &vectors[u64::from_le_bytes(place) as usize..][..size]
 }
 
 impl Plane {
