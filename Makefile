@@ -22,9 +22,11 @@ APT_INSTALL = $(if $(filter 0,$(shell id -u)),,sudo) env DEBIAN_FRONTEND=noninte
 
 # A test may start a dozen nodes, so there is one test process for every four cores.
 TEST_PROCESSES ?= $(shell echo $$(( ($$(nproc) + 7) / 4 )))
+# Some of these fill memory on purpose, so they run after the other tests, and fewer at a time.
+KNOWN_ISSUES = $(BIN)/pytest tests/known_issues -m known_issue -rxX -n $$(( ($(TEST_PROCESSES) + 1) / 2 ))
 
 .PHONY: help audit browser fuzz test lint demo bench soak random-models planted launchers setup dependencies lock tools
-.PHONY: quick test-arm docs wheel test-wheel licences hooks golden
+.PHONY: quick test-arm docs wheel test-wheel licences hooks golden known-issues
 
 help:
 	@awk -F: '/^## /{about = substr($$0, 4)} /^[a-z-]+:/ && about {printf "%-14s %s\n", $$1, about; about = ""}' Makefile
@@ -34,6 +36,11 @@ test: lint
 	cargo test --workspace --locked
 	cargo simulate-consensus a_seed_replays
 	$(BIN)/pytest -n $(TEST_PROCESSES) --dist worksteal $(ARGS)
+	$(KNOWN_ISSUES)
+
+## Show each open bug. Every one of these tests is expected to fail.
+known-issues: setup
+	$(KNOWN_ISSUES) $(ARGS)
 
 ## The unit tests and a few on real nodes: under two minutes on a built tree.
 QUICK_TESTS = tests/client tests/formats tests/cluster/test_vectors.py tests/http_api/test_reading.py \
