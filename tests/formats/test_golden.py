@@ -40,6 +40,9 @@ def test_a_released_folder_is_read_and_continued(archive, tmp_path):
             inherited = main_acks[: acks[0].sequence] if name == "fork" else []
             check_simulation(sim, MODELS[name], inherited, acks)
 
+        # The release logged checksums of its ledger, which the replay of its log must match.
+        assert not any("ledger differs" in node.log.read_text() for node in cluster.nodes)
+
 
 def check_simulation(sim, model, inherited, acks):
     def check_commit(iteration):

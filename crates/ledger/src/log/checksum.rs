@@ -59,8 +59,10 @@ struct Hasher {
 }
 
 impl Hasher {
+    /// Hashes in the ledger's own format, so that the checksums in an older log still match.
     fn of(ledger: &Ledger) -> Hasher {
-        postcard::serialize_with_flavor(ledger, Hasher::default()).expect("a ledger can be encoded")
+        let hash = || postcard::serialize_with_flavor(ledger, Hasher::default());
+        ledger.format().scope(hash).expect("a ledger can be encoded")
     }
 
     fn flush(&mut self) {

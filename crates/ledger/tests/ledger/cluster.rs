@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 
-use bytes::Bytes;
 use stratus_ledger::{
     Command, CommandResult, Decision, DiskId, Entry, Feeder, Holdings, Join, Ledger, Log, Term,
 };
@@ -39,7 +38,7 @@ impl Cluster {
     }
 
     pub fn append(&mut self, entry: &Entry) -> Vec<CommandResult> {
-        let bytes = Bytes::from(postcard::to_stdvec(entry).unwrap());
+        let bytes = entry.encode();
         self.feeder.appended(&bytes);
         self.log.append(bytes).1
     }
