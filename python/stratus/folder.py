@@ -1,8 +1,14 @@
 """The cluster folder: a cluster's identity, its administrator's token, and where its nodes are."""
 
+import contextlib
+import errno
+import fcntl
 import json
 import os
+import secrets
+import stat
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +30,13 @@ class ClusterFolder:
 
     def init(self) -> None:
         """Creates the certificate, the key and the token, if they do not exist."""
-        made = subprocess.run([binary.path(), "init", self.path], capture_output=True, text=True)
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        except OSError as error:
+            raise LaunchError(f"Cannot make the folder {self.path}: {error.strerror}.") from error
+        with self.locked():
+            command: list[StrPath] = [binary.path(), "init", self.path]
+            made = subprocess.run(command, capture_output=True, text=True)
         if made.returncode:
             raise LaunchError(made.stderr.strip())
 
@@ -43,17 +55,30 @@ class ClusterFolder:
 
     def write(self, record: dict[str, Any]) -> None:
         """Replaces `nodes.json` atomically and durably."""
-        draft = self._nodes.with_suffix(f".{os.getpid()}.new")
-        with draft.open("w") as file:
+        draft = self._nodes.with_suffix(f".{secrets.token_hex(4)}.new")
+        with open(draft, "w", opener=open_private) as file:
             json.dump(record, file, indent=1)
             file.flush()
             os.fsync(file.fileno())
         draft.replace(self._nodes)
-        folder = os.open(self.path, os.O_RDONLY)
-        try:
-            os.fsync(folder)
-        finally:
-            os.close(folder)
+        flush(self.path)
+
+    @contextlib.contextmanager
+    def locked(self) -> Iterator[None]:
+        """Keeps other processes from changing the folder, where the file system has locks."""
+        # NFS locks only a file that is open for writing.
+        with open(self.path / "nodes.lock", "a", opener=open_private) as file:
+            try:
+                fcntl.flock(file, fcntl.LOCK_EX)
+            except OSError as error:
+                if error.errno not in (errno.ENOSYS, errno.ENOLCK, errno.EOPNOTSUPP):
+                    raise
+            try:
+                yield
+            finally:
+                # Unlock explicitly: a forked child may hold a copy of the descriptor.
+                with contextlib.suppress(OSError):
+                    fcntl.flock(file, fcntl.LOCK_UN)
 
     def urls(self) -> list[str]:
         """The HTTP addresses of the recorded nodes."""
@@ -66,3 +91,30 @@ def read_token(path: Path) -> str:
         return path.read_text().strip()
     except OSError as error:
         raise InvalidError(f"Cannot read a token from {path}: {error.strerror}.") from error
+
+
+def flush(path: StrPath) -> None:
+    """Makes a file's contents, or a folder's list of names, durable."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def open_private(path: str, flags: int) -> int:
+    """An `opener` for a file that only this account may read, even if others could before."""
+    descriptor = os.open(path, flags, 0o600)
+    if stat.S_ISREG((found := os.fstat(descriptor)).st_mode) and found.st_mode & 0o077:
+        with contextlib.suppress(PermissionError):
+            os.fchmod(descriptor, 0o600)
+    return descriptor
+
+
+def make_private(folder: Path) -> None:
+    """Makes a folder that only this account may enter, or makes an existing one so."""
+    folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+    if os.geteuid() not in (0, (found := folder.stat()).st_uid):
+        raise LaunchError(f"{folder} belongs to another account. Choose another place.")
+    if found.st_mode & 0o077:
+        folder.chmod(0o700)

@@ -45,3 +45,11 @@ def test_a_whole_job_runs_over_https_and_only_with_a_trusted_certificate(secure)
     assert_same_bits(plain, expected)
     with pytest.raises(stratus.AccessError, match="not trusted"):
         stratus.connect(url, token)
+
+
+def test_an_address_whose_certificate_is_not_trusted_fails_no_call(secure):
+    url, token, ca = secure
+    # The certificate is for the address, and not for this name.
+    client = stratus.connect([url.replace("127.0.0.1", "localhost"), url], token, ca=ca)
+    for _ in range(10):
+        assert client.simulations() == []

@@ -20,6 +20,7 @@ ROUTES = {
     ("GET", "/v1/simulations"): ("read", None),
     ("GET", "/v1/users/{user}/limits"): ("read", None),
     ("GET", SIM): ("read", None),
+    ("GET", SIM + "/acknowledgments/{id}"): ("read", None),
     ("GET", SIM + "/blocks"): ("read", None),
     ("GET", SIM + "/history"): ("read", None),
     ("GET", SIM + "/pieces"): ("read", None),
@@ -53,6 +54,7 @@ UNAUTHENTICATED, FORBIDDEN = (401, "unauthenticated"), (403, "forbidden")
 def send(client, route, sim):
     method, path = route
     values = {"sim": sim, "k": 1, "key": "t/c/0/0", "id": 0, "index": 0, "tag": "a", "name": "ada"}
+    path = path.replace("/acknowledgments/{id}", "/acknowledgments/known")
     path = path.replace("*", "").replace("/wait", "/wait?until=1").format(user="ada", **values)
     body = ROUTES[route][1]
     return client.send(method, path, body and body())
@@ -71,6 +73,7 @@ def ada(admin):
 def private(admin, ada):
     """Ada's simulation, which no test may change."""
     path = ada.simulation("private", until=1)
+    ada.ok("POST", f"{path}/batches/known", arrow(table()))
     before = ada.ok("GET", path), ada.ok("GET", f"{path}/history")
     yield path.rsplit("/", 1)[1]
     assert (ada.ok("GET", path), ada.ok("GET", f"{path}/history")) == before
@@ -85,7 +88,7 @@ def test_these_tests_know_every_route_of_the_server():
         for path, handlers in re.findall(r'\.route\(\s*"(.*?)",(.*)', source)
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
-    assert served == {*ROUTES, ("GET", "/v1/health")}
+    assert served == {*ROUTES, ("GET", "/v1/health"), ("GET", "/v1/proof")}
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])
@@ -151,6 +154,7 @@ def test_another_users_simulation_is_refused_and_is_not_listed(admin, private):
 def test_a_reader_may_read_and_fork_but_not_change(admin, ada):
     alan = admin.grant("alan", "write")
     shared = ada.simulation("shared", until=1, readers=["alan"]).rsplit("/", 1)[1]
+    ada.ok("POST", f"/v1/simulations/{shared}/batches/known", arrow(table()))
     for route in needing("read", under=SIM):
         assert send(alan, route, shared).status == 200, route
     for route in set(needing("write")) - {("POST", SIM + "/fork")}:

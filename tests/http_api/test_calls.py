@@ -152,3 +152,17 @@ def test_each_thread_and_forked_child_is_a_caller_of_its_own():
     os.close(readable)
     os.close(writable)
     assert len({call.split()[0] for call in calls}) == 3
+
+
+@pytest.mark.parametrize("by_id", [True, False])
+def test_deleting_a_simulation_that_is_gone_ends_the_callers_earlier_calls(admin, by_id):
+    caller, path = Caller(admin), admin.simulation(f"outlives-{by_id}", until=1)
+    gone = admin.simulation(f"gone-{by_id}")
+    gone = f"/v1/simulations/~{admin.ok('GET', gone)['id']}" if by_id else "/v1/simulations/none"
+    if by_id:
+        caller.call("DELETE", gone)
+    caller.call("PUT", f"{path}/tags/kept", {"iteration": 1})
+    given_up = caller.prepare("DELETE", f"{path}/tags/kept")
+    caller.call("DELETE", gone, status=410 if by_id else 404)
+    assert given_up().status == 409
+    assert admin.ok("GET", path)["tags"] == {"kept": 1}

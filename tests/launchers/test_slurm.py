@@ -41,13 +41,13 @@ PartitionName=all Nodes=ALL Default=YES
 
 
 class Slurm:
-    def __init__(self, home):
-        self.home, self.daemons = home, {}
+    def __init__(self, home, machines):
+        self.home, self.machines, self.daemons = home, machines, {}
         self.environment = os.environ | {"SLURM_CONF": str(home / "slurm.conf")}
-        self.port, _, controller, *slurmds = ports.claim(home, 3 + len(MACHINES), ())
+        self.port, _, controller, *slurmds = ports.claim(home, 3 + len(machines), ())
         host = socket.gethostname()
         text = CONFIGURATION.format(host=host, port=controller, user=getpass.getuser(), home=home)
-        for number, (machine, port) in enumerate(zip(MACHINES, slurmds, strict=True), 2):
+        for number, (machine, port) in enumerate(zip(machines, slurmds, strict=True), 2):
             text += (
                 f"NodeName={machine} NodeHostname={host} NodeAddr={NETWORK}.{number} Port={port}\n"
             )
@@ -59,9 +59,9 @@ class Slurm:
         self.spawn("munge", "munged", "-Ff", f"--socket={self.home}/munge.socket", *files)
         eventually((self.home / "munge.socket").exists)
         self.spawn("controller", "slurmctld", "-D")
-        for machine in MACHINES:
+        for machine in self.machines:
             self.spawn(machine, "slurmd", "-D", "-N", machine)
-        eventually(lambda: self.run("sinfo", "-h", "-o", "%D %t") == f"{len(MACHINES)} idle")
+        eventually(lambda: self.run("sinfo", "-h", "-o", "%D %t") == f"{len(self.machines)} idle")
 
     def spawn(self, name, *command):
         with (self.home / f"{name}.log").open("w") as log:
@@ -103,10 +103,10 @@ class Slurm:
 
 
 @pytest.fixture
-def slurm():
+def slurm(request):
     # A socket's path must be short, and pytest's are not.
     with tempfile.TemporaryDirectory(prefix="slurm-") as home:
-        slurm = Slurm(Path(home))
+        slurm = Slurm(Path(home), getattr(request, "param", MACHINES))
         try:
             slurm.start()
             yield slurm
@@ -155,3 +155,37 @@ def test_a_job_runs_its_command_and_the_next_job_finds_the_data(slurm, tmp_path)
         job = slurm.submit(folder, MACHINES[:3], "--", *tokens, verb, "ada")
         assert slurm.await_end(job) == state
         assert not cycle.nodes_in(folder)
+
+
+@pytest.mark.parametrize("slurm", [[f"m{number}" for number in range(1, 25)]], indirect=True)
+def test_three_allocations_of_eight_machines_hand_one_cluster_on(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    last = slurm.submit(folder, slurm.machines[:8])
+    cluster = connect(folder)
+    simulation = cycle.start(cluster)
+    for machines in slurm.machines[8:16], slurm.machines[16:]:
+        job = slurm.submit(folder, machines)
+        eventually(lambda wanted=set(machines): wanted <= cycle.machines(cluster, "up"))
+        slurm.run("scontrol", "update", f"JobId={last}", "TimeLimit=2")
+        assert slurm.await_end(last) == "COMPLETED"
+        assert cycle.nodes_in(folder).keys() == set(machines)
+        last = job
+    cycle.finish(simulation)
+    assert len(ClusterFolder(folder).urls()) == 8
+
+
+def test_a_first_job_that_lacks_a_machine_leaves_its_commits_to_the_next(slurm, tmp_path):
+    folder = tmp_path / "cluster"
+    with socket.create_server((f"{NETWORK}.6", slurm.port)):
+        first = slurm.submit(folder, MACHINES[:5])
+        eventually(lambda: len(cycle.nodes_in(folder).keys() - {"m5"}) == 4)
+        cluster = stratus.connect(folder)
+        eventually(lambda: len(cycle.machines(cluster, "up")) == 4)
+        cycle.start(cluster)
+        slurm.run("scancel", "--batch", "--signal=TERM", first)
+        assert slurm.await_end(first) == "FAILED"
+    eventually(lambda: not cycle.nodes_in(folder))
+    slurm.submit(folder, MACHINES[:5])
+    simulation = connect(folder).open("storm")
+    assert simulation.committed == 10
+    cycle.finish(simulation)

@@ -94,6 +94,14 @@ impl Store<'_> {
         }
     }
 
+    /// The periodic axes with their lengths, such as `y=4 x=8`, if there are any.
+    pub fn periodic_axes(&self) -> Option<String> {
+        let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
+        let axes = (0..3).filter(|&axis| periodic[axis]);
+        let axes = axes.map(|axis| format!("{}={}", ["z", "y", "x"][axis], shape[axis]));
+        Some(Vec::from_iter(axes).join(" ")).filter(|axes| !axes.is_empty())
+    }
+
     fn chunk_shape(&self) -> [u32; 3] {
         let shape = self.grid.shape();
         let mut size = shape.map(u32::next_power_of_two);

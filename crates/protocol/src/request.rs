@@ -54,6 +54,8 @@ pub enum Request {
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
     Batches { sim: SimId, from: u64, limit: u64 },
+    /// Find the batch with this id, if this node's ledger has it: [`Response::Ack`].
+    FindBatch { sim: SimId, id: String },
     /// Keep a commit until it is untagged.
     Tag { sim: SimId, tag: String, iteration: Iteration },
     /// Remove a tag.
@@ -90,7 +92,7 @@ impl Request {
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
-            Status | Blocks { .. } => false,
+            FindBatch { .. } | Status | Blocks { .. } => false,
         }
     }
 }

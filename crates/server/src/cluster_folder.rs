@@ -2,7 +2,7 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -38,6 +38,13 @@ pub fn init(dir: &Path) -> Result<()> {
 /// The cluster's identity.
 pub fn authority(dir: &Path) -> Result<Authority> {
     Ok(Authority { certificate_pem: read(dir, CERTIFICATE)?, key_pem: read(dir, KEY)? })
+}
+
+/// The open folder, and its `DEVICE:INODE`, which no other folder gets while this one is open.
+pub fn open(dir: &Path) -> Result<(File, String)> {
+    let folder = File::open(dir).with_context(|| format!("cannot open {}", dir.display()))?;
+    let metadata = folder.metadata()?;
+    Ok((folder, format!("{}:{}", metadata.dev(), metadata.ino())))
 }
 
 /// The administrator's bearer token.

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use stratus_http::Tls;
 use stratus_http::batch::Decoder;
+use stratus_http::{Identity, Tls};
 use stratus_rpc::Authority;
 use tokio::net::{TcpListener, TcpSocket};
 
@@ -46,6 +46,7 @@ impl Options {
         &self,
         authority: &Authority,
         admin_token: String,
+        folder: String,
         advertise: Option<&str>,
     ) -> Result<HttpListener> {
         let listener =
@@ -62,12 +63,14 @@ impl Options {
         };
         let scheme = if tls.is_some() { "https" } else { "http" };
         let host = if host.contains(':') { format!("[{host}]") } else { host };
-        let url = format!("{scheme}://{host}:{}", listener.local_addr()?.port());
+        let address = listener.local_addr()?;
+        let url = format!("{scheme}://{host}:{}", address.port());
+        let identity = Identity { cluster: authority.cluster_id()?, folder, address };
         let decoder = Decoder::this_program(DECODE);
         Ok(HttpListener {
             listener,
             url,
-            config: stratus_http::Config { admin_token, tls, decoder },
+            config: stratus_http::Config { admin_token, tls, decoder, identity },
         })
     }
 

@@ -4,6 +4,7 @@ mod allocator;
 mod cluster_folder;
 mod cross_check;
 mod explain;
+mod fingerprint;
 mod http_listener;
 mod logs;
 mod reference;
@@ -48,6 +49,9 @@ enum Command {
     /// Say what keeps a model off the fast path, for `Model.fast_path`.
     #[command(hide = true)]
     Explain,
+    /// Hash a table's rows as a node would, so that a client need not send a batch again.
+    #[command(hide = true)]
+    Fingerprint,
 }
 
 fn main() -> ExitCode {
@@ -62,6 +66,7 @@ fn main() -> ExitCode {
         Command::Decode => stratus_http::batch::run_decoder().map_err(Into::into),
         Command::Reference => reference::run(),
         Command::Explain => explain::run(),
+        Command::Fingerprint => fingerprint::run(),
         Command::Sample => cross_check::run(),
     };
     match outcome {

@@ -90,7 +90,9 @@ async fn serve(options: Options) -> Result<()> {
     let signals = Signals::listen()?;
     let authority = cluster_folder::authority(&options.cluster)?;
     let token = cluster_folder::token(&options.cluster)?;
-    let http_listener = options.clients.open(&authority, token, options.advertise.as_deref())?;
+    let (_open_folder, folder) = cluster_folder::open(&options.cluster)?;
+    let advertise = options.advertise.as_deref();
+    let http_listener = options.clients.open(&authority, token, folder, advertise)?;
     let (driver, handle) = stratus_node::start(stratus_node::Config {
         dir: options.dir,
         authority,

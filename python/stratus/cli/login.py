@@ -58,8 +58,10 @@ def log_in(
 
 
 def _seems_stopped(where: str) -> bool:
-    record = {} if "://" in where else ClusterFolder(where).read()
-    return record.get("founded", False) and not processes.recorded(record)
+    if "://" in where:
+        return False
+    folder = ClusterFolder(where)
+    return folder.read().get("founded", False) and not processes.recorded(folder)
 
 
 def connected(timeout_s: float = IMPATIENT_S) -> Callable[[Command], Command]:

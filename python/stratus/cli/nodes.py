@@ -84,9 +84,10 @@ def init(folder: str, urls: tuple[str, ...]) -> None:
     """Make the cluster folder that `stratus node` needs. Its secrets are never replaced."""
     made = ClusterFolder(folder)
     made.init()
-    if new := [url for url in urls if url not in made.urls()]:
-        record = made.read()
-        made.write(record | {"nodes": record["nodes"] + [{"url": url} for url in new]})
+    with made.locked():
+        if new := [url for url in urls if url not in made.urls()]:
+            record = made.read()
+            made.write(record | {"nodes": record["nodes"] + [{"url": url} for url in new]})
     click.echo(f"{made.path} is ready. Copy it to each host, and keep it secret.")
 
 

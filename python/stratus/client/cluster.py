@@ -10,6 +10,7 @@ from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
+from stratus.client.proof import Verifier
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.folder import ClusterFolder, StrPath, read_token
 
@@ -62,7 +63,12 @@ def connect(
             "No usable token was given. Set $STRATUS_TOKEN, or pass `token=`. "
             "An administrator makes one with `stratus token create`."
         )
-    transport = Transport(urls, token, Path(ca) if ca else None, timeout_s, discover, folder)
+    record = folder.read() if folder else {}
+    # A launcher records the nodes' own addresses. Any other URL is the user's choice.
+    tunnels = () if {"founded", "disks"} & record.keys() else urls
+    verifier = Verifier(token, tunnels, folder.path if folder and "founded" in record else None)
+    trusted = Path(ca) if ca else None
+    transport = Transport(urls, token, trusted, timeout_s, discover, folder, verifier)
     try:
         transport.discover(min(timeout_s, CONNECT_TIMEOUT_S))
     except errors.UnavailableError as error:
@@ -190,9 +196,7 @@ class Cluster:
 
     def status(self) -> dict[str, Any]:
         """The nodes with their counters, and the simulations with what each is waiting for."""
-        status = self._transport.json("GET", "/v1/status", kind="status")
-        self._transport.learn(status["nodes"])
-        return status
+        return self._status(None)
 
     def create_token(self, name: str, role: str = "write") -> str:
         """Creates a token and returns its secret, which cannot be shown again.
@@ -233,6 +237,11 @@ class Cluster:
 
     def __repr__(self) -> str:
         return f"<Cluster: {self._summary()}>"
+
+    def _status(self, timeout_s: float | None) -> dict[str, Any]:
+        status = self._transport.json("GET", "/v1/status", timeout_s=timeout_s, kind="status")
+        self._transport.learn(status["nodes"])
+        return status
 
     def _check_can_commit(self) -> None:
         """Does nothing here: in a cluster that others start, more machines may be about to join."""

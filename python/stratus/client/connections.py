@@ -6,16 +6,23 @@ node. The pools of larger libraries do not expose their sockets.
 
 import contextlib
 import http.client
+import json
 import os
 import socket
 import ssl
 import threading
 from collections import deque
 from dataclasses import dataclass
+from typing import Any
 from urllib.parse import urlsplit
+
+from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier
 
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
+#: The statuses of a node that may succeed later, or whose request another node may serve.
+RETRIED = {408, 429, 500, 502, 503, 504}
+MAX_PROOF_BYTES = 1 << 16
 
 #: Bytes, or several runs of bytes that are sent one after another.
 Body = bytes | memoryview | tuple[memoryview, ...]
@@ -35,12 +42,20 @@ class Answer:
     #: The URLs of nodes that are degraded, or whose machines are busy sending batches.
     avoid: tuple[str, ...] = ()
 
+    @property
+    def complaint(self) -> dict[str, Any]:
+        """The error that the body describes."""
+        with contextlib.suppress(ValueError, KeyError, TypeError):
+            if isinstance((error := json.loads(self.body)["error"])["message"], str):
+                return error
+        return {"message": f"HTTP status {self.status}, which is not from a Stratus node"}
+
 
 class Pool:
     """Idle connections. Beyond `MAX_IDLE`, the one unused for longest is closed."""
 
-    def __init__(self, tls: ssl.SSLContext | None) -> None:
-        self._tls = tls
+    def __init__(self, tls: ssl.SSLContext | None, verifier: Verifier | None) -> None:
+        self._tls, self.verifier = tls, verifier
         self._idle: deque[tuple[str, http.client.HTTPConnection]] = deque()
         self._lock = threading.Lock()
         self._pid = os.getpid()
@@ -66,6 +81,8 @@ class Pool:
             else http.client.HTTPConnection(parts.netloc, timeout=timeout_s)
         )
         connection.connect()
+        # A connection that reopened by itself would not have been proved.
+        connection.auto_open = 0
         connection.sock.settimeout(None)
         return connection
 
@@ -99,12 +116,18 @@ class Attempt:
     def send(
         self, method: str, path: str, headers: dict[str, str], body: Body | None, *, reuse: bool
     ) -> Answer:
-        """Blocks until the node answers, or raises `OSError` or `HTTPException`."""
+        """Returns the node's answer, or raises `OSError`, `HTTPException` or `RejectedError`."""
         if reuse and (kept := self._pool.take(self.url)):
             # The node may have closed the idle connection. If so, retry on a new connection.
             with contextlib.suppress(OSError, http.client.HTTPException):
                 return self._exchange(kept, method, path, headers, body)
         connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
+        if (verifier := self._pool.verifier) and self.url not in verifier.proxies:
+            if refusal := self._challenge(connection, verifier):
+                return refusal
+            if self.url in verifier.proxies:
+                connection.close()
+                connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
         return self._exchange(connection, method, path, headers, body)
 
     def abandon(self) -> None:
@@ -114,6 +137,42 @@ class Attempt:
             if self._socket is not None:
                 # Bypass `SSLSocket.shutdown`, which discards state that the sending thread uses.
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+    def _challenge(
+        self, connection: http.client.HTTPConnection, verifier: Verifier
+    ) -> Answer | None:
+        """Has the node prove itself. Returns its answer if it cannot do so yet."""
+        is_proved = False
+        try:
+            self._use(connection)
+            host, port = connection.sock.getpeername()[:2]
+            dialled = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+            nonce, path = verifier.challenge(dialled)
+            connection.request("GET", urlsplit(self.url).path + path)
+            response = connection.getresponse()
+            answer = Answer(response.status, response.read(MAX_PROOF_BYTES))
+            cluster = response.getheader(CLUSTER_HEADER)
+            if answer.status in RETRIED:
+                return answer
+            if answer.status != 200:
+                is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
+                message = f"{self.url} says: {answer.complaint['message']}"
+                raise RejectedError(message, by_own_cluster=is_ours)
+            if verifier.check(self.url, nonce, dialled, answer.body) and response.will_close:
+                verifier.proxies.add(self.url)
+            verifier.cluster, is_proved = cluster, True
+            return None
+        finally:
+            with self._lock:
+                self._socket = None
+                if not is_proved:
+                    connection.close()
+
+    def _use(self, connection: http.client.HTTPConnection) -> None:
+        with self._lock:
+            if self._abandoned:
+                raise ConnectionAbortedError("abandoned")
+            self._socket = connection.sock
 
     def _exchange(
         self,
@@ -127,10 +186,8 @@ class Attempt:
         if isinstance(body, tuple):
             headers = headers | {"Content-Length": str(body_bytes(body))}
         try:
-            with self._lock:
-                if self._abandoned:
-                    raise ConnectionAbortedError("abandoned")
-                self._socket, self.sent = connection.sock, True
+            self._use(connection)
+            self.sent = True
             # A node may refuse a request and hang up before it has read the body.
             with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, urlsplit(self.url).path + path, body, headers)

@@ -2,17 +2,38 @@
 
 import contextlib
 import json
+import math
 import time
 from typing import Any
 
 from stratus import errors
-from stratus.client.transport import Request, Transport
+from stratus.client.transport import LONG_TIMEOUT_FACTOR, Request, Transport
 from stratus.progress import bar
 from stratus.status import describe_wait
 
 #: Each long poll lasts this long, which limits the delay if its node is paused.
 POLL_S = 1
 STALLED_S = 3.0
+#: The least time that a request is given, however little is left of a caller's limit.
+MIN_REQUEST_S = 1.0
+#: The time for the one request of a call whose limit is 0, which only looks.
+LOOK_S = 10.0
+
+
+class Limit:
+    """The time that a caller allows for all the requests of one call. `None` is no limit."""
+
+    def __init__(self, timeout_s: float | None) -> None:
+        self.timeout_s = math.inf if timeout_s is None else timeout_s
+        self._deadline = time.monotonic() + self.timeout_s
+
+    @property
+    def left_s(self) -> float:
+        return self._deadline - time.monotonic()
+
+    def cut(self, timeout_s: float) -> float:
+        """A request's timeout, shortened to the time that is left."""
+        return min(timeout_s, max(self.left_s, MIN_REQUEST_S) if self.timeout_s else LOOK_S)
 
 
 class Wait:
@@ -27,17 +48,18 @@ class Wait:
     ) -> None:
         self._transport, self.status, self._until, self._asked = transport, status, until, asked
         self._id, self._name = status["id"], status["name"]
+        self._is_silent = False
 
-    def finish(self, timeout_s: float | None, progress: bool | None) -> int:
+    def finish(self, limit: Limit, progress: bool | None) -> int:
         """Returns the newest commit, once the iteration is committed."""
-        started = moved = time.monotonic()
+        moved = time.monotonic()
         seen, until = committed(self.status), self._until
         with bar(progress if seen < until else False, self._name, until - seen, "it") as shown:
             while seen < until:
                 self._check_can_reach()
-                if timeout_s is not None and time.monotonic() - started > timeout_s:
-                    raise self._timed_out(timeout_s, seen)
-                self._poll(until if shown.disable else seen + 1)
+                if limit.left_s <= 0:
+                    raise self._timed_out(limit.timeout_s, seen)
+                self._poll(until if shown.disable else seen + 1, limit)
                 if (now := committed(self.status)) > seen:
                     shown.set_postfix_str("", refresh=False)
                     shown.update(min(now, until) - seen)
@@ -46,13 +68,19 @@ class Wait:
                     shown.set_postfix_str(self._held_up_by().removeprefix(", "))
         return seen
 
-    def _poll(self, iteration: int) -> None:
+    def _poll(self, iteration: int, limit: Limit) -> None:
         if self.status["until"] < iteration:
             # Nobody has asked for that iteration yet, so the node answers at once.
             time.sleep(0.02)
-        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={POLL_S}"
+        held_s = round(min(POLL_S, max(limit.left_s, 0.01)), 3)
+        timeout_s = limit.cut(self._transport.timeout_s * LONG_TIMEOUT_FACTOR)
+        path = f"/v1/simulations/~{self._id}/wait?until={iteration}&timeout_s={held_s}"
         try:
-            self.status = self._transport.json("GET", path, held_s=POLL_S, long_timeout=True)
+            self.status = self._transport.json("GET", path, timeout_s=timeout_s, held_s=held_s)
+        except errors.UnavailableError:
+            if limit.left_s > 0:
+                raise
+            self._is_silent = True
         except KeyboardInterrupt as interrupt:
             interrupt.add_note(f"{self._name} is unharmed. `run` waits again; `cancel` stops it.")
             raise
@@ -79,6 +107,8 @@ class Wait:
 
     def _timed_out(self, timeout_s: float, seen: int) -> errors.UnavailableError:
         advice = "It goes on; wait again, or `cancel` it"
+        if self._is_silent:
+            advice = "The cluster did not answer the last request; see `stratus status`"
         if self.status["until"] < self._until:
             advice = f"Nobody has asked for that iteration; `run({self._until})` does"
         return errors.UnavailableError(

@@ -1,7 +1,6 @@
 """A node on each machine of a Ray cluster. Ray starts the processes, and carries no data."""
 
 import logging
-import os
 import threading
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,7 +8,7 @@ from typing import Any
 
 from stratus.client.cluster import Cluster
 from stratus.errors import LaunchError
-from stratus.folder import StrPath
+from stratus.folder import StrPath, make_private
 from stratus.launch.deployment import DEFAULT_PORT, DEFAULT_SCRATCH, Deployment
 from stratus.launch.supervisor import Supervisor
 
@@ -106,13 +105,16 @@ class RayCluster(Cluster):
             return []
         founder = self._deployment.enrol({ip: ip for ip in new}, self._port)
         secrets = {name: (self.dir / name).read_text() for name in ("ca.pem", "ca.key", "token")}
-        for ip, id in new.items():
+        for ip, id in sorted(new.items(), key=lambda it: it[0] != founder):
             arguments = self._deployment.arguments(ip, self._scratch) + self._arguments
             place = NodeAffinitySchedulingStrategy(id, soft=False)
             actor = ray.remote(_NodeActor).options(
                 num_cpus=0, max_restarts=-1, scheduling_strategy=place
             )
             self._actors[id] = actor.remote(arguments, secrets, ip == founder)
+            if ip == founder:
+                ray.get(self._actors[id].ready.remote())
+                self._deployment.await_founder(lambda: None)
         return list(new)
 
 
@@ -121,9 +123,8 @@ class _NodeActor:
 
     def __init__(self, arguments: list[str], secrets: dict[str, str], found: bool) -> None:
         folder = Path(arguments[arguments.index("--dir") + 1] + "-secrets")
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        if folder.stat().st_uid != os.getuid():
-            raise LaunchError(f"{folder} is another user's. Choose another `scratch`.")
+        make_private(folder.parent)
+        make_private(folder)
         for name, content in secrets.items():
             (folder / name).touch(mode=0o600)
             (folder / name).write_text(content)

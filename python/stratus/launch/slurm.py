@@ -3,6 +3,7 @@
 `serve` runs in the batch script. It starts one job step, whose tasks each call `supervise`.
 """
 
+import contextlib
 import os
 import re
 import shlex
@@ -12,7 +13,7 @@ import subprocess
 import sys
 import threading
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from pathlib import Path
 
 import psutil
@@ -24,6 +25,7 @@ from stratus.launch.supervisor import Supervisor
 
 STEP_NAME = "stratus-nodes"
 ASK_TIME_LEFT_EVERY_S = 30.0
+SIGNAL_EVERY_S = 10.0
 
 _SCRIPT = """\
 #!/bin/bash
@@ -81,26 +83,46 @@ def serve(
 
     work = None
     try:
+        deployment.await_founder(check)
         say(f"{len(ips)} nodes are up. Dashboard: {deployment.await_joining(ips, check).url}")
         if command:
             cluster = {"STRATUS_CLUSTER": str(deployment.folder.path)}
             work = subprocess.Popen(command, env=os.environ | cluster)
         _stay(job, drain_s, lambda: ending.is_set() or (work or step).poll() is not None)
-        drain = deployment.has_others(ips)
-        say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
-        _signal_step(job, "TERM" if drain else "INT")
-        step.wait()
     finally:
-        for process in step, work:
-            if process is not None and process.poll() is None:
-                process.terminate()
+        # Also after a failure: the nodes that did join may hold data and votes.
+        try:
+            _leave(deployment, ips, job, step, say)
+        finally:
+            for process in step, work:
+                if process is not None and process.poll() is None:
+                    process.terminate()
     status = work.wait() if work else 0
     return status if status >= 0 else 128 - status
+
+
+def _leave(
+    deployment: Deployment,
+    machines: Collection[str],
+    job: str,
+    step: subprocess.Popen[bytes],
+    say: Callable[[str], None],
+) -> None:
+    drain = step.poll() is None and deployment.has_others(machines)
+    say("Handing over to the other nodes." if drain else "Stopping. The data stays on disk.")
+    # A step that is still starting misses a signal.
+    while step.poll() is None:
+        _signal_step(job, "TERM" if drain else "INT")
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            step.wait(SIGNAL_EVERY_S)
+    deployment.leave(machines)
 
 
 def supervise(deployment: Deployment, scratch: str, founder: str) -> int:
     """Runs this machine's node, as one task of the job step."""
     machine = os.environ["SLURMD_NODENAME"]
+    if machine != founder:
+        deployment.await_serving()
     arguments = deployment.arguments(machine, os.path.expandvars(scratch))
     arguments += ["--cluster", str(deployment.folder.path)]
     supervisor = Supervisor(arguments, found=machine == founder)
@@ -145,7 +167,8 @@ def _time_left_s(job: str) -> float | None:
 
 
 def _signal_step(job: str, name: str) -> None:
-    for line in _output("squeue", "-h", "--steps", "-j", job, "-o", "%i %j").splitlines():
+    command = ["squeue", "-h", "--steps", "-j", job, "-o", "%i %j"]
+    for line in subprocess.run(command, capture_output=True, text=True).stdout.splitlines():
         if line.split()[1:] == [STEP_NAME]:
             # `scancel` fails if Slurm is already ending the step, which is harmless.
             subprocess.run(["scancel", f"--signal={name}", line.split()[0]], capture_output=True)

@@ -5,8 +5,10 @@ import subprocess
 import threading
 import time
 from collections.abc import Sequence
+from pathlib import Path
 
 from stratus import binary
+from stratus.folder import make_private
 from stratus.process_group import ProcessGroupGuard
 
 MAX_BACKOFF_S = 30.0
@@ -17,6 +19,9 @@ class Supervisor:
 
     def __init__(self, arguments: Sequence[str], *, found: bool) -> None:
         self._command = [str(binary.path()), "run", *arguments]
+        dir = Path(arguments[arguments.index("--dir") + 1])
+        make_private(dir.parent)
+        make_private(dir)
         self._guard = ProcessGroupGuard()
         self._stopping = threading.Event()
         self._lock = threading.RLock()

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from stratus.errors import InvalidError, LaunchError
+from stratus.folder import make_private, open_private
 
 JOIN_TIMEOUT_S = 300.0
 LOG_TAIL_BYTES = 2000
@@ -178,9 +179,9 @@ class LocalNode:
         if not ipaddress.ip_address(self.ip).is_loopback:
             raise InvalidError(f"A local node listens on loopback only, not on {self.ip}.")
         command = [*self.wrapper, *self._home.command(self), *(["--found"] if found else [])]
-        self.dir.mkdir(parents=True, exist_ok=True)
-        self.log.parent.mkdir(exist_ok=True)
-        with self.log.open("ab") as log:
+        for folder in self.dir.parent, self.dir, self.log.parent:
+            make_private(folder)
+        with open(self.log, "ab", opener=open_private) as log:
             self._process = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
@@ -203,7 +204,8 @@ class LocalNode:
     def _await(self, what: str, done: Callable[[], bool], timeout_s: float | None) -> None:
         timeout_s = timeout_s or JOIN_TIMEOUT_S
         deadline = time.monotonic() + timeout_s
-        while not done():
+        # An answer at the port of a node that has exited is another program's.
+        while not (done() and self.running):
             if not self.running:
                 raise self._error(f"exited with status {self.returncode}")
             if time.monotonic() > deadline:

@@ -49,12 +49,12 @@ def renew(folder: Path, ports: Collection[int]) -> None:
             _link(claims / str(run), folder)
 
 
-def is_free(port: int) -> bool:
-    """Whether a node could listen there now, at any loopback address."""
+def is_free(port: int, ip: str = "") -> bool:
+    """Whether a node could listen there now: at `ip`, or else at any loopback address."""
     with socket.socket() as probe:
         probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
         try:
-            probe.bind(("", port))
+            probe.bind((ip, port))
         except OSError:
             return False
         return True

@@ -3,7 +3,6 @@
 import contextlib
 import signal
 import time
-from typing import Any
 
 import psutil
 
@@ -15,7 +14,7 @@ STOP_TIMEOUT_S = 10.0
 
 def stop(dir: StrPath) -> int:
     """Stops the local cluster in a folder, and returns the number of nodes that were running."""
-    processes = recorded(ClusterFolder(dir).read())
+    processes = recorded(ClusterFolder(dir))
     for numbers in [signal.SIGINT, signal.SIGCONT], [signal.SIGKILL]:
         for process in processes:
             for number in numbers:
@@ -27,13 +26,16 @@ def stop(dir: StrPath) -> int:
     return len(processes)
 
 
-def recorded(record: dict[str, Any]) -> list[psutil.Process]:
-    """The recorded nodes that are running. Process ids are reused, so command lines must match."""
+def recorded(folder: ClusterFolder) -> list[psutil.Process]:
+    """The folder's nodes that are running.
+
+    Process ids are reused, and a copy of a folder has the original's, so command lines must match.
+    """
     found = []
-    for node in record["nodes"]:
+    for index, node in enumerate(folder.read()["nodes"]):
         with contextlib.suppress(psutil.Error):
             process = psutil.Process(node["pid"]) if node.get("pid") else None
-            if process is not None and node["dir"] in process.cmdline():
+            if process is not None and str(folder.path / "nodes" / str(index)) in process.cmdline():
                 found.append(process)
     return found
 

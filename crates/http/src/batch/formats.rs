@@ -6,6 +6,7 @@ use std::iter::from_fn;
 
 use arrow_array::{RecordBatch, RecordBatchReader};
 use arrow_ipc::reader::{FileReader, StreamDecoder, StreamReader};
+use arrow_ipc::root_as_message;
 use arrow_schema::{Schema, SchemaRef};
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
@@ -53,9 +54,15 @@ fn arrow_file(target: &Target, body: Bytes) -> Result<Table, Refusal> {
 /// Borrows the columns from `body`, where they are aligned and not compressed.
 fn arrow_stream(body: Bytes) -> Result<Table, Refusal> {
     let schema = StreamReader::try_new(&body[..], None).map_err(damaged)?.schema();
+    // The stream begins with a marker, a length and the schema. The decoder ignores its byte order.
+    let first = root_as_message(body.get(8..).unwrap_or_default()).map_err(damaged)?;
+    if first.header_as_schema().is_some_and(|it| !it.endianness().equals_to_target_endianness()) {
+        return Err(Refusal::Malformed("the table is big-endian; send it little-endian".into()));
+    }
     let (mut decoder, mut rest) = (StreamDecoder::new(), body.into());
     let parts = from_fn(move || match decoder.decode(&mut rest).transpose() {
-        None => decoder.finish().err().map(|error| Err(damaged(error))),
+        // Arrow lets a stream end without the marker, but then so can any part of a stream.
+        None => (!decoder.is_finished()).then(|| Err(damaged("it has no end-of-stream marker"))),
         Some(part) => Some(part.map_err(damaged)),
     });
     Ok(Table { schema, parts: Box::new(parts) })

@@ -72,6 +72,11 @@ pub fn decode(target: &Target, body: Bytes) -> Result<Vec<u8>, Refusal> {
     decode_in_stripes(target, body, |rows| packed.extend_from_slice(rows)).map(|()| packed)
 }
 
+/// The fingerprint that a node gives the table's rows. It is decoded in this process.
+pub fn fingerprint(target: &Target, body: Bytes) -> Result<u64, Refusal> {
+    decode(target, body).map(|rows| stratus_protocol::fingerprint_of(&rows))
+}
+
 /// Passes rows to `emit`, a few at a time. Discard them if this function returns an error.
 fn decode_in_stripes(
     target: &Target,

@@ -148,3 +148,11 @@ proptest! {
         prop_assert_eq!(decode(&target, stream(&table)).is_ok(), placed);
     }
 }
+
+#[test]
+fn a_stream_that_lacks_its_end_marker_is_refused() {
+    let whole =
+        stream(&table([("y", floats(&[1.0])), ("x", floats(&[1.0])), ("t", floats(&[1.0]))]));
+    let refusal = decode(&target(Dtype::F4), whole.slice(..whole.len() - 8)).unwrap_err();
+    assert!(refusal.to_string().contains("cut short"), "{refusal}");
+}

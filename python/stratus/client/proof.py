@@ -1,0 +1,79 @@
+"""Has a node prove itself on each new connection, before the token is sent on that connection.
+
+Anybody can listen on the port of a stopped node. `docs/http.md` describes the exchange.
+"""
+
+import base64
+import contextlib
+import hashlib
+import hmac
+import json
+import secrets
+from collections.abc import Collection
+from pathlib import Path
+from urllib.parse import urlencode
+
+CLUSTER_HEADER = "Stratus-Cluster"
+
+
+class RejectedError(Exception):
+    """An address cannot be used with this token. Another address may be."""
+
+    def __init__(self, message: str, *, by_own_cluster: bool = False) -> None:
+        super().__init__(message)
+        self.by_own_cluster = by_own_cluster
+
+
+class Verifier:
+    """Makes challenges for one token, and checks the answers.
+
+    Args:
+        tunnels: The URLs that the user chose. Only these may lead to a node that listens elsewhere.
+        home: A local cluster's folder. Its copies have the same secrets, but other nodes.
+    """
+
+    def __init__(self, token: str, tunnels: Collection[str], home: Path | None) -> None:
+        self._hash = hashlib.sha256(token.encode()).digest()
+        self._tunnels, self._home = {url.rstrip("/") for url in tunnels}, home
+        #: The id of the cluster that has proved itself.
+        self.cluster: str | None = None
+        #: Proxies that have proved themselves, and that close a connection after each response.
+        self.proxies: set[str] = set()
+
+    def challenge(self, dialled: str) -> tuple[str, str]:
+        """A new nonce, and the path that asks the node at the address `dialled` to sign it."""
+        nonce, key = secrets.token_hex(16), int.from_bytes(self._hash[:8])
+        return nonce, "/v1/proof?" + urlencode({"key": key, "nonce": nonce, "dialled": dialled})
+
+    def check(self, url: str, nonce: str, dialled: str, body: bytes) -> bool:
+        """Raises unless `body` is a proof. Returns whether `url` may be a tunnel or a proxy."""
+        facts = self._signed_facts(body)
+        if len(facts) != 4 or facts[:2] != [nonce, dialled]:
+            raise RejectedError(f"{url} did not prove that it is a node of this cluster")
+        address, folder = facts[2:]
+        # With HTTPS, the certificate has shown that the address is the node's.
+        is_indirect = url.startswith("https:") or address != dialled
+        if is_indirect and url.startswith("http:") and url not in self._tunnels:
+            raise RejectedError(f"{url} is not a node, but passes requests on to {address}")
+        if self._home is not None and folder != _identity(self._home):
+            raise RejectedError(
+                f"{url} is a node that runs from another folder than {self._home}, which is a "
+                "copy. Name the other folder, or stop its cluster and start this one"
+            )
+        return is_indirect
+
+    def _signed_facts(self, body: bytes) -> list[str]:
+        with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
+            answer = json.loads(body)
+            expected = hmac.digest(self._hash, answer["signed"].encode(), "sha256")
+            if hmac.compare_digest(base64.urlsafe_b64decode(answer["proof"] + "="), expected):
+                return answer["signed"].split()
+        return []
+
+
+def _identity(folder: Path) -> str | None:
+    try:
+        found = folder.stat()
+    except OSError:
+        return None
+    return f"{found.st_dev}:{found.st_ino}"

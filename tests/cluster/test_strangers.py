@@ -1,0 +1,114 @@
+"""An address that is not one of the cluster's nodes gets no token, and fails no call."""
+
+import contextlib
+import http.client
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qsl, urlencode, urlsplit
+
+import pytest
+
+import stratus
+from cluster.cases import Case, nudging
+
+
+@contextlib.contextmanager
+def listening(port, node=None, *, lies=False):
+    """A program that records what it hears, and passes it on to `node` if there is one."""
+    heard = []
+
+    class Handler(BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            heard.append(f"{self.path} {self.headers}")
+            status, body, url = 200, b"{}", urlsplit(self.path)
+            if node is not None:
+                query = dict(parse_qsl(url.query))
+                query |= {"dialled": urlsplit(node.url).netloc} if lies else {}
+                link = http.client.HTTPConnection(urlsplit(node.url).netloc)
+                link.request("GET", f"{url.path}?{urlencode(query)}", headers=dict(self.headers))
+                with contextlib.closing(link), link.getresponse() as answer:
+                    status, body = answer.status, answer.read()
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+        def log_message(self, *_):
+            pass
+
+    with ThreadingHTTPServer(("127.0.0.1", port), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}", heard
+        finally:
+            server.shutdown()
+
+
+@pytest.fixture(scope="module")
+def wounded():
+    """A cluster whose node 2 is stopped, and whose node 3 has left."""
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        cluster.nodes[3].stop(drain=True)
+        cluster.nodes[2].kill()
+        yield cluster
+
+
+@pytest.mark.parametrize("index", [2, 3])
+@pytest.mark.parametrize(("relays", "lies"), [(False, False), (True, False), (True, True)])
+def test_whoever_has_a_stopped_nodes_port_gets_no_token(wounded, index, relays, lies):
+    stopped, running = wounded.nodes[index], wounded.nodes[0] if relays else None
+    with listening(stopped.http_port, running, lies=lies) as (url, heard):
+        while not heard:
+            client = stratus.connect(wounded.dir, discover=False)
+            for _ in wounded.nodes:
+                assert client.simulations() == []
+        if index == 2:
+            with pytest.raises(stratus.AccessError):
+                stratus.connect(url, wounded.token)
+    assert wounded.token not in str(heard)
+
+
+def test_a_tunnel_that_the_user_names_is_used(cluster):
+    with listening(0, cluster.nodes[0]) as (url, _):
+        assert stratus.connect(url, cluster.token, discover=False).url == url
+
+
+def test_another_cluster_at_an_old_address_fails_no_call(wounded):
+    def take_the_port(node):
+        node.http_port = wounded.nodes[3].http_port if node.index == 0 else node.http_port
+
+    with stratus.LocalCluster(2, configure=take_the_port, threads=1):
+        client = stratus.connect(wounded.dir, discover=False)
+        for _ in range(20):
+            assert client.simulations() == []
+
+
+def test_a_wrong_or_revoked_token_is_still_an_access_error(cluster, name):
+    with pytest.raises(stratus.AccessError, match="unknown or revoked"):
+        stratus.connect(cluster.dir, "stratus_made-up")
+    ada = stratus.connect(cluster.url, cluster.create_token(name))
+    cluster.revoke_token(name)
+    ada.close()
+    with pytest.raises(stratus.AccessError, match="unknown or revoked"):
+        ada.simulations()
+
+
+def test_run_and_wait_keep_their_limit_when_the_cluster_falls_silent():
+    with stratus.LocalCluster(2, threads=1, timeout_s=10_000) as cluster:
+        simulation = cluster.simulation("silent", nudging(), Case().initial, retention=0)
+        simulation.run(1)
+        with ThreadPoolExecutor() as pool:
+            calls = simulation.run, simulation.wait
+            waits = [pool.submit(call, 10**7, timeout_s=3) for call in calls]
+            simulation.wait(2)
+            for node in cluster.nodes:
+                node.pause()
+            waits += [pool.submit(call, 10**7, timeout_s=1) for call in calls]
+            try:
+                for wait in waits:
+                    assert isinstance(wait.exception(timeout=120), stratus.UnavailableError)
+            finally:
+                cluster.close()

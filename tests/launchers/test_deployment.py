@@ -1,0 +1,119 @@
+"""What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
+
+import threading
+
+import pytest
+
+import stratus
+from cluster.cases import Case, eventually, nudging
+from stratus.launch import deployment
+from stratus.launch.deployment import Deployment
+from stratus.launch.supervisor import Supervisor
+from stratus.local import ports
+
+
+class Job:
+    """Does what a launcher does, on machines that are loopback addresses."""
+
+    def __init__(self, home, port, numbers):
+        self.home, self.deployment, self.nodes = home, Deployment(home / "cluster"), []
+        self.ips = {f"m{number}": f"127.0.9.{number}" for number in numbers}
+        self.founder = self.deployment.enrol(self.ips, port)
+
+    def arguments(self, machine):
+        return self.deployment.arguments(machine, str(self.home / "scratch"))
+
+    def start(self, but=()):
+        for machine in (machine for machine in self.ips if machine not in but):
+            words = [*self.arguments(machine), "--cluster", str(self.deployment.folder.path)]
+            node = Supervisor([*words, "--threads", "1"], found=machine == self.founder)
+            self.nodes.append((node, threading.Thread(target=node.run)))
+            self.nodes[-1][1].start()
+            if machine == self.founder:
+                self.deployment.await_founder(lambda: None)
+
+    def join(self):
+        return self.deployment.await_joining(self.ips, lambda: None)
+
+    def stop(self, *, drain=False):
+        for node, _ in self.nodes:
+            node.stop(drain=drain)
+        for _, thread in self.nodes:
+            thread.join()
+
+
+@pytest.fixture
+def submit(tmp_path):
+    jobs, port = [], ports.claim(tmp_path, 2, ())[0]
+
+    def submit(*numbers):
+        jobs.append(Job(tmp_path, port, numbers))
+        return jobs[-1]
+
+    yield submit
+    for job in jobs:
+        job.stop()
+
+
+def test_each_overlapping_job_joins_the_one_before_it(submit, monkeypatch):
+    monkeypatch.setattr(deployment, "SEEDS", 2)
+    last = submit(1, 2, 3)
+    last.start()
+    last.join().simulation("kept", nudging(), Case().initial).run(2)
+    for first in 4, 7:
+        job = submit(first, first + 1, first + 2)
+        for machine in job.ips:
+            assert any(f"{ip}:" in job.arguments(machine)[-1] for ip in last.ips.values())
+        job.start()
+        cluster = job.join()
+        assert last.deployment.has_others(last.ips)
+        last.stop(drain=True)
+        last = job
+    assert cluster.open("kept").run(4).stratus_iteration == 4
+    assert not last.deployment.has_others(last.ips)
+
+
+def test_a_first_job_that_never_had_all_its_machines_leaves_its_commits(submit, tmp_path):
+    first = submit(1, 2, 3, 4)
+    first.start(but=["m4"])
+    cluster = stratus.connect(tmp_path / "cluster", timeout_s=300)
+    eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 3)
+    cluster.simulation("kept", nudging(), Case().initial).run(2)
+    first.stop()
+    first.deployment.leave(first.ips)
+    second = submit(4, 3, 2, 1)
+    assert second.founder is None
+    second.start()
+    assert second.join().open("kept").committed == 2
+    written = [*(tmp_path / "scratch").iterdir(), tmp_path / "cluster" / "nodes.json"]
+    assert not any(path.stat().st_mode & 0o077 for path in written)
+
+
+def test_a_first_job_of_0_2_0_that_failed_keeps_its_node_folders(submit, tmp_path, monkeypatch):
+    folder = Deployment(tmp_path / "cluster").folder
+    folder.init()
+    node = {"machine": "m1", "address": "127.0.9.1:1", "url": "http://127.0.9.1:2"}
+    monkeypatch.setattr(Deployment, "_members", lambda *_: None, raising=False)
+    folder.write({"formed": False, "disks": "stratus-old", "nodes": [node]})
+    job = submit(2, 1)
+    assert job.founder == "m1"
+    assert "stratus-old" in job.arguments("m2")[1]
+
+
+def test_of_two_first_jobs_that_start_together_only_one_founds(submit, monkeypatch):
+    monkeypatch.setattr(deployment, "FOUNDING_S", 600, raising=False)
+    first, later = submit(1, 2), []
+    waiting = threading.Thread(target=lambda: later.append(submit(3, 4)))
+    waiting.start()
+    first.start()
+    waiting.join()
+    assert later[0].founder is None
+    later[0].start()
+    assert len(first.join().status()["nodes"]) >= 2
+    assert {"m1", "m3", "m4"} <= {node["machine"] for node in later[0].join().status()["nodes"]}
+
+
+def test_a_first_job_whose_founder_never_started_is_forgotten(submit):
+    first = submit(1, 2)
+    first.deployment.leave(first.ips)
+    assert submit(3, 4).founder == "m3"
