@@ -151,6 +151,13 @@ impl World {
         }
     }
 
+    /// Sets whether every kernel call of the process on `host` is postponed for lack of memory.
+    pub fn set_memory_taken(&mut self, host: HostId, is_taken: bool) {
+        if let Some(process) = &self[host].process {
+            process.processor.gauge.is_memory_taken.store(is_taken, Relaxed);
+        }
+    }
+
     /// Makes the process on `host` compute wrong cones, with an error that is unique to the host.
     pub fn corrupt_cones(&mut self, host: HostId) {
         if let Some(process) = &self[host].process {
@@ -176,6 +183,7 @@ impl World {
             self.set_slowness(host, Slowness::NONE);
             self.set_paused(host, false);
             self.set_starved(host, false);
+            self.set_memory_taken(host, false);
             self.set_wrong_bits(host, &[]);
             self.disturb_clock(host, Duration::ZERO, 1.0);
             self.start(host);

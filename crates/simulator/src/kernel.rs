@@ -17,6 +17,8 @@ pub(crate) struct Gauge {
     cells: AtomicU32,
     /// While this is set, every call runs out of time, as it might on a starved machine.
     pub starved: AtomicBool,
+    /// While this is set, every call is postponed, as it is while other work holds the memory.
+    pub is_memory_taken: AtomicBool,
     /// These bits are flipped in what a cone computes, as they might be by a faulty processor.
     pub cone_error: AtomicU8,
     pub fault: Mutex<Option<FaultyProcessor>>,
@@ -51,6 +53,9 @@ impl Hashing {
     fn trigger_all(&self, input: &Input<'_>) -> Result<Vec<u64>, Failure> {
         if self.gauge.starved.load(Relaxed) {
             return Err(Failure::uncertain("the machine was starved"));
+        }
+        if self.gauge.is_memory_taken.load(Relaxed) {
+            return Err(Failure::postponed());
         }
         let Input { grid, region, .. } = *input;
         let mut rows = Vec::from_iter(input.observations.iter().flat_map(Observations::rows));

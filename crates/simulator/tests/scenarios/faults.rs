@@ -84,6 +84,22 @@ fn one_starved_machine_does_not_count_twice_through_its_shard() {
 }
 
 #[test]
+fn a_shard_that_found_the_memory_taken_is_tried_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.model.lifetime = Some(2));
+        let crowd = scene.rows(1).repeat(80_000);
+        scene.world.observe(scene.sim, "crowd", crowd).unwrap();
+        scene.world.hosts().into_iter().for_each(|host| scene.world.set_memory_taken(host, true));
+        scene.start_running(3);
+        let plan = &scene.head().open[0].plan;
+        assert!(plan.assignments.iter().any(|it| it.shards.len() > 1), "there are no shards");
+        scene.world.pass(5 * SECOND);
+        scene.world.heal();
+        scene.world.run(scene.sim, 3).unwrap();
+    });
+}
+
+#[test]
 fn leadership_stays_put_when_every_voter_is_late() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
