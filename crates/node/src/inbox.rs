@@ -10,6 +10,8 @@ pub struct View<'a> {
     pub ledger: &'a Ledger,
     /// The node's id, once it has joined.
     pub id: Option<NodeId>,
+    /// Whether a leader has responded lately. Only a leader finds out that a node has stopped.
+    pub has_leader: bool,
     /// The node's counters since it started.
     pub counters: Counters,
 }

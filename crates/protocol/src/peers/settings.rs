@@ -18,6 +18,9 @@ pub const MAX_FETCH_RETRY_DELAY: Duration = Duration::from_millis(400);
 pub const MIN_LEADER_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// The longest pause between attempts to find the leader, so that a new leader is soon found.
 pub const MAX_LEADER_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A node says that it has no leader once a response is overdue by this much. It is longer than an
+/// election, and shorter than the time for which a request for the status waits for the leader.
+pub const MAX_LEADER_SILENCE: Duration = Duration::from_millis(2500);
 /// Each member adds this to the time between a node's requests for entries. So the leader handles
 /// at most ten thousand such requests a second, however many nodes and entries there are.
 pub const FEED_GAP: Duration = Duration::from_micros(100);
