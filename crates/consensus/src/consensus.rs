@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -73,7 +74,18 @@ impl Consensus {
 
     /// Moves leadership to another voter, if this node leads and one is ready.
     pub fn hand_over(&self) {
-        self.ask(None, |proposals| proposals.hand_over = true);
+        self.hand_over_to(Vec::new());
+    }
+
+    /// As [`Self::hand_over`], to one of `preferred` if any of them is ready.
+    pub fn hand_over_to(&self, preferred: Vec<SocketAddr>) {
+        self.ask(None, |proposals| proposals.hand_over = Some(preferred));
+    }
+
+    /// Says whether the node has stopped running. While it has, this voter still votes, but it
+    /// hands over any leadership and starts no election.
+    pub fn set_node_hung(&self, is_hung: bool) {
+        self.0.event_sender.is_reader_hung.store(is_hung, Ordering::Relaxed);
     }
 
     fn ask(&self, term: Option<u64>, request: impl FnOnce(&mut Proposals)) {

@@ -1,6 +1,7 @@
 //! The ordered stream of events from consensus to the node.
 
 use std::net::SocketAddr;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use tokio::sync::{Mutex, mpsc};
@@ -45,6 +46,8 @@ pub enum Event {
 pub(crate) struct EventSender {
     events: mpsc::Sender<Event>,
     told: Mutex<Told>,
+    /// Whether the node that reads the events has stopped running.
+    pub is_reader_hung: AtomicBool,
 }
 
 #[derive(Default)]
@@ -60,7 +63,7 @@ struct Told {
 impl EventSender {
     pub fn new() -> (Self, mpsc::Receiver<Event>) {
         let (events, receiver) = mpsc::channel(QUEUED_EVENTS);
-        (Self { events, told: Mutex::default() }, receiver)
+        (Self { events, told: Mutex::default(), is_reader_hung: AtomicBool::default() }, receiver)
     }
 
     pub async fn is_leading(&self, term: u64) -> bool {

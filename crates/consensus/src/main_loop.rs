@@ -55,5 +55,5 @@ fn is_due_to_stand(voter: &Voter) -> bool {
     let ahead = |id: &VoterId| *id < voter.me.peers.id && *id != leader.voted_for;
     let mut election = lock(&voter.me.election);
     election.stagger = STAGGER * membership.voter_ids().filter(ahead).count() as u32;
-    election.is_due_to_stand()
+    election.is_due_to_stand() && !voter.is_node_hung()
 }

@@ -1,5 +1,7 @@
 //! The node's requests to the leader's task that are still queued.
 
+use std::net::SocketAddr;
+
 use bytes::Bytes;
 
 use crate::membership_plan::WantedVoter;
@@ -18,7 +20,8 @@ const BATCH_BYTES: usize = 16 << 20;
 pub(crate) struct Proposals {
     pub term: u64,
     pub wanted: Option<Vec<WantedVoter>>,
-    pub hand_over: bool,
+    /// Set if leadership should move, to one of these voters if possible.
+    pub hand_over: Option<Vec<SocketAddr>>,
     pub overflowed: bool,
     commands: Vec<Bytes>,
     bytes: usize,

@@ -3,10 +3,15 @@
 //! On an overloaded machine, the OS delays a thread that is always busy, such as a leader's driver,
 //! and favours a thread that is mostly idle. Heartbeats queued behind a thousand reports would
 //! cause an election, and each election costs the next leader a thousand handshakes.
+//!
+//! Heartbeats therefore do not show that the driver runs, so this thread also has a watchdog.
 
 use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use stratus_consensus::{
@@ -19,9 +24,16 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::cluster_identity::ClusterIdentity;
 
+const WATCHDOG_PERIOD: Duration = Duration::from_millis(500);
+/// The driver is hung if it has not advanced in this many periods. Its timers wake it several times
+/// a second. Periods are counted, and not time, so that a pause of the whole process is ignored.
+const HUNG_PERIODS: u32 = 10;
+
 /// The consensus thread, which ends when this is dropped. It sleeps unless the node is a voter.
 pub(crate) struct ConsensusThread {
     runtime: Handle,
+    /// The watchdog's periods since the driver last advanced.
+    idle_periods: Arc<AtomicU32>,
     _open: oneshot::Sender<()>,
 }
 
@@ -29,11 +41,17 @@ impl ConsensusThread {
     pub fn open() -> io::Result<Self> {
         let runtime = Builder::new_current_thread().thread_name("log").enable_all().build()?;
         let (_open, closed) = oneshot::channel();
-        let consensus_thread = Self { runtime: runtime.handle().clone(), _open };
+        let consensus_thread =
+            Self { runtime: runtime.handle().clone(), idle_periods: Arc::default(), _open };
         std::thread::Builder::new()
             .name("consensus".into())
             .spawn(move || runtime.block_on(closed))?;
         Ok(consensus_thread)
+    }
+
+    /// Shows the watchdog that the driver runs.
+    pub fn note_advance(&self) {
+        self.idle_periods.store(0, Relaxed);
     }
 
     pub fn inbound(&self) -> (Inbound, mpsc::Receiver<Arrival>) {
@@ -56,7 +74,19 @@ impl ConsensusThread {
             cluster_identity.bind(id)?;
         }
         self.runtime.spawn(answer(consensus.clone(), cluster_identity, arrivals));
+        self.runtime.spawn(watch_driver(consensus.clone(), self.idle_periods.clone()));
         Ok((consensus, news))
+    }
+}
+
+async fn watch_driver(consensus: Consensus, idle_periods: Arc<AtomicU32>) {
+    loop {
+        tokio::time::sleep(WATCHDOG_PERIOD).await;
+        let idle = idle_periods.fetch_add(1, Relaxed);
+        if idle == HUNG_PERIODS {
+            tracing::error!("this node's main thread hangs; it will not lead until that ends");
+        }
+        consensus.set_node_hung(idle >= HUNG_PERIODS);
     }
 }
 

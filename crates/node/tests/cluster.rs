@@ -122,6 +122,27 @@ async fn the_log_goes_on_when_the_leader_crashes_and_it_finds_its_way_back() {
 }
 
 #[tokio::test]
+async fn a_leader_whose_main_thread_hangs_is_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let nodes = cluster(dir.path(), 3).await;
+    let leads = |node: &&Node| node.handle.voting() == stratus_consensus::Status::Leading;
+    let (leader, other) = loop {
+        match nodes.iter().find(leads).zip(nodes.iter().find(|node| !leads(node))) {
+            Some(both) => break both,
+            None => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    };
+    let ((hangs, is_hanging), (_release, released)) =
+        (oneshot::channel(), std::sync::mpsc::channel::<()>());
+    let handle = leader.handle.clone();
+    tokio::spawn(async move { handle.inspect(move |_| (hangs.send(()), released.recv())).await });
+    is_hanging.await.unwrap();
+    let synced = async { while other.handle.request(Request::Sync).await.is_err() {} };
+    let limit = Duration::from_secs(90);
+    tokio::time::timeout(limit, synced).await.expect("no other voter took over");
+}
+
+#[tokio::test]
 async fn a_node_that_never_voted_finds_the_cluster_again_by_itself() {
     let dir = tempfile::tempdir().unwrap();
     let mut nodes = cluster(dir.path(), 4).await;

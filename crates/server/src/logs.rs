@@ -1,10 +1,20 @@
 //! The node's log: one line an event, on stderr.
 
-use std::io::{IsTerminal, stderr};
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{self, IsTerminal, Write, stderr};
+use std::sync::OnceLock;
+use std::time::Duration;
 
 use tracing::Level;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
+
+use crate::log_queue::LogQueue;
+
+/// How long a process that is ending waits for its last lines to be written.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+static QUEUE: OnceLock<LogQueue> = OnceLock::new();
 
 /// How a line is written.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -16,7 +26,8 @@ pub enum Format {
 }
 
 /// Starts the log, at the levels in `STRATUS_LOG`, such as `info,stratus_rpc=debug`.
-pub fn init(format: Format) {
+pub fn init(format: Format) -> io::Result<()> {
+    let queue = start_writer()?;
     let asked = std::env::var("STRATUS_LOG").ok().map(|levels| levels.parse::<Targets>());
     let (levels, mistake) = match asked.transpose() {
         Ok(levels) => (levels, None),
@@ -24,7 +35,8 @@ pub fn init(format: Format) {
     };
     // Hide libraries' logs: they log routine events, such as a voter being down, as errors.
     let levels = levels.unwrap_or_else(|| Targets::new().with_target("stratus", Level::INFO));
-    let lines = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
+    let lines =
+        tracing_subscriber::fmt::layer().with_writer(move || queue).log_internal_errors(false);
     let lines = match format {
         Format::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
         Format::Json => lines.json().flatten_event(true).boxed(),
@@ -33,4 +45,33 @@ pub fn init(format: Format) {
     if let Some(mistake) = mistake {
         tracing::warn!("STRATUS_LOG is ignored: {mistake}");
     }
+    Ok(())
+}
+
+/// Waits briefly until all that was logged has been written.
+pub fn flush() {
+    QUEUE.get().into_iter().for_each(|queue| queue.await_written(FLUSH_TIMEOUT));
+}
+
+/// Writes why the process ends. A node does so even if that line cannot be written.
+pub fn write_last(line: &str) {
+    match QUEUE.get() {
+        Some(mut queue) => queue.write_all(line.as_bytes()).ok(),
+        None => stderr().write_all(line.as_bytes()).ok(),
+    };
+    flush();
+}
+
+fn start_writer() -> io::Result<&'static LogQueue> {
+    let report = |lines| tracing::warn!(lines, "log lines were dropped, as stderr was blocked");
+    let write = move || QUEUE.wait().drain_into(stderr(), report);
+    std::thread::Builder::new().name("stderr".into()).spawn(write)?;
+    // The default hook writes to stderr itself, so a blocked stderr would turn a crash into a hang.
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), Backtrace::capture());
+        let is_captured = trace.status() == BacktraceStatus::Captured;
+        let trace = if is_captured { trace.to_string() } else { String::new() };
+        write_last(&format!("thread '{}' {panic}\n{trace}", thread.name().unwrap_or("<unnamed>")));
+    }));
+    Ok(QUEUE.get_or_init(LogQueue::default))
 }

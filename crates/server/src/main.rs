@@ -6,6 +6,7 @@ mod cross_check;
 mod explain;
 mod fingerprint;
 mod http_listener;
+mod log_queue;
 mod logs;
 mod reference;
 mod run;
@@ -72,7 +73,7 @@ fn main() -> ExitCode {
     match outcome {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("stratus-node: {error:#}");
+            logs::write_last(&format!("stratus-node: {error:#}\n"));
             run::exit_code(&error)
         }
     }

@@ -78,11 +78,12 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
-    logs::init(options.log_format);
+    logs::init(options.log_format)?;
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.
     runtime.shutdown_background();
+    logs::flush();
     outcome
 }
 

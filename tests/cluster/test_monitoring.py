@@ -1,0 +1,78 @@
+"""What an operator is told, and that telling it never holds up a node."""
+
+import contextlib
+import os
+import signal
+
+import stratus
+from cluster.cases import Case, eventually, nudging
+from http_api.client import Client
+
+CASE = Case((4, 20, 30))
+
+
+def series(client):
+    lines = client.send("GET", "/metrics").body.decode().splitlines()
+    pairs = (line.rsplit(" ", 1) for line in lines if not line.startswith("#"))
+    return {name: float(value) for name, value in pairs}
+
+
+def test_a_read_token_sees_the_progress_of_a_forecast_and_nothing_else_of_it(cluster, name):
+    forecast = cluster.simulation(name, nudging(), CASE.initial, priority=1)
+    forecast.run(2)
+    prometheus = Client(cluster.nodes[0].url, cluster.create_token(name, "read"))
+    wanted = {f'stratus_simulation_{it}{{simulation="{name}"}}': 2 for it in ("committed", "until")}
+    eventually(lambda: wanted.items() <= series(prometheus).items(), 60)
+    assert prometheus.send("GET", f"/v1/simulations/{name}").status == 403
+    forecast.delete()
+
+
+def test_without_a_leader_no_node_is_said_to_be_up():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        survivor, *others = cluster.nodes
+        client = Client(survivor.url, cluster.token)
+
+        def told():
+            seen = series(client)
+            return seen.get("stratus_leader_reachable"), seen['stratus_nodes{status="up"}']
+
+        eventually(lambda: told()[1] == 3)
+        for node in others:
+            node.kill()
+        eventually(lambda: told() == (0, 0), 60)
+        for path in "/v1/nodes", "/v1/status":
+            nodes = client.ok("GET", path)["nodes"]
+            assert [(node["status"], node["voter"]) for node in nodes] == [("unknown", False)] * 3
+        for node in others:
+            node.start()
+        eventually(lambda: told() == (1, 3))
+
+
+def test_a_node_works_and_stops_while_nobody_reads_its_log(tmp_path):
+    pipe = tmp_path / "log"
+    os.mkfifo(pipe)
+
+    def log_to_the_pipe(node):
+        if node.index == 0:
+            node.wrapper = ["sh", "-c", f'exec "$@" 2>"{pipe}"', "sh"]
+
+    with (
+        open(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "rb", buffering=0) as ends,
+        stratus.LocalCluster(2, threads=1, configure=log_to_the_pipe) as cluster,
+    ):
+
+        def fill():
+            with contextlib.suppress(BlockingIOError):
+                while True:
+                    os.write(ends.fileno(), b"\n")
+
+        node = cluster.nodes[0]
+        client = stratus.connect(node.url, cluster.token, discover=False, timeout_s=60)
+        fill()
+        client.simulation("unheard", nudging(), CASE.initial).run(2)
+        log = bytearray()
+        eventually(lambda: log.extend(ends.read() or b"") or b"unheard" in log)
+        fill()
+        node.signal(signal.SIGINT)
+        eventually(lambda: not node.running, 60)
+        assert node.returncode == 0
