@@ -57,7 +57,7 @@ def test_a_node_works_and_stops_while_nobody_reads_its_log(tmp_path):
             node.wrapper = ["sh", "-c", f'exec "$@" 2>"{pipe}"', "sh"]
 
     with (
-        open(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "rb", buffering=0) as ends,
+        os.fdopen(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "rb", buffering=0) as ends,
         stratus.LocalCluster(2, threads=1, configure=log_to_the_pipe) as cluster,
     ):
 
