@@ -198,7 +198,7 @@ impl World {
         }
         self.end_leaderships();
         for voter in self.consensus.voters_with_disks().collect::<Vec<_>>() {
-            let leader = self.leader().filter(|&leader| self.linked(voter, leader));
+            let leader = self.leader().filter(|&leader| self.linked(leader, voter));
             let hint = leader.map(|leader| self[leader].address);
             if let Some(process) = self[voter].process.as_mut().filter(|it| it.leader_hint != hint)
             {

@@ -38,6 +38,7 @@ mod wrong_bits;
 pub use client::Reply;
 pub use host::Slowness;
 pub use ids::HostId;
+pub use network::Loss;
 pub use run::{Report, Violation, simulate};
 pub use sweep::{Sweep, sweep};
 pub use world::World;

@@ -16,10 +16,24 @@ use crate::ids::{HostId, ProcessId};
 /// How long a call may hear nothing before it fails.
 const SILENCE: Duration = Duration::from_secs(3);
 
+/// What a fault loses, of the traffic from one host to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Requests and responses alike.
+    Everything,
+    /// The calls that the first host makes, as when a firewall closes the second's port.
+    Calls,
+    /// Messages of more than this many bytes, as with a wrong MTU. Each also holds up the rest of
+    /// its connection. The model of consensus is not affected, so a leader keeps its quorum.
+    Above(usize),
+}
+
 #[derive(Default)]
 pub(crate) struct Network {
-    /// For each (sender, receiver) pair, the number of active faults that drop its messages.
-    cuts: BTreeMap<(HostId, HostId), u32>,
+    /// For each (sender, receiver) pair, the active faults.
+    cuts: BTreeMap<(HostId, HostId), Vec<Loss>>,
+    /// The connections on which a message is too large to arrive.
+    jammed: BTreeSet<(ProcessId, HostId, Lane)>,
     calls: BTreeMap<Ticket, Call>,
     tickets: BTreeMap<(ProcessId, Op), Ticket>,
     /// Calls whose next message waits for a cut to heal.
@@ -57,32 +71,63 @@ impl Network {
     pub fn heal(&mut self) {
         self.cuts.clear();
     }
+
+    fn losses(&self, from: HostId, to: HostId) -> &[Loss] {
+        self.cuts.get(&(from, to)).map_or(&[], Vec::as_slice)
+    }
+
+    fn is_too_large(&self, call: &Call) -> bool {
+        let (losses, message) = match &call.stage {
+            CallState::Asking(message) => (self.losses(call.from.host, call.to), message),
+            CallState::Answering(Ok(message)) => (self.losses(call.to, call.from.host), message),
+            _ => return false,
+        };
+        losses.iter().any(|loss| matches!(*loss, Loss::Above(bytes) if message.len() > bytes))
+    }
+
+    /// Whether a fault of the call's own connection holds it up.
+    fn is_blocked(&self, call: &Call) -> bool {
+        self.losses(call.from.host, call.to).contains(&Loss::Calls)
+            || self.jammed.contains(&(call.from, call.to, call.lane))
+            || self.is_too_large(call)
+    }
 }
 
 impl World {
     /// Loses what any of `from` sends to any of `to`, until [`World::mend`].
     pub fn cut(&mut self, from: &[HostId], to: &[HostId]) {
-        for pair in pairs(from, to) {
-            *self.network.cuts.entry(pair).or_default() += 1;
-        }
+        self.lose(Loss::Everything, from, to);
     }
 
     /// Undoes one [`World::cut`].
     pub fn mend(&mut self, from: &[HostId], to: &[HostId]) {
+        self.stop_losing(Loss::Everything, from, to);
+    }
+
+    /// Loses some of what any of `from` sends to any of `to`, until [`World::stop_losing`].
+    pub fn lose(&mut self, loss: Loss, from: &[HostId], to: &[HostId]) {
         for pair in pairs(from, to) {
-            self.network.cuts.entry(pair).and_modify(|reasons| *reasons -= 1);
-            self.network.cuts.retain(|_, reasons| *reasons > 0);
+            self.network.cuts.entry(pair).or_default().push(loss);
         }
     }
 
-    /// Whether nodes on the two hosts can talk right now.
+    /// Undoes one [`World::lose`].
+    pub fn stop_losing(&mut self, loss: Loss, from: &[HostId], to: &[HostId]) {
+        for pair in pairs(from, to) {
+            let losses = self.network.cuts.entry(pair).or_default();
+            losses.iter().position(|it| *it == loss).map(|at| losses.remove(at));
+        }
+    }
+
+    /// Whether the node on `a` can call the node on `b` right now, with small messages.
     pub(crate) fn linked(&self, a: HostId, b: HostId) -> bool {
         let awake = self.awake(a).and(self.awake(b)).is_some();
-        awake && self.carries(a, b) && self.carries(b, a)
+        let is_open = !self.network.losses(a, b).contains(&Loss::Calls);
+        awake && is_open && self.carries(a, b) && self.carries(b, a)
     }
 
     fn carries(&self, from: HostId, to: HostId) -> bool {
-        self[to].powered && !self.network.cuts.contains_key(&(from, to))
+        self[to].powered && !self.network.losses(from, to).contains(&Loss::Everything)
     }
 
     pub(crate) fn ask(&mut self, from: ProcessId, op: Op, to: HostId, lane: Lane, parts: &[Bytes]) {
@@ -140,10 +185,12 @@ impl World {
     /// Sends again what was held up, and ends the calls that have been silent for too long.
     pub(crate) fn tend_network(&mut self) {
         std::mem::take(&mut self.network.held).into_iter().for_each(|ticket| self.send(ticket));
+        let too_large = self.network.calls.values().filter(|call| self.network.is_too_large(call));
+        self.network.jammed = too_large.map(|call| (call.from, call.to, call.lane)).collect();
         let now = self.now;
         for ticket in self.calls_where(|_| true) {
-            let Call { from, to, heard_at, .. } = self.network.calls[&ticket];
-            if self.linked(from.host, to) {
+            let call @ &Call { from, to, heard_at, .. } = &self.network.calls[&ticket];
+            if self.linked(from.host, to) && !self.network.is_blocked(call) {
                 self.network.calls.entry(ticket).and_modify(|call| call.heard_at = now);
             } else if now > heard_at + SILENCE {
                 self.end_call(ticket, Some(Err(LinkError::Silent)));
@@ -182,6 +229,7 @@ impl World {
         let Some(call) = self.network.calls.get(&ticket) else { return };
         let (from, to) = (call.from.host, call.to);
         match &call.stage {
+            _ if self.network.is_blocked(call) => _ = self.network.held.insert(ticket),
             CallState::Asking(message) if self.carries(from, to) => {
                 let Some(callee) = self[to].process.as_ref().map(|process| process.id) else {
                     return self.reply(ticket, Err(LinkError::Closed));
