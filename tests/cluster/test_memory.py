@@ -1,13 +1,19 @@
 """`--memory` bounds a node, whatever its users run. Work waits or is refused, and never fails."""
 
 import contextlib
+import http.client
+import io
+import os
 import re
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import stratus
@@ -37,8 +43,12 @@ def _(cell, total):
 
 
 def resident_mib(node) -> int:
-    status = Path(f"/proc/{node.pid}/status").read_text()
-    return int(re.findall(r"RssAnon:\s+(\d+)", status)[0]) >> 10
+    """0 for a node that has been killed."""
+    try:
+        status = Path(f"/proc/{node.pid}/status").read_text()
+    except OSError:
+        return 0
+    return sum(map(int, re.findall(r"RssAnon:\s+(\d+)", status))) >> 10
 
 
 @pytest.fixture
@@ -64,6 +74,15 @@ def cluster():
 def user(cluster, name):
     urls = [node.url for node in cluster.nodes]
     return stratus.connect(urls, cluster.create_token(name, "write"))
+
+
+def send(cluster, method, path, body=None):
+    """The status and the body of the answer to one request."""
+    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[0].http_port)
+    with contextlib.closing(connection):
+        connection.request(method, path, body, {"Authorization": f"Bearer {cluster.token}"})
+        response = connection.getresponse()
+        return response.status, response.read()
 
 
 def zeros(side):
@@ -130,3 +149,175 @@ def test_a_step_waits_for_the_memory_of_another_users_step(cluster):
     assert his.status()["status"] == "running"
     his.delete()
     hers.run(2)
+
+
+def test_a_large_workspace_is_freed_when_its_step_ends(cluster):
+    fields = [f"f{number}" for number in range(32)]
+    wide = stratus.Model(state=dict.fromkeys(fields, "f8"), neighbours=36, cross_check=False)
+
+    @wide.aggregate
+    def _(cell, total):
+        for _ in range(int(cell.f1)):
+            cell.f0 = 3.9 * cell.f0 * (1 - cell.f0)
+
+    initial = {field: np.zeros((16, 16, 16)) for field in fields}
+    cluster.simulation("wide", wide, initial, periodic=True).run(1)
+    # A step takes about 120 MiB. A node's backup step may end after the commit.
+    deadline = time.monotonic() + 30
+    while max(map(resident_mib, cluster.nodes)) > 80:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time(cluster):
+    table = np.random.default_rng(0).random(800_000)
+    model = stratus.Model(state={"t": "f4"}, cross_check=False)
+
+    @model.aggregate
+    def _(cell, total):
+        cell.t = table[(cell.x * 7919 + cell.iteration) % 800_000]
+
+    base = user(cluster, "ada").simulation("base", model, zeros(200))
+    members = [base.fork(f"member-{number}") for number in range(18)]
+    for member in members:
+        member.run(5, wait=False)
+    for member in members:
+        member.wait(5)
+
+
+turbulent = stratus.Model(state={"t": "f4"}, cross_check=False)
+
+
+@turbulent.aggregate
+def _(cell, total):
+    cell.t = 3.9 * cell.t * (1 - cell.t)
+
+
+def noise(*shape):
+    return {"t": np.random.default_rng(1).uniform(0.1, 0.9, shape).astype("f4")}
+
+
+def test_reads_of_one_level_decode_a_few_blocks_at_a_time(cluster):
+    base = cluster.simulation("base", turbulent, noise(100, 400, 400))
+    members = [base.fork(f"member-{number}") for number in range(4)]
+    for member in members:
+        member.run(6)
+
+    def read(member):
+        path = f"/v1/simulations/{member.name}/iterations/6/cells?low=0,0,0&high=1,400,400"
+        return send(cluster, "GET", path)
+
+    with ThreadPoolExecutor(len(members)) as threads:
+        answers = list(threads.map(read, members))
+    assert answers == [(200, members[0].read(6).t[0].to_numpy().tobytes())] * len(members)
+
+
+def test_a_run_that_resumes_between_anchors_decodes_a_few_chains_at_a_time(cluster):
+    sim = cluster.simulation("forecast", turbulent, noise(8, 1890, 1890))
+    sim.run(13)
+    for node in cluster.nodes:
+        node.kill()
+    # On one core, the nodes read faster than they decode.
+    for node in cluster.nodes:
+        node.wrapper = ["taskset", "-c", str(min(os.sched_getaffinity(0)))]
+        node.start()
+    sim.run(14)
+
+
+def test_a_small_file_of_many_rows_is_refused_before_its_rows_are_in_memory(cluster):
+    cluster.simulation("hers", nudging, zeros(8))
+    ones, file = np.ones(1 << 24, "f4"), io.BytesIO()
+    pq.write_table(pa.table({"y": ones, "x": ones, "t": ones}), file, compression="zstd")
+
+    def post(number):
+        return send(cluster, "POST", f"/v1/simulations/hers/batches/{number}", file.getvalue())[0]
+
+    with ThreadPoolExecutor(2) as threads:
+        assert set(threads.map(post, range(2))) <= {413, 429}
+
+
+def await_pause(cluster, name):
+    """Waits until a simulation says that it does not fit, with the figures."""
+    deadline = time.monotonic() + 120
+    while True:
+        [status] = [it for it in cluster.status()["simulations"] if it["name"] == name]
+        assert status["status"] == "running"
+        if re.search(r"needs \d\.\d+ GB of memory on node", str(status["waiting_for"])):
+            return
+        assert time.monotonic() < deadline, status["waiting_for"]
+        time.sleep(0.05)
+
+
+def test_a_run_that_does_not_fit_after_a_takeover_pauses_until_the_node_is_back(cluster):
+    sim = cluster.simulation("forecast", turbulent, zeros(6500), retention=0)
+    sim.run(10**6, wait=False)
+    sim.wait(2)
+    cluster.nodes[2].kill()
+    await_pause(cluster, "forecast")
+    cluster.simulation("small", turbulent, zeros(32)).run(2)
+    paused_at = sim.committed
+    cluster.nodes[2].start()
+    sim.wait(paused_at + 2)
+
+
+def test_rows_that_one_node_would_have_to_hold_pause_their_run(cluster):
+    ordered = stratus.Model({"t": "f4"}, {"t": "f4"}, {"t": stratus.Ordered()}, cross_check=False)
+
+    @ordered.trigger
+    def _(obs, state, emit):
+        if obs.t > 1e9:
+            emit(int(obs.y + 0.5), int(obs.x + 0.5), t=obs.t)
+
+    @ordered.aggregate
+    def _(cell, total):
+        for reading in total:
+            cell.t += reading.t
+
+    sim = cluster.simulation("station", ordered, zeros(500))
+    for number in range(5):
+        sim.observe(batch(1_000_000, 1.3), id=f"part-{number}")
+    sim.run(1, wait=False)
+    await_pause(cluster, "station")
+
+
+def test_halos_that_do_not_fit_pause_their_run(cluster):
+    wide = stratus.Model(state={"t": "f4"}, neighbours=128, cross_check=False)
+
+    @wide.aggregate
+    def _(cell, total):
+        cell.t += 1
+
+    sim = cluster.simulation("wide", wide, {"t": np.zeros((320, 320, 320), "f4")})
+    sim.run(1, wait=False)
+    await_pause(cluster, "wide")
+
+
+def test_a_block_with_large_totals_gets_only_the_shards_that_fit(cluster):
+    sums = {f"member_{number}": stratus.Sum() for number in range(20)}
+    model = stratus.Model({"t": "f4"}, {"t": "f4"}, sums, 30, cross_check=False)
+
+    @model.trigger
+    def _(obs, state, emit):
+        emit(int(obs.z), int(obs.y), int(obs.x), member_0=obs.t)
+
+    @model.aggregate
+    def _(cell, total):
+        cell.t += total.member_0
+
+    sim = cluster.simulation("plume", model, {"t": np.zeros((60, 60, 60), "f4")})
+    rows = batch(20_000, 60)
+    sim.observe(rows | {"z": rows["t"]})
+    sim.run(1)
+
+
+def test_a_small_node_gets_a_share_that_fits_its_memory():
+    def limit(node):
+        node.arguments.extend(["--memory", "128MiB" if node.index == 3 else "512MiB"])
+
+    with stratus.LocalCluster(4, threads=1, disk="20GB", configure=limit) as cluster:
+        sim = cluster.simulation("forecast", turbulent, noise(64, 1000, 1000), retention=0)
+        sim.run(4, wait=False)
+        peak_mib = 0
+        while sim.committed < 4:
+            peak_mib = max(peak_mib, resident_mib(cluster.nodes[3]))
+        assert peak_mib <= 1.1 * 128

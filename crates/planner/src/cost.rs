@@ -66,6 +66,17 @@ impl Problem<'_> {
     }
 }
 
+/// For each block of `plan`, the fraction of all observations that reach it. `None` if there are no
+/// samples.
+pub fn observation_shares(problem: &Problem<'_>, plan: &Plan) -> Option<Vec<(Block, f32)>> {
+    let total: f64 = problem.samples.iter().map(|sample| f64::from(sample.weight)).sum();
+    (total > 0.0).then(|| {
+        let costs = Costs::new(&Problem { measurements: &[], ..*problem });
+        let share = |block| costs.observations(&problem.grid.region(block)).1 / total;
+        plan.blocks().map(|block| (block, share(block) as f32)).collect()
+    })
+}
+
 /// Gives the cost of any block.
 pub struct Costs {
     grid: Grid,
@@ -109,12 +120,16 @@ impl Costs {
         *self.modelled.borrow_mut().entry(block).or_insert_with(|| self.model(block))
     }
 
+    /// The number of observations in `region`, and the number that reach it.
+    fn observations(&self, region: &Region) -> (f64, f64) {
+        let inside = self.density.within(region, 0.0);
+        let negligible = NEGLIGIBLE_PART * inside;
+        (inside, self.sum_around(region, self.reach, |part| self.density.within(part, negligible)))
+    }
+
     fn model(&self, block: Block) -> Cost {
         let region = self.grid.region(block);
-        let inside = self.density.within(&region, 0.0);
-        let negligible = NEGLIGIBLE_PART * inside;
-        let seen =
-            self.sum_around(&region, self.reach, |part| self.density.within(part, negligible));
+        let (inside, seen) = self.observations(&region);
         let read = self.sum_around(&region, self.halo, |part| part.volume() as f64);
         let cells = region.volume() as f64;
         Cost {

@@ -34,6 +34,7 @@ impl Granularity {
             |value: f64, [low, high]: [f64; 2]| ((value - low) / (high - low)).clamp(0.0, 1.0);
         let count = nodes as f64;
         let smallness = ramp(halo_share(problem, count), SMALL_HALO) * ramp(count, MANY_NODES);
+        let smallness = if problem.memory.is_short { 0.0 } else { smallness };
         let between = |large: f64, small: f64| large + smallness * (small - large);
         Granularity {
             smallness,

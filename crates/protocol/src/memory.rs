@@ -4,19 +4,24 @@
 //! The pool itself frees nothing. Each holder reads it, and acts on its own values:
 //!
 //! - Caches shrink to what the other uses leave (`storage/cache.rs`, `worker/eviction.rs`).
-//! - Requests and large steps wait while they do not fit (`Context::admit`, and the scheduler of
-//!   the driver).
+//!   Whoever makes the pool grow asks for that at once, so the pool does not wait for a timer.
+//! - Requests, loads from the disk and steps reserve before they allocate, and wait while they do
+//!   not fit (`Context::admit`, `storage/load_queue.rs`, and the scheduler of the driver). One of
+//!   each kind may always go, and none waits for another while it holds memory.
 //! - A run's states and observations cannot wait on one node, because its neighbours would wait
 //!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::pool_bytes;
-use crate::settings::{HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, REQUEST_MEMORY_DIVISOR};
+use crate::settings::{
+    EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
+    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR,
+};
 
 /// What memory is used for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +38,8 @@ pub enum MemoryUse {
     Steps,
     /// Records that are being flushed or copied.
     Writes,
+    /// Chains and parcels that are being read from the disk and decoded.
+    Loads,
     /// Clients' requests that are being served, and cones.
     Requests,
     /// Requests that bring input to a simulation with a priority above 0.
@@ -50,13 +57,14 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 12] = [
+    const NAMES: [(MemoryUse, &str); 13] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
         (MemoryUse::Kernels, "kernels"),
         (MemoryUse::Steps, "steps"),
         (MemoryUse::Writes, "writes"),
+        (MemoryUse::Loads, "loads"),
         (MemoryUse::Requests, "requests"),
         (MemoryUse::PriorityInput, "priority_input"),
         (MemoryUse::Http, "http"),
@@ -72,6 +80,17 @@ pub struct MemoryPool {
     limit_bytes: u64,
     used: [AtomicU64; MemoryUse::NAMES.len()],
     resident_bytes: AtomicU64,
+    /// What all uses had reserved after the last eviction.
+    evicted_to_bytes: AtomicU64,
+    wake_node: OnceLock<WakeNode>,
+}
+
+struct WakeNode(Box<dyn Fn() + Send + Sync>);
+
+impl std::fmt::Debug for WakeNode {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("WakeNode")
+    }
 }
 
 /// Memory that is counted against a pool until this is dropped.
@@ -93,7 +112,8 @@ pub struct MemoryUsage {
 impl MemoryPool {
     /// A pool for a node that may use `limit_bytes`.
     pub fn new(limit_bytes: u64) -> Arc<MemoryPool> {
-        Arc::new(MemoryPool { limit_bytes, used: <_>::default(), resident_bytes: <_>::default() })
+        let (used, resident_bytes, evicted_to_bytes, wake_node) = Default::default();
+        Arc::new(MemoryPool { limit_bytes, used, resident_bytes, evicted_to_bytes, wake_node })
     }
 
     /// The node's `--memory`.
@@ -114,6 +134,7 @@ impl MemoryPool {
             }
             MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
+            MemoryUse::Loads => (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES),
             _ => self.capacity_bytes(),
         }
     }
@@ -140,6 +161,29 @@ impl MemoryPool {
 
     fn needed_bytes(&self) -> u64 {
         self.total_bytes().saturating_sub(self.used_bytes(MemoryUse::Cache))
+    }
+
+    /// Whether the pool has grown past its capacity by enough that the caches must shrink now.
+    pub fn needs_eviction(&self) -> bool {
+        let capacity = self.capacity_bytes();
+        let step = (capacity / EVICTION_STEP_DIVISOR).max(MIN_EVICTION_STEP_BYTES);
+        self.total_bytes() > capacity.max(self.evicted_to_bytes.load(Relaxed)) + step
+    }
+
+    /// Records that the caches have shrunk as far as they can.
+    pub fn note_eviction(&self) {
+        self.evicted_to_bytes.store(self.total_bytes(), Relaxed);
+    }
+
+    /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).
+    pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
+        self.wake_node.get_or_init(|| WakeNode(Box::new(wake)));
+    }
+
+    /// Asks the node, from another thread, to shrink its caches if they must. Returns whether it
+    /// asked.
+    pub fn request_eviction(&self) -> bool {
+        self.wake_node.get().filter(|_| self.needs_eviction()).map(|wake| wake.0()).is_some()
     }
 
     /// An empty reservation.

@@ -12,6 +12,9 @@ pub const MIN_REQUEST_BYTES: usize = 16 << 10;
 /// A simulation with this many cells for each node will probably use every node, so every node
 /// compiles its model ahead of time.
 pub const CELLS_PER_NODE: usize = 4096;
+/// Models are compiled ahead of time only while kernels take less than the pool's capacity divided
+/// by this. The leader may admit few of the simulations that are about to run.
+pub const EARLY_KERNELS_DIVISOR: u64 = 8;
 
 // Used by `memory.rs`.
 
@@ -22,6 +25,15 @@ pub const REQUEST_MEMORY_DIVISOR: u64 = 8;
 pub const HTTP_MEMORY_DIVISOR: u64 = 2;
 /// Cached halos may take the node's memory divided by this. Beyond that, fewer iterations are kept.
 pub const HALO_MEMORY_DIVISOR: u64 = 12;
+/// Chains and parcels that are being read and decoded may take the node's memory divided by this.
+pub const LOAD_MEMORY_DIVISOR: u64 = 16;
+/// The least memory for them, so that small blocks are never read one at a time.
+pub const MIN_LOAD_BYTES: u64 = 8 << 20;
+/// A full pool may grow by its capacity divided by this before its caches shrink again. A pass over
+/// the cache for each block would cost too much.
+pub const EVICTION_STEP_DIVISOR: u64 = 32;
+/// The least such growth.
+pub const MIN_EVICTION_STEP_BYTES: u64 = 1 << 20;
 
 // Used by `meter.rs`.
 

@@ -101,6 +101,7 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
                 resident = resident_bytes().unwrap_or(resident);
             }
             pool.set_resident(resident, !is_close);
+            pool.request_eviction();
             let room_s = threshold.saturating_sub(resident) as f64 / MAX_GROWTH_BYTES_PER_S;
             let period = Duration::from_secs_f64(room_s);
             std::thread::sleep(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));

@@ -70,7 +70,8 @@ proptest! {
                 samples: &samples,
                 measurements: &[],
                 previous: None,
-min_gain: 1.0,
+                min_gain: 1.0,
+                memory: Default::default(),
             };
             let mut plans = 0;
             let after = |previous: &Option<Plan>| {

@@ -92,6 +92,7 @@ impl Weather {
             measurements: &[],
             previous: None,
             min_gain: 1.0,
+            memory: Default::default(),
         }
     }
 }

@@ -5,11 +5,17 @@
 //! memory is free once its open iterations have committed. A run of higher priority does not wait
 //! for that: the other run is restarted from its last commit.
 //!
-//! The first run in the queue is admitted whatever its size, so some run can always advance.
+//! A run is measured on its busiest node (`footprint.rs`). One that does not fit there even alone is
+//! paused, and holds nothing, until its plan or the nodes change. The first of the others is always
+//! admitted, so waiting cannot deadlock.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use stratus_planner::{NodeId, Plan};
+
+use super::footprint::{Excess, Footprint, Need, RowShares, rows};
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
 use super::settings::{MAX_WINDOW, MEMORY_TURN};
@@ -24,6 +30,11 @@ pub(super) struct Admission {
     /// The memory that is promised to the admitted runs, by priority.
     promised: BTreeMap<i32, u64>,
     capacity_bytes: u64,
+    /// What no run has been granted.
+    spare_bytes: u64,
+    /// The schedulable nodes and their memory, for which the footprints were made.
+    nodes: Vec<(NodeId, u64)>,
+    footprints: BTreeMap<RunId, Footprint>,
     preempted: Vec<RunId>,
 }
 
@@ -36,6 +47,7 @@ struct Place {
     progress: (Iteration, Time),
     /// The most iterations that the run may have open. It waits if this is 0.
     window: u64,
+    need: Need,
 }
 
 /// A run that holds memory or needs it.
@@ -45,9 +57,9 @@ struct Claim<'a> {
     priority: i32,
     /// Whether the run waits for data whose holders are all down.
     is_blocked: bool,
-    /// The memory that the run needs with one iteration open, and for each further one.
-    least_bytes: u64,
-    state_bytes: u64,
+    need: Need,
+    /// By how much the run's workspace exceeds those of the runs that were admitted before it.
+    workspace_bytes: u64,
     /// The window that the run gets once the others have made room.
     target: u64,
     /// The iterations for which the run holds memory now.
@@ -65,14 +77,43 @@ impl Admission {
         self.places.get(&id).is_some_and(|place| place.window == 0)
     }
 
+    /// The node on which a run does not fit even alone, if there is one.
+    pub fn excess(&self, id: RunId) -> Option<Excess> {
+        self.places.get(&id)?.need.excess
+    }
+
+    /// The most iterations that a run may have open under `plan`, which may be newer than the last
+    /// review. `None` if the plan needs more than is free, so that the next review must judge it.
+    pub fn window_under(
+        &mut self,
+        ledger: &Ledger,
+        id: RunId,
+        plan: &Arc<Plan>,
+        row_shares: Option<&RowShares>,
+    ) -> Option<u64> {
+        let &Place { window, need: old, .. } = self.places.get(&id)?;
+        if self.footprints.get(&id).is_some_and(|it| it.is_for(plan, row_shares)) {
+            return Some(window);
+        }
+        self.reviewed = None;
+        let (run, sim) = (&ledger.runs[&id], &ledger.simulations[&ledger.runs[&id].sim]);
+        let mut footprint = Footprint::new(ledger, &sim.definition, plan, row_shares);
+        let new = footprint.need(&sim.definition, rows(ledger, run), self.capacity_bytes);
+        let bytes = |need: Need| need.bytes(window).saturating_add(need.workspace_bytes);
+        (window > 0 && new.excess.is_none()).then_some(())?;
+        self.spare_bytes = self.spare_bytes.checked_sub(bytes(new).saturating_sub(bytes(old)))?;
+        Some(window)
+    }
+
     /// Whether a run's inputs fit beside the admitted runs of its priority and above.
     pub fn may_prefetch(&self, ledger: &Ledger, id: RunId, run: &Run) -> bool {
         if self.places.contains_key(&id) {
             return !self.is_waiting(id);
         }
-        let claim = Claim::of(ledger, id, run);
-        let promised: u64 = self.promised.range(claim.priority..).map(|(_, bytes)| bytes).sum();
-        promised + claim.least_bytes <= self.capacity_bytes
+        let sim = &ledger.simulations[&run.sim];
+        let promised = self.promised.range(ledger.priority_of(run)..).map(|(_, bytes)| bytes);
+        promised.sum::<u64>() + sim.definition.run_memory_bytes(sim.live_rows(run.done + 1), 1)
+            <= self.capacity_bytes
     }
 
     /// Restarts the runs that must free their memory. These decisions must come last in an entry.
@@ -80,10 +121,11 @@ impl Admission {
         self.preempted.drain(..).map(Decision::Restart)
     }
 
-    pub fn review(
+    pub fn review<'s>(
         &mut self,
         ledger: &Ledger,
         throttle: &PriorityThrottle,
+        row_shares: &dyn Fn(RunId) -> Option<&'s RowShares>,
         is_tick: bool,
         now: Time,
     ) {
@@ -91,9 +133,16 @@ impl Admission {
             return;
         }
         self.capacity_bytes = ledger.pool_bytes(Member::is_schedulable);
-        let mut claims = self.claims(ledger, now);
-        let widest = claims.iter().fold(0u64, |sum, it| sum.saturating_add(it.bytes(MAX_WINDOW)));
-        if widest <= self.capacity_bytes {
+        let nodes = ledger.members.iter().filter(|member| member.is_schedulable());
+        let nodes = Vec::from_iter(nodes.map(|member| (member.id, member.memory_bytes)));
+        if nodes != self.nodes {
+            (self.nodes, self.footprints) = (nodes, BTreeMap::new());
+        }
+        let mut claims = self.claims(ledger, row_shares, now);
+        let workspace = claims.iter().map(|claim| claim.need.workspace_bytes).max().unwrap_or(0);
+        let widest =
+            claims.iter().map(|it| it.bytes(MAX_WINDOW)).fold(workspace, u64::saturating_add);
+        if widest <= self.capacity_bytes && claims.iter().all(|it| it.need.excess.is_none()) {
             claims.iter_mut().for_each(|claim| claim.target = MAX_WINDOW);
         } else {
             self.sort(ledger, &mut claims, now);
@@ -103,21 +152,49 @@ impl Admission {
         self.end_turns(&claims, now);
     }
 
-    /// The runs that hold memory or need it. Each gets a place, and the other places are dropped.
-    fn claims<'a>(&mut self, ledger: &'a Ledger, now: Time) -> Vec<Claim<'a>> {
-        let mut previous = std::mem::take(&mut self.places);
-        let claims = ledger.active_runs().map(|(id, run)| Claim::of(ledger, id, run));
-        let claims = Vec::from_iter(claims.filter(|it| it.held > 0 || ledger.can_advance(it.run)));
-        for &Claim { id, run, .. } in &claims {
-            let new =
-                Place { queued_at: now, turn_began: None, progress: (run.done, now), window: 0 };
-            let mut place = previous.remove(&id).unwrap_or(new);
+    /// The runs that hold memory or can be given some. Each run that needs memory gets a place, and
+    /// the other places are dropped.
+    fn claims<'a, 's>(
+        &mut self,
+        ledger: &'a Ledger,
+        row_shares: &dyn Fn(RunId) -> Option<&'s RowShares>,
+        now: Time,
+    ) -> Vec<Claim<'a>> {
+        let (mut previous, mut claims) = (std::mem::take(&mut self.places), Vec::new());
+        for (id, run) in ledger.active_runs() {
+            let held = (run.open.len() as u64).max(run.is_prefetching.into());
+            if held == 0 && !ledger.can_advance(run) {
+                continue;
+            }
+            let need = self.need(ledger, id, row_shares(id));
+            let (progress, window) = ((run.done, now), 0);
+            let new = Place { queued_at: now, turn_began: None, progress, window, need };
+            let mut place = Place { window, need, ..previous.remove(&id).unwrap_or(new) };
             if place.progress.0 != run.done {
-                place.progress = (run.done, now);
+                place.progress = progress;
             }
             self.places.insert(id, place);
+            // A takeover can give a node more of an open iteration than it has memory for.
+            if need.excess.is_some() && !run.open.is_empty() {
+                let sim = &ledger.simulations[&run.sim].name;
+                tracing::warn!(sim, "pausing a run that does not fit a node's memory");
+                self.preempted.push(id);
+            } else if held > 0 || need.excess.is_none() {
+                claims.push(Claim::new(ledger, id, run, need, held));
+            }
         }
+        self.footprints.retain(|id, _| self.places.contains_key(id));
         claims
+    }
+
+    fn need(&mut self, ledger: &Ledger, id: RunId, row_shares: Option<&RowShares>) -> Need {
+        let run = &ledger.runs[&id];
+        let (definition, rows) = (&ledger.simulations[&run.sim].definition, rows(ledger, run));
+        let Some(plan) = ledger.plan_of(run) else { return Need::spread_evenly(definition, rows) };
+        let known = self.footprints.remove(&id).filter(|it| it.is_for(plan, row_shares));
+        let footprint =
+            known.unwrap_or_else(|| Footprint::new(ledger, definition, plan, row_shares));
+        self.footprints.entry(id).or_insert(footprint).need(definition, rows, self.capacity_bytes)
     }
 
     fn sort(&self, ledger: &Ledger, claims: &mut [Claim], now: Time) {
@@ -139,19 +216,22 @@ impl Admission {
     /// Divides the memory. Within one rank, every run that fits gets one iteration before any run
     /// gets a second.
     fn set_targets(&self, ledger: &Ledger, throttle: &PriorityThrottle, claims: &mut [Claim]) {
-        let mut left = self.capacity_bytes;
+        let (mut left, mut workspace) = (self.capacity_bytes, 0);
         for rank in claims.chunk_by_mut(|a, b| a.rank() == b.rank()) {
             for claim in &mut *rank {
                 let is_first = left == self.capacity_bytes && ledger.can_advance(claim.run);
-                if is_first || claim.least_bytes <= left {
-                    (claim.target, left) = (1, left.saturating_sub(claim.least_bytes));
+                let more = claim.need.workspace_bytes.saturating_sub(workspace);
+                if claim.need.excess.is_none() && (is_first || claim.bytes(1) + more <= left) {
+                    (claim.workspace_bytes, workspace) = (more, workspace + more);
+                    (claim.target, left) = (1, left.saturating_sub(claim.bytes(1)));
                 }
             }
             for claim in rank.iter_mut().filter(|claim| claim.target > 0) {
                 let useful = RunLimits::of(ledger, &ledger.simulations[&claim.run.sim]).window;
                 let useful = useful.min(throttle.allowance(ledger, claim.run).window);
-                let more = (useful - 1).min(left / claim.state_bytes);
-                (claim.target, left) = (1 + more, left - more * claim.state_bytes);
+                let more = |window| claim.bytes(window) - claim.bytes(1);
+                let target = (2..=useful).rfind(|&window| more(window) <= left).unwrap_or(1);
+                (left, claim.target) = (left - more(target), target);
             }
         }
     }
@@ -184,6 +264,7 @@ impl Admission {
             self.places.get_mut(&claim.id).expect("each claim has a place").window = window;
             rest = later;
         }
+        self.spare_bytes = self.capacity_bytes.saturating_sub(taken);
     }
 
     /// Moves a run to the back of the queue if it has had its turn, and another of its rank waits.
@@ -203,24 +284,9 @@ impl Admission {
 }
 
 impl<'a> Claim<'a> {
-    fn of(ledger: &Ledger, id: RunId, run: &'a Run) -> Claim<'a> {
-        let sim = &ledger.simulations[&run.sim];
-        let rows = sim.live_rows(run.done + 1).max(sim.live_rows(run.opened() + 1));
-        // Blocks do not divide evenly, and forks share a plan, so the same node may have one block
-        // more than its share of every run. The cluster is full when that node is.
-        let state_bytes = sim.definition.state_bytes();
-        let blocks = ledger.plan_of(run).map_or(1, |plan| plan.assignments.len()) as u64;
-        let uneven_bytes = state_bytes / blocks * ledger.members.alive() as u64;
-        Claim {
-            id,
-            run,
-            priority: ledger.priority_of(run),
-            is_blocked: false,
-            least_bytes: sim.definition.run_memory_bytes(rows, 1) + 3 * uneven_bytes,
-            state_bytes: state_bytes + uneven_bytes,
-            target: 0,
-            held: (run.open.len() as u64).max(run.is_prefetching.into()),
-        }
+    fn new(ledger: &Ledger, id: RunId, run: &'a Run, need: Need, held: u64) -> Claim<'a> {
+        let priority = ledger.priority_of(run);
+        Claim { id, run, priority, is_blocked: false, need, workspace_bytes: 0, target: 0, held }
     }
 
     /// Lower ranks are admitted first.
@@ -229,7 +295,7 @@ impl<'a> Claim<'a> {
     }
 
     fn bytes(&self, window: u64) -> u64 {
-        window.checked_sub(1).map_or(0, |more| self.least_bytes + more * self.state_bytes)
+        self.need.bytes(window) + if window > 0 { self.workspace_bytes } else { 0 }
     }
 }
 

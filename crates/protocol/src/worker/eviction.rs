@@ -12,7 +12,7 @@ use crate::{Ledger, MemoryUse, Reservation, SimId, Time};
 pub(super) struct Held {
     pub row_bytes: u64,
     pub totals_bytes: u64,
-    kernel_bytes: u64,
+    workspace_bytes: u64,
 }
 
 pub(super) struct Evictor {
@@ -39,14 +39,21 @@ impl Evictor {
     /// worker's tasks must match `ledger`, because a task that outlived its iteration would wait
     /// for ever for evicted rows.
     pub fn review(&mut self, cx: &Worker, ledger: &Ledger) {
-        let now = cx.rt.now();
-        if now < self.next_review {
-            return;
+        let is_urgent = cx.pool.needs_eviction();
+        if is_urgent || cx.rt.now() >= self.next_review {
+            self.next_review = cx.rt.now() + MIN_EVICTION_PERIOD;
+            self.evict(cx, ledger);
         }
-        self.next_review = now + MIN_EVICTION_PERIOD;
+        if is_urgent || cx.pool.needs_eviction() {
+            cx.store.shrink_cache();
+        }
+    }
+
+    fn evict(&mut self, cx: &Worker, ledger: &Ledger) {
+        let now = cx.rt.now();
         let mut held = cx.observations.held(ledger);
-        for (sim, bytes) in cx.kernels.sizes() {
-            held.entry(sim).or_default().kernel_bytes = bytes;
+        for (sim, bytes) in cx.kernels.workspace_bytes() {
+            held.entry(sim).or_default().workspace_bytes = bytes;
         }
         self.reserve(&held);
 
@@ -80,7 +87,7 @@ impl Evictor {
             if let Some(own) = held.get_mut(&sim).filter(|_| pool.is_overcommitted()) {
                 cx.observations.evict_fixed_totals(ledger, sim);
                 cx.kernels.release_workspaces(sim);
-                (own.totals_bytes, own.kernel_bytes) = (0, 0);
+                (own.totals_bytes, own.workspace_bytes) = (0, 0);
                 self.reserve(&held);
             }
         }
@@ -89,6 +96,6 @@ impl Evictor {
     fn reserve(&mut self, held: &BTreeMap<SimId, Held>) {
         self.rows.resize(held.values().map(|it| it.row_bytes).sum());
         self.totals.resize(held.values().map(|it| it.totals_bytes).sum());
-        self.kernels.resize(held.values().map(|it| it.kernel_bytes).sum());
+        self.kernels.resize(held.values().map(|it| it.workspace_bytes).sum());
     }
 }

@@ -67,14 +67,25 @@ fn clip(first: i64, count: usize, length: usize) -> Range<usize> {
 }
 
 impl Ring {
-    /// Starts a step, or returns `None` if the ring would be too large.
-    pub fn begin(&mut self, region: &Region, widths: [usize; 3], groups: usize) -> Option<()> {
-        let extent @ [nz, ny, nx] = region.extent().map(|length| length as usize);
+    /// The lines in a row and in a plane, and the number of planes.
+    fn shape(region: &Region, widths: [usize; 3]) -> [usize; 3] {
+        let [nz, ny, nx] = region.extent().map(|length| length as usize);
         // An odd number of cache lines in a row, and in a plane, avoids conflict misses.
         let row_lines = (nx.next_multiple_of(LINE_LANES) * QUAD / LINE_LANES) | 1;
-        let (plane_lines, depth) = ((ny * row_lines) | 1, widths[0].min(nz));
+        [row_lines, (ny * row_lines) | 1, widths[0].min(nz)]
+    }
+
+    /// The memory that a step needs, or `None` if the ring would be too large.
+    pub fn bytes_for(region: &Region, widths: [usize; 3], groups: usize) -> Option<usize> {
+        let [_, plane_lines, depth] = Ring::shape(region, widths);
+        Some(groups * depth * plane_lines * size_of::<Line>()).filter(|&it| it <= MAX_RING_BYTES)
+    }
+
+    /// Starts a step that [`Ring::bytes_for`] has accepted.
+    pub fn begin(&mut self, region: &Region, widths: [usize; 3], groups: usize) {
+        let extent @ [nz, ..] = region.extent().map(|length| length as usize);
+        let [row_lines, plane_lines, depth] = Ring::shape(region, widths);
         let lines = groups * depth * plane_lines;
-        (lines <= MAX_RING_BYTES / size_of::<Line>()).then_some(())?;
         if self.lines.len() < lines {
             self.lines = vec![EMPTY; lines];
         }
@@ -83,7 +94,6 @@ impl Ring {
         (self.extent, self.widths) = (extent, widths);
         self.row_lanes = row_lines * LINE_LANES;
         self.group_lanes = depth * plane_lines * LINE_LANES;
-        Some(())
     }
 
     pub fn bytes(&self) -> usize {

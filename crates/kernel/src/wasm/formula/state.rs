@@ -66,18 +66,30 @@ fn strides(cells: &Cells) -> [usize; 3] {
     [ny * nx, nx, 1].map(|count| count * cells.cell_bytes())
 }
 
+/// The region and its halo, and the box that is worth having in one piece.
+fn boxes(model: &Model, input: &Input<'_>) -> (Region, Region) {
+    let (shape, halo) = (input.grid.shape(), model.reach.halo());
+    // The part of a halo that wraps round a periodic axis is always read from its own part.
+    let span = Region {
+        low: from_fn(|axis| input.region.low[axis].saturating_sub(halo[axis])),
+        high: from_fn(|axis| (input.region.high[axis] + halo[axis]).min(shape[axis])),
+    };
+    let is_dense = input.row_count() * CELLS_WORTH_A_ROW > span.volume();
+    (span, if is_dense { span } else { input.region })
+}
+
 impl<'a> OldState<'a> {
+    /// The size of the copy that [`OldState::new`] makes.
+    pub fn copied_bytes(model: &Model, input: &Input<'_>) -> usize {
+        let (_, wanted) = boxes(model, input);
+        let is_whole = input.state.iter().any(|cells| cells.region().encloses(&wanted));
+        if is_whole { 0 } else { wanted.volume() * model.state.bytes() }
+    }
+
     /// The input must have passed `check_input`.
     pub fn new(model: &Model, input: &Input<'a>) -> OldState<'a> {
-        let (cell_bytes, shape, halo) =
-            (model.state.bytes(), input.grid.shape(), model.reach.halo());
-        // The part of a halo that wraps round a periodic axis is always read from its own part.
-        let span = Region {
-            low: from_fn(|axis| input.region.low[axis].saturating_sub(halo[axis])),
-            high: from_fn(|axis| (input.region.high[axis] + halo[axis]).min(shape[axis])),
-        };
-        let rows = input.row_count();
-        let wanted = if rows * CELLS_WORTH_A_ROW > span.volume() { span } else { input.region };
+        let (cell_bytes, shape) = (model.state.bytes(), input.grid.shape());
+        let (span, wanted) = boxes(model, input);
         let found = input.state.iter().find(|cells| cells.region().encloses(&wanted));
         let part = |cells: &'a Cells| Part {
             region: cells.region(),

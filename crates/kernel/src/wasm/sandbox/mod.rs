@@ -49,15 +49,14 @@ impl Sandbox {
         module: Module,
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
-        let (finite, idle) = (FiniteCheck::new(&model.state), Pool(<_>::default()));
-        idle.put(0, Instance::new(&model, &module, safepoint)?);
+        let (finite, idle) = (FiniteCheck::new(&model.state), Pool::default());
+        let instance = Instance::new(&model, &module, safepoint)?;
+        idle.put(instance.bytes(), instance);
         Ok(Sandbox { model, module, safepoint, finite, idle })
     }
 
-    /// Estimates the memory of the idle workspaces and the module. The module counts twice, because
-    /// it is held both as WebAssembly and as native code.
     pub fn memory_bytes(&self) -> usize {
-        2 * self.model.module.len() + self.idle.bytes()
+        self.idle.bytes()
     }
 
     pub fn release_workspaces(&self) {
@@ -112,8 +111,11 @@ impl Sandbox {
     ) -> Result<Vec<i128>, Failure> {
         let Sandbox { model, module, safepoint, finite, idle } = self;
         check_input(model, input)?;
-        let mut instance =
-            idle.take().map_or_else(|| Instance::new(model, module, *safepoint), Ok)?;
+        let new = || {
+            safepoint(false, model.module.len())?;
+            Instance::new(model, module, *safepoint)
+        };
+        let mut instance = idle.take().map_or_else(new, Ok)?;
         let _watched = watch();
         let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
         let lag = i64::from(model.reach.emit[0]);
