@@ -443,3 +443,12 @@ def aggregate(cell, total):
     initial, batch = {name: np.zeros(2) for name in names}, {"x": [0.0], "t": [0.5]}
     result = stratus.reference(model, initial, [(1, batch)], until=1)
     assert [result[name].values[0] for name in names] == [n + 0.5 for n in range(count)]
+
+
+def test_a_large_statistic_is_the_float_that_a_cluster_reports():
+    model = Model({"t": "f4"}, {"time_ms": "i8"}, statistics={"time_ms": Sum(quantum=1)})
+    model.trigger(lambda obs, state, emit: emit.statistics(time_ms=obs.time_ms))
+    model.aggregate(lambda cell, total: None)
+    batch = {"x": [0.0] * 3, "time_ms": [2**52, 2**52, 1]}
+    state = stratus.reference(model, {"t": [0.0]}, [(1, batch)])
+    assert repr(state.statistics["time_ms"]) == repr([2.0**53])

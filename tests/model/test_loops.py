@@ -11,6 +11,7 @@ import stratus
 from model.specimens import slope, window
 from model.test_language import assert_same_as_python
 from stratus import Max, Model, ModelError, Ordered, SpeedWarning, Sum, nearby
+from stratus.model.compiler import unrolling
 
 
 def model_of(trigger, b=None, reach=(1, 2, 1)):
@@ -296,3 +297,55 @@ def test_ranges_beyond_the_reach_fail():
 
     with pytest.raises(ModelError, match=r"\(z=0, y=3, x=0\) away"):
         run_at_origin(trigger)
+
+
+CHANNELS = np.array([[1.0, 4.0], [0.5, 6.0], [2.0, 3.0]])
+
+
+def for_two_channels(obs, state, emit):
+    for k, j, i in nearby(obs):
+        for gain, radius in CHANNELS[:2]:
+            emit(k, j, i, a=gain * obs.t / (radius + k + j + i), b=gain)
+
+
+def for_some_channels(obs, state, emit):
+    for k, j, i in nearby(obs):
+        for gain, radius in CHANNELS:
+            if k + j + i < radius:
+                emit(k, j, i, a=gain * obs.t)
+        emit(k, j, i, b=0.5)
+
+
+def separable_in_one_pass(obs, state, emit):
+    for k, j, i in nearby(obs):
+        for is_wanted in (True, False):
+            if is_wanted:
+                emit(k, j, i, a=(k * 0.5) * (j * 0.25) * (i * 2.0) * obs.t)
+
+
+def ranges_that_are_separable_in_one_pass(obs, state, emit):
+    z, y, x = centre(obs)
+    for k in range(z - 1, z + 2):
+        for j in range(y - 2, y + 3):
+            for i in range(x - 1, x + 2):
+                for is_wanted in (True, False):
+                    if is_wanted:
+                        emit(k, j, i, a=(k * 0.5) * (j * 0.25) * (i * 2.0) * obs.t)
+
+
+INNER = [for_two_channels, for_some_channels]
+INNER += [separable_in_one_pass, ranges_that_are_separable_in_one_pass]
+
+
+@pytest.mark.parametrize("trigger", INNER)
+def test_an_inner_loop_keeps_its_emits_at_any_limit_of_unrolling(trigger, monkeypatch):
+    """Near its limit, an inner loop is unrolled in one pass over the body, and not in the next."""
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    model, limits = model_of(trigger), {}
+    for limit in range(4, 240, 4):
+        monkeypatch.setattr(unrolling, "MAX_UNROLLED_SIZE", limit)
+        limits.setdefault(model.cache_key(), limit)
+    assert len(limits) > 1
+    for limit in limits.values():
+        monkeypatch.setattr(unrolling, "MAX_UNROLLED_SIZE", limit)
+        assert_same_as_python(model, (3, 6, 4), [False] * 3)

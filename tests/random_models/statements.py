@@ -277,6 +277,25 @@ EMITS = [
     Template("return", "for $cell in nearby(obs):\n    if i % 7 == $N:\n        return\n    $body"),
     Template("inner loop", "for $cell in nearby(obs):\n    for _ in range(2):\n        $body"),
     Template(
+        "inner table",
+        "for $cell in nearby(obs):\n    for a_ in TABLE[:2]:\n        emit($cell, a=a_ * $F)",
+        weight=2,
+    ),
+    Template(
+        "inner tuple",
+        "for $cell in nearby(obs):\n    for a_ in (0.5, $F, 2.0):\n        if a_ < 2:\n"
+        "            $body",
+    ),
+    Template(
+        "separable, in an inner loop",
+        "$factors\nfor $cell in nearby(obs):\n    for n_ in (1, 0):\n        if n_:\n"
+        "            $weighted",
+    ),
+    Template(
+        "separable ranges, in an inner loop",
+        "$factors\n$ranges\n    for n_ in (1, 0):\n        if n_:\n            $weighted",
+    ),
+    Template(
         "counter",
         "n_ = 0\nfor $cell in nearby(obs):\n    n_ += 1\n    emit($cell, a=n_ * $F)",
         weight=2,

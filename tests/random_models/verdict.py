@@ -9,11 +9,13 @@ import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
+from unittest import mock
 
 import numpy as np
 
 import stratus
 from random_models.writer import MAY_FAIL
+from stratus.model.compiler import unrolling
 
 #: The outcomes that are not defects. `REFUSED` means that plain Python has an answer, but the
 #: compiled model fails on a doubtful statement (see `statements`).
@@ -76,6 +78,13 @@ def _judge_once(script: str, cluster: stratus.Cluster) -> Verdict:
             return Verdict("the reference", f"only plain Python fails: {plain}")
         if difference := _difference(reference, plain, same_zeros=False):
             return Verdict("the reference", f"{difference} in plain Python")
+        shaken = attempt(_with_other_limits)
+        if isinstance(shaken, Exception):
+            # What needs a fixed length, such as `f(*values)`, may be refused if less is unrolled.
+            if "does not compile" not in str(shaken) or "report it" in str(shaken):
+                return Verdict("other limits of unrolling", str(shaken))
+        elif difference := _difference(shaken, reference, same_zeros=False):
+            return Verdict("other limits of unrolling", f"{difference} with the usual limits")
         clustered = attempt(_by_cluster, cluster)
         if isinstance(clustered, Exception):
             return Verdict("the cluster", f"only the cluster fails: {clustered}")
@@ -94,6 +103,11 @@ def _by_reference(script: dict[str, Any], compiled: bool) -> _Answer:
         progress=False,
     )
     return _Answer({name: state[name].values for name in model.state}, state.statistics)
+
+
+def _with_other_limits(script: dict[str, Any]) -> _Answer:
+    with mock.patch.multiple(unrolling, **script["limits"]):
+        return _by_reference(script, compiled=True)
 
 
 def _by_cluster(script: dict[str, Any], cluster: stratus.Cluster) -> _Answer:

@@ -105,12 +105,18 @@ def batch(rows):
 
 initial = {{name: values(dtype, shape) for name, dtype in model.state.items()}}
 batches = [(1, batch({rows})), (2, batch(5))]
+# Other limits of unrolling, which must not change the answer.
+limits = {{"MAX_COPIES": int(random.choice([3, 16, 16]))}}
+limits["MAX_UNROLLED_SIZE"] = int(2 ** random.uniform(4, 9))
 
 if __name__ == "__main__":
+    from stratus.model.compiler import unrolling
+
     model.cross_check = False
-    for compiled in (True, False):
+    for compiled, changes in [(True, {{}}), (False, {{}}), (True, limits)]:
+        vars(unrolling).update(changes)
         options = {{"periodic": periodic, "compiled": compiled}}
-        print(f"{{compiled=}}", stratus.reference(model, initial, batches, until, **options))
+        print(compiled, changes, stratus.reference(model, initial, batches, until, **options))
 '''
 
 FOLDS = ["Sum()", "Sum(2**-40)", "Sum(2**-40)", "Sum(0.001)", "Sum(1)", "Min()", "Max()"]

@@ -62,7 +62,7 @@ class Problem:
             name: (axes, cells[name].copy(), model.attributes.get(name)) for name in model.state
         }
         totals = {
-            name: [row[column] * fold.quantum for row in statistics]
+            name: [float(row[column]) * float(fold.quantum) for row in statistics]
             for column, (name, fold) in enumerate(model.statistics.items())
         }
         coordinates = as_coordinates(self.grid.to_metadata()) if self.placed else {}

@@ -37,7 +37,7 @@ class Nearby(Symbolic):
 
 def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None]) -> None:
     since, point = flow.clock(), flow.checkpoint()
-    plain = _Nest(flow, place, body)
+    plain = _Nest(flow, place, since, body)
     plain.generate()
     if plain.end is None or any(loop.exits_early for loop in plain.loops):
         return
@@ -48,6 +48,7 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
     if any([id(it) for it in emit.index] != own_cell for emit in analysis.emits):
         return
     once = all(emit.loops[-1] is plain.loops[-1] for emit in analysis.emits)
+    once = once and place not in flow.hints.single_emits
     always_run = analysis.dominators(plain.end)
     # Skipping an iteration would renumber ordered transitions. In a recursive function, every array
     # is in the arena.
@@ -60,13 +61,13 @@ def loop_over_nearby(flow: "ModelFlow", place: int, body: Callable[[Any], None])
         and spreads.suits(flow, analysis)
     ):
         flow.roll_back(point)
-        loops = spreads.along_each_axis(flow, place, lambda index: body(cell_from(index)))
+        loops = spreads.along_each_axis(flow, place, since, lambda index: body(cell_from(index)))
     else:
         boxes = plan_boxes(flow.model, analysis.emits, always_run) if once else []
         if not boxes and not may_skip:
             return
         flow.roll_back(point)
-        loops = _Nest(flow, place, body, boxes, clipped=may_skip).generate()
+        loops = _Nest(flow, place, since, body, boxes, clipped=may_skip).generate()
     for loop in loops if may_skip else ():
         flow.forget(loop, place, since)
 
@@ -85,12 +86,13 @@ class _Nest:
         self,
         flow: "ModelFlow",
         place: int,
+        since: int,
         body: Callable[[Any], None],
         boxes: list[Box] | None = None,
         clipped: bool = False,
     ) -> None:
         self.flow, self.scope, self.place, self.body = flow, flow.scope, place, body
-        self.boxes, self.clipped = boxes or [], clipped
+        self.since, self.boxes, self.clipped = since, boxes or [], clipped
         # A test in each iteration would cut an unrolled row into pieces, and the node's compiler
         # would compute what they share again in each. So an iteration beyond the end of a row
         # repeats the last cell, into a part of the box that the host ignores.
@@ -146,16 +148,31 @@ class _Nest:
         seen = offsets | {2: x.at_least(first).at_most(last)} if self.repeats else offsets
         self.indices = {scope[f"centre.{axis}"] + offset: axis for axis, offset in seen.items()}
         flow.start_block(flow.block)
-        start, self.end, unfilled = len(flow.function.blocks) - 1, None, iter(self.boxes)
+        start, self.end, depth = len(flow.function.blocks) - 1, None, len(flow.loops)
+        # The block in which each box is filled. A block that is rolled back fills nothing.
+        fills: list[Block] = []
 
         def fill(_index: list[Value], values: dict[str, Value]) -> None:
             flow.note_obstacle(advice.ONLY_SPREADS)
-            next(unfilled).fill(scope, offsets, values)
+            fills[:] = [*(it for it in fills if not it.discarded), flow.block]
+            if len(fills) > len(self.boxes) or len(flow.loops) != depth:
+                flow.emit_singly(self.place, self.since)
+            self.boxes[len(fills) - 1].fill(scope, offsets, values)
 
         with contextlib.suppress(Unreachable), flow.emitting_by(fill if self.boxes else None):
             self.body(cell_from(list(self.indices)))
             self.end = flow.block
             ends.append(flow.leave())
-        assert next(unfilled, None) is None, "the body has the emits that were analysed"
         self.blocks = flow.function.blocks[start:]
+        if self.boxes and not self._is_as_planned([it for it in fills if not it.discarded]):
+            flow.emit_singly(self.place, self.since)
         flow.merge(ends)
+
+    def _is_as_planned(self, fills: list[Block]) -> bool:
+        """Whether each box has one emit, and no iteration leaves a dense box unwritten."""
+        if self.end is None or len(fills) != len(self.boxes):
+            return False
+        always_run = LoopAnalysis(self.blocks, self.indices).dominators(self.end)
+        return all(
+            box.sparse or it in always_run for box, it in zip(self.boxes, fills, strict=True)
+        )

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, Any
 
 from stratus.model.compiler.flow import Loop
-from stratus.model.compiler.ir import BOOL, F64, I64, Value
+from stratus.model.compiler.ir import BOOL, F64, I64, Block, Value
 from stratus.model.compiler.loop_analysis import Factors, LoopAnalysis
 from stratus.model.folds import Sum
 
@@ -39,13 +39,16 @@ def suits(flow: "ModelFlow", analysis: LoopAnalysis) -> bool:
 
 def _factorise_here(
     flow: "ModelFlow", start: int, indices: dict[Value, int], values: Any
-) -> Factors:
+) -> Factors | None:
     """The factors of an emit that is being generated, in a body that began at block `start`."""
     analysis = LoopAnalysis(flow.function.blocks[start:], indices)
     analysis.trace(flow.block)
-    factors = analysis.factorise(values)
-    assert factors, "the body is the one that was analysed"
-    return factors
+    return analysis.factorise(values)
+
+
+def _is_one(emits: list[Block]) -> bool:
+    """Whether just one of the blocks that emitted has not been rolled back."""
+    return sum(not block.discarded for block in emits) == 1
 
 
 def _write_values(flow: "ModelFlow", factors: Factors) -> None:
@@ -54,7 +57,7 @@ def _write_values(flow: "ModelFlow", factors: Factors) -> None:
 
 
 def along_each_axis(
-    flow: "ModelFlow", place: int, body: Callable[[list[Value]], None]
+    flow: "ModelFlow", place: int, since: int, body: Callable[[list[Value]], None]
 ) -> list[Loop]:
     """A loop over `nearby`, as one loop along each edge from its first cell.
 
@@ -74,10 +77,14 @@ def along_each_axis(
                 index_at(a, offset if a == moving else -reach[a]): a for a in flow.model.axes
             }
             flow.start_block(flow.block)
-            start = len(flow.function.blocks) - 1
+            start, emits = len(flow.function.blocks) - 1, []
 
             def keep(_index: list[Value], values: dict[str, Value]) -> None:
-                factors = _factorise_here(flow, start, indices, values)
+                is_direct = flow.loops[-1:] == (loop,)
+                factors = _factorise_here(flow, start, indices, values) if is_direct else None
+                if factors is None:
+                    flow.emit_singly(place, since)
+                emits.append(flow.block)
                 weight = flow.value(factors.weights.get(moving, 1), F64)
                 scope.weight_address(moving, offset).store(weight)
                 if moving == 2:
@@ -86,6 +93,8 @@ def along_each_axis(
 
             with flow.emitting_by(keep):
                 body(list(indices))
+            if not _is_one(emits):
+                flow.emit_singly(place, since)
 
         count = 2 * reach[moving] + 1
         return flow.repeat(
@@ -119,7 +128,7 @@ def _separable_ranges(flow: "ModelFlow", outer: Loop) -> dict[int, int] | None:
     """Maps each loop's `place` to the axis that it runs along, if the nested loops are a spread."""
     # A cell that the ranges leave out gets a weight of zero, which only a sum ignores.
     only_sums = all(isinstance(fold, Sum) for fold in flow.model.transition.values())
-    if not only_sums or outer.place in flow.hints.complete:
+    if not only_sums or outer.place in flow.hints.complete | flow.hints.single_emits:
         return None
     blocks = flow.function.blocks[outer.start : -1]
     emits = LoopAnalysis(blocks, {}).emits
@@ -179,6 +188,7 @@ class _RangeSpread:
         self.emitted, self.known, self.on_grid = (
             {axis: _Flag(flow) for axis in flow.model.axes} for _ in range(3)
         )
+        self.emits: list[Block] = []
         #: They are on the stack until the end, so that LLVM can keep them in registers.
         self.weights = {axis: flow.slot(self._table_bytes(axis)) for axis in flow.model.axes}
 
@@ -195,6 +205,8 @@ class _RangeSpread:
                 self.loop(self.outermost, bound, visit)
         finally:
             flow.range_spread = None
+        if not _is_one(self.emits):
+            flow.emit_singly(self.outermost, self.since)
         # A value that reaches no cell is not an error, even if it is not finite.
         with flow.if_then(functools.reduce(operator.and_, map(_Flag.get, self.on_grid.values()))):
             for axis, table in self.weights.items():
@@ -217,8 +229,12 @@ class _RangeSpread:
     def _emit(self, index: list[Value], values: dict[str, Value]) -> None:
         flow, scope, self.site = self.flow, self.flow.scope, self.flow.site()
         nest = flow.loops[-len(self.axes) :]
+        if [loop.place for loop in nest] != list(self.axes):
+            flow.emit_singly(self.outermost, self.since)
         indices = {loop.counter: self.axes[loop.place] for loop in nest}
-        factors = _factorise_here(flow, nest[0].start, indices, values)
+        if (factors := _factorise_here(flow, nest[0].start, indices, values)) is None:
+            flow.emit_singly(self.outermost, self.since)
+        self.emits.append(flow.block)
         offsets = dict(zip(flow.model.axes, scope.emit_offsets(index, self.site), strict=True))
         _write_values(flow, factors)
         for axis, along in zip(flow.model.axes, index, strict=True):
