@@ -1,5 +1,10 @@
 """Corners of Python and NumPy. Each gives the answer that Python gives, or a `ModelError`."""
 
+import collections
+import enum
+import functools
+import itertools
+from dataclasses import InitVar, dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -58,6 +63,401 @@ def multiplies_a_namedtuple_by_numpys_values(x, n):
     return np.sum(np.array([x, 1.0]) * vector) + len(np.float64(x) * vector * 2) + (x * vector).v
 
 
+# Masked tables, as netCDF4 gives them
+
+HEIGHTS = np.ma.masked_array(np.array([300, 1200, 2500, 4000], "i2"), mask=False)
+CELSIUS = np.ma.masked_array(np.array([0.1, 0.7, 3.3, 5.0], "f4"), mask=False)
+LEVELS = np.ma.masked_array([0.1, 0.7, 3.3, 5.0], mask=False)
+PROFILES = [HEIGHTS, HEIGHTS[::-1]]
+
+
+@agrees
+def widens_a_masked_table(x, n):
+    nearest = np.argmin((HEIGHTS - 800 * n) ** 2) + np.argmin(np.abs(CELSIUS - x))
+    return (HEIGHTS * 100)[n] + nearest + ((CELSIUS + 273.15) - 273.0)[n] + (CELSIUS > 0.1).sum()
+
+
+@agrees
+def widens_what_is_made_from_a_masked_table(x, n):
+    tables = HEIGHTS[n:], HEIGHTS.copy(), -HEIGHTS, np.abs(HEIGHTS), np.diff(HEIGHTS)
+    tables += HEIGHTS[HEIGHTS > 500], HEIGHTS + HEIGHTS, PROFILES[n % 2], np.flip(HEIGHTS)
+    return sum((table * 100)[0] for table in tables)
+
+
+@agrees
+def does_not_widen_what_is_plain(x, n):
+    tables = np.asarray(HEIGHTS) * 100, np.multiply(HEIGHTS, 100), np.array(HEIGHTS) * 100
+    return sum(int(table[n]) for table in tables) + int(HEIGHTS[n] * 100)
+
+
+@agrees
+def reads_a_masked_table(x, n):
+    inside = np.sqrt(LEVELS + n)[n] + (1 / LEVELS)[n] + LEVELS.sum() + sum(LEVELS) + len(HEIGHTS)
+    return float(CELSIUS[n]) + np.interp(x, LEVELS, HEIGHTS) + inside + HEIGHTS.max()
+
+
+@stopped("NumPy masks this result")
+def takes_a_root_that_would_be_masked(x, n):
+    return np.argmin(np.sqrt(LEVELS - 0.5 * n))
+
+
+@stopped("NumPy masks this result")
+def makes_a_quotient_that_would_be_masked(x, n):
+    return np.argmin(HEIGHTS // (HEIGHTS - 300 * n))
+
+
+@stopped("may be a masked array")
+def widens_joined_masked_tables(x, n):
+    return (np.concatenate([HEIGHTS, HEIGHTS]) * 100)[n]
+
+
+# The types in which NumPy computes
+
+METRES, COVER = np.array([300, 1200, 2500, 80], "i2"), np.array([30, 40, 200, 10], "u1")
+SINGLES = np.array([0.1, 0.7, 3.3, 1.0], "f4")
+
+
+@agrees
+def averages_narrow_tables(x, n):
+    by_singles = np.average(np.array([x, 1.0, 2.0, 3.0]), weights=SINGLES)
+    return np.average(METRES[: n + 1], weights=COVER[: n + 1]) + by_singles
+
+
+@agrees
+def compares_unsigned_numbers(x, n):
+    return np.isclose(COVER[n], COVER[1], atol=15)
+
+
+@agrees
+def counts_float32_steps(x, n):
+    steps = np.arange(SINGLES[0], SINGLES[n] + 1, SINGLES[0])
+    return len(steps) + steps[-1]
+
+
+@agrees
+def keeps_the_dtype_that_numpy_gives(x, n):
+    counts, ones, eye = np.nan_to_num(np.array([n, 1])), np.ones(2, None), np.eye(2, dtype=None)
+    floats = METRES.astype(None)
+    counts[0] = ones[0] = eye[0, 0] = floats[0] = x
+    return counts[0] + ones[0] + eye[0, 0] + floats[0]
+
+
+@agrees
+def takes_the_greatest_as_a_quantile(x, n):
+    return np.quantile(COVER[: n + 1], 1) * 3
+
+
+@stopped("not supported for")
+def takes_the_length_of_narrow_integers(x, n):
+    return np.hypot(COVER.astype("u2")[0], METRES.astype("i1")[n])
+
+
+@agrees
+def finds_a_float32_by_its_hash(x, n):
+    key = SINGLES[n]
+    return (key in {0.1, 1.0}) + 2 * ((key, 1) in {(0.7, 1)}) + {3.3: 4, 1: 8}.get(key, 0)
+
+
+# Types that depend on the path
+
+WEIGHTS, FLOORS = np.array([1.0, 10.0, 100.0]), np.array([-1.0, 2.0, 3.0, 4.0])
+
+
+@stopped("a mask on some paths")
+def selects_by_booleans_or_integers(x, n):
+    return WEIGHTS[np.array([x > level if n < 9 else 0 for level in range(3)])].sum()
+
+
+@stopped("booleans differ")
+def adds_two_tests(x, n):
+    return (n and x > 0) + (FLOORS[n] > 0)
+
+
+@stopped("booleans differ")
+def adds_to_a_product_of_tests(x, n):
+    a, b = max(FLOORS[0], x), max(FLOORS[0], 1.0 * n)
+    return (a > 0) * (b > 0) + (FLOORS[n] > 0)
+
+
+@agrees
+def counts_with_booleans_or_integers(x, n):
+    hit = n and x > 0
+    return hit + (x > 1) + hit * FLOORS[n] + np.sum([hit, hit]) + [5, 6, 7, 8][hit] - hit
+
+
+@stopped("Give `np.array` a `dtype`")
+def joins_an_array_of_an_empty_list(x, n):
+    values = np.append(np.array(list(range(n))), [1, 2])
+    values[0] = x
+    return values[0]
+
+
+@stopped("Give `np.array` a `dtype`")
+def makes_an_array_of_a_list_that_may_grow(x, n):
+    values = [COVER[2]]
+    if n > 2:
+        values.append(1)
+    return (np.array(values) * 2)[0]
+
+
+@agrees
+def makes_arrays_whose_types_are_as_assumed(x, n):
+    values, indices = [COVER[2]], np.array(list(range(n)))
+    for level in range(n + 1):
+        values.append(level)
+    return (np.array(values) * 2)[0] + indices.sum() + np.append(indices, x).sum()
+
+
+# Iterators
+
+
+@agrees
+def smooths_a_column_in_place(x, n):
+    total = 0.0
+    for column in [x, 1.0, 5.0, 2.0], np.arange(n + 20.0) * x:
+        for level, (below, here) in enumerate(itertools.pairwise(column), 1):
+            column[level] = (below + here) / 2
+        total += column[-1]
+    return total
+
+
+@agrees
+def passes_rain_down(x, n):
+    rain, total = {0: x, 1: 1.0, 2: 2.0}, 0.0
+    for level, amount, (_, again) in zip(range(3), rain.values(), rain.items(), strict=True):
+        if level < 2:
+            rain[level + 1] += amount
+        total += amount + again
+    return total
+
+
+@agrees
+def appends_after_reversing(x, n):
+    values = [x, 1.0]
+    newest_first = reversed(values)
+    values.append(9.0)
+    return next(newest_first)
+
+
+@stopped("changed size")
+def grows_a_dict_in_its_own_loop(x, n):
+    rain = {0: x}
+    for level in rain:
+        rain[min(level + 1, 3)] = x
+    return len(rain)
+
+
+# Classes
+
+
+@dataclass
+class Clamped:
+    humidity: float
+
+    def __setattr__(self, name, value):
+        object.__setattr__(self, name, max(value, 0.0))
+
+
+@dataclass
+class WithSetter:
+    humidity: float = property(lambda self: self._kept, lambda self, it: vars(self).update(_kept=0))
+
+
+class InKelvin(collections.namedtuple("Reading", "t")):
+    @property
+    def t(self):
+        return self[0] + 273.15
+
+
+@dataclass(frozen=True, slots=True)
+class Slotted:
+    t: float
+
+
+@dataclass
+class WithInitVar:
+    t: float
+    scale: InitVar[float] = 1.0
+
+
+@stopped("`__setattr__`")
+def clamps_in_setattr(x, n):
+    return Clamped(x).humidity
+
+
+@stopped("a property or a descriptor")
+def clamps_in_a_setter(x, n):
+    return WithSetter(x).humidity
+
+
+@agrees
+def reads_what_the_class_says(x, n):
+    return InKelvin(x).t + WithInitVar(1.0, x).scale + Slotted(x).t
+
+
+# Tests of type
+
+HISTORY = collections.deque([1.0, 2.0])
+
+
+class Quality(enum.IntFlag):
+    NOISY = 1
+    BLOCKED = 2
+
+
+@agrees
+def matches_an_array(x, n):
+    match np.array([x, 1.0]):
+        case [u, v]:
+            return u + v
+    return 0.0
+
+
+@stopped("deque")
+def matches_a_deque(x, n):
+    match HISTORY:
+        case [old, new]:
+            return x * (new - old)
+    return 0.0
+
+
+@agrees
+def asks_for_a_frozenset_and_a_method(x, n):
+    found = isinstance(frozenset([n]), frozenset) + 2 * isinstance(frozenset([n]), set)
+    return found + 4 * (getattr(x, "item", None) is None)
+
+
+@stopped("depends on the path")
+def asks_whether_a_sum_is_whole(x, n):
+    return isinstance(sum([x] * n) + 1, int)
+
+
+@stopped("depends on the path")
+def asks_for_a_flag(x, n):
+    return isinstance(n & Quality.BLOCKED, Quality)
+
+
+@stopped("`.__len__` of a list")
+def asks_whether_it_has_a_length(x, n):
+    return 2 if getattr([x, 1.0], "__len__", None) else 1
+
+
+# Shared values
+
+
+def alternate(count, first, second):
+    return 0.0 if count == 0 else first(count) + alternate(count - 1, second, first)
+
+
+@agrees
+def alternates_two_closures(x, n):
+    up, down = 100.0 + x, x - 1.0
+    rise, fall = (lambda step: step * up), (lambda step: step * down)
+    first, second = (rise, fall) if x > 0 else (fall, rise)
+    return alternate(n + 3, first, second)
+
+
+@agrees
+def stores_the_diagonal_in_a_row(x, n):
+    matrix = np.arange(9.0).reshape(3, 3) + x
+    matrix[0] = np.diag(matrix)[::-1]
+    return matrix[0, 2]
+
+
+def add_one(total):
+    total += 1
+
+
+@agrees
+def adds_to_an_array_of_no_dimensions(x, n):
+    total, alone = np.array(x), np.where(n > 1, x, 0.5)
+    add_one(total)
+    for level in range(n):
+        alone += level
+    return total + alone
+
+
+@stopped("`.flatten()`")
+def writes_to_a_ravelled_join(x, n):
+    columns = np.arange(6.0).reshape(2, 3).T * x
+    joined = np.hstack([columns, columns])
+    joined.ravel()[1] = 99
+    return joined.sum()
+
+
+@functools.cache
+def workspace(size):
+    return [0.5] * size, np.ones(size)
+
+
+@stopped("readonly")
+def fills_a_cached_list(x, n):
+    workspace(3)[0][0] = x
+    return workspace(3)[0][0]
+
+
+@agrees
+def reads_cached_values(x, n):
+    return sum(workspace(4)[0]) + workspace(4)[1][n] + sum(workspace(n)[0])
+
+
+# What Python rejects, or has no meaningful answer for
+
+PRESSURES = np.array([1000.0, 850.0, 500.0])
+
+for source, saying in {
+    "np.interp(x, PRESSURES, WEIGHTS)": "must increase",
+    "np.searchsorted(PRESSURES * n, x)": "must increase",
+    "np.sign(x > 0)": "TypeError",
+    "round(FLOORS[n] > 0)": "TypeError",
+    "np.quantile(FLOORS > x, 0.5)": "TypeError",
+    "np.clip(x, 0)": "TypeError",
+}.items():
+    function = eval(compile(f"lambda x, n: {source}", __file__, "eval"))
+    function.__name__ = source
+    stopped(saying)(function)
+
+
+# The usual arguments of the functions that the guide lists
+
+M, V = np.array([[5.0, 1.0, 2.0], [3.0, -4.0, 0.5]]), np.arange(4.0)
+DEFAULTS = collections.namedtuple("Settings", "rate limit")(1.0, 2.0)
+CALLS = """
+    np.linalg.norm(M * x, axis=1); np.linalg.norm(V * x, 1); np.linalg.norm(V * x, np.inf)
+    np.linalg.norm(M * x, 3, 0); np.linalg.norm(M * x, 1); np.linalg.norm(M * x, "fro")
+    np.sort(M * x, axis=1); np.sort(M * x, 0); np.sort(M * x, None); np.argsort(M * x, axis=0)
+    np.diff(M * x, axis=0); np.diff(V**3 * x, 2); np.diff(V**3, n); np.diff(M, prepend=x)
+    np.roll(M * x, n, axis=1); np.roll(M, (1, -n), (0, 1)); np.flip(M * x, axis=1)
+    np.cumsum(M * x, axis=1); np.cumprod(M * x, 0); np.percentile(M * x, 50, axis=1)
+    np.quantile(M * x, [0.25, 0.5], 0); np.average(M * x, axis=1); np.average(M * x, 1, WEIGHTS)
+    np.average(M * x, 0, M + 9); np.append(M * x, M, axis=0); np.concatenate((M * x, V), None)
+    np.sum(M * x, axis=(0, 1)); np.max(np.stack([M, M * x]), (0, -1)); np.max(V[:n] * x, initial=0)
+    np.min(M * x, 1, initial=1); np.sum(COVER[:n], initial=300); np.mean(SINGLES * x, dtype=float)
+    np.eye(2, 3) * x; np.eye(3, k=n - 1); np.diag(M * x, 1); np.diag(M, n - 2); np.diag(V, n - 1)
+    np.trace(M * x, 1); np.interp(x * 200, V * 100 + 90, V, period=360); (V * x).clip(1)
+    np.digitize(x * 300, PRESSURES); np.digitize([850, x], PRESSURES, right=True)
+    np.unique(V // 2 * n, return_counts=True); np.nan_to_num(np.log(V * n), neginf=-9, posinf=9)
+    [1, 2, 1, n].index(1, 1); (n, 2, n, 1).index(n, -2, 3); DEFAULTS._replace(rate=x)
+    without([x, 1.0, 2.0, 3.0, 4.0], slice(None, None, 2)); without([x] * n, slice(2, 0, -1))
+"""
+
+
+def without(values, part):
+    del values[part]
+    return values
+
+
+def digest(values):
+    values = np.asarray(values) + np.zeros(1)
+    return values.shape[-1] + np.sum(values.flatten() * np.sqrt(np.arange(values.size) + 2))
+
+
+for source in filter(None, map(str.strip, CALLS.replace("\n", ";").split(";"))):
+    function = eval(f"lambda x, n: digest({source})")
+    function.__name__ = source
+    agrees(function)
+
+
 # Tests
 
 
@@ -67,6 +467,7 @@ def _no_cross_check(monkeypatch):
     monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
 
 
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
 @pytest.mark.parametrize("function", AGREE)
 def test_it_gives_pythons_answer(function):
     found, expected = (run(function, INPUTS, compiled) for compiled in (True, False))

@@ -2,6 +2,8 @@
 
 import dataclasses
 import math
+import os
+import types
 import warnings
 
 import numpy as np
@@ -152,6 +154,86 @@ def test_an_observation_is_tried_at_each_corner(corner, monkeypatch):
     monkeypatch.setattr("stratus.crosscheck.PLAIN_LIMIT_S", 60)
     with pytest.raises(stratus.ModelError, match=r"moved to cell \(y={}, x={}\)".format(*corner)):
         run(miscompiled(shifted_at=corner[0] * 1000 + corner[1]))
+
+
+GAIN, TABLE, SETTINGS = 1.0, np.ones(2), types.SimpleNamespace(gains={"t": [1.0]})
+
+
+class Options:
+    gain = 1.0
+
+    def scaled(self, value):
+        return self.gain * GAIN * value
+
+
+OPTIONS = Options()
+
+
+def mean(fewest=0, wraps=True):
+    """It fails in a cell with too few observations. An integer that wraps round in compiled code
+    stands in for a bug in the compiler."""
+    model = stratus.Model({"t": "f8"}, {"id": "i8"}, {"t": Sum(), "count": Sum(1)})
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), t=(obs.id << (62 if wraps else 2)) / 2**62 + 1, count=1)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        gain = GAIN * TABLE[1] * SETTINGS.gains["t"][0]
+        cell.t = OPTIONS.scaled(gain) * total.t / max(total.count + 1 - fewest, 0)
+
+    return model
+
+
+DENSE = {"x": np.arange(400.0) // 10, "id": np.arange(400) + 8}
+
+
+@pytest.mark.filterwarnings("error::stratus.CrossCheckWarning")
+@pytest.mark.parametrize("fewest", [1, 6])
+def test_a_model_is_compared_although_its_trials_fail_in_some_cells(fewest, tmp_path):
+    given = {"t": np.zeros(40)}, [(1, DENSE)]
+    with pytest.raises(stratus.ModelError, match="differs from plain Python"):
+        stratus.reference(mean(fewest), *given)
+    stratus.reference(mean(fewest, wraps=False), *given)
+    assert list(tmp_path.glob("*.checked-observations"))
+
+
+def test_there_is_a_warning_if_no_cell_could_be_compared():
+    with (
+        pytest.warns(stratus.CrossCheckWarning, match="every cell"),
+        pytest.raises(stratus.ModelError, match="ZeroDivisionError"),
+    ):
+        stratus.reference(mean(fewest=11), {"t": np.zeros(40)}, [(1, DENSE)])
+
+
+@pytest.mark.filterwarnings("error::stratus.CrossCheckWarning")
+@pytest.mark.parametrize("wraps", [False, True])
+def test_a_model_is_compared_with_the_constants_that_it_was_compiled_with(
+    wraps, monkeypatch, tmp_path
+):
+    monkeypatch.setitem(globals(), "TABLE", np.ones(2))
+    model = mean(wraps=wraps)
+    check, key = CrossCheck(model, stratus.Grid((40,))), model.cache_key(1)
+    check.keep_table(0, 1, pa.table(DENSE))
+    monkeypatch.setitem(globals(), "GAIN", 0.5)
+    monkeypatch.setitem(SETTINGS.gains, "t", [0.25])
+    monkeypatch.setattr(Options, "gain", 3.0)
+    TABLE[1] = 7
+    read = np.zeros(40, [("t", "f8")]).__getitem__
+    if wraps:
+        with pytest.raises(stratus.ModelError, match="differs from plain Python"):
+            check.run(0, read)
+    else:
+        check.run(0, read)
+        assert (tmp_path / f"{key}.checked-observations").exists()
+
+
+def test_a_cache_that_cannot_be_searched_does_not_stop_a_run(monkeypatch, tmp_path):
+    """The name is too long, which fails for root too, unlike a lack of permission."""
+    folder = tmp_path / ("x" * (os.pathconf(tmp_path, "PC_NAME_MAX") + 1))
+    monkeypatch.setattr("stratus.crosscheck.cache_folder", lambda: folder)
+    run(nudging())
 
 
 def barnes(gamma, quantum=2**-24):

@@ -1,6 +1,7 @@
 """Runs the trials with the compiled module, and compares the results with plain Python's."""
 
 import io
+import itertools
 import json
 import math
 import subprocess
@@ -11,7 +12,7 @@ from typing import Any
 import numpy as np
 
 from stratus import binary
-from stratus.crosscheck.sample import Sample, describe
+from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Sample, describe
 from stratus.crosscheck.trial import Box, Trial, within
 from stratus.errors import Error, ModelError
 from stratus.grid import for_kernel
@@ -34,9 +35,20 @@ ADVICE = (
 def require_agreement(sample: Sample, trials: list[Trial]) -> list[Trial]:
     """Raises at the first disagreement, or returns the trials whose cells were compared.
 
-    A trial in which the module fails is skipped, because the run itself will report the failure.
+    One cell that fails makes the module's whole region fail, so such a trial is repeated cell by
+    cell. A cell in which the module fails is skipped: if the real run fails too, it says so.
     """
-    trials, compared = [trial for trial in trials if trial.new or trial.failure], []
+    compared, failed = _compare(sample, [trial for trial in trials if trial.new or trial.failure])
+    parts: list[Trial] = []
+    for trial in failed:
+        window_cells = sum(cells.size for _, cells in trial.cells.parts)
+        parts += itertools.islice(trial.by_cell(), max(MAX_WINDOW_CELLS // window_cells, 1))
+    return compared + _compare(sample, parts)[0]
+
+
+def _compare(sample: Sample, trials: list[Trial]) -> tuple[list[Trial], list[Trial]]:
+    """The trials whose cells were compared, and those in which the module failed."""
+    compared, failed = [], []
     for trial, outcome in zip(trials, _run_compiled(sample, trials), strict=True):
         if outcome and (found := next(_disagreements(sample, trial, *outcome), None)):
             origins = [divmod(int(row["_origin"]), 1 << ROW_BITS) for row in trial.rows]
@@ -49,7 +61,9 @@ def require_agreement(sample: Sample, trials: list[Trial]) -> list[Trial]:
             )
         if outcome and trial.new:
             compared.append(trial)
-    return compared
+        elif not outcome:
+            failed.append(trial)
+    return compared, failed
 
 
 def _disagreements(
@@ -74,6 +88,8 @@ def _disagreements(
         # A helper that has `numba.njit` cannot take Python's stand-ins for `obs` and `state`.
         if not type(trial.failure.__context__).__module__.startswith("numba"):
             yield f"Only Python fails. {trial.failure}\n{_users_line(trial.failure)}"
+        return
+    if not trial.has_statistics:
         return
     for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=True):
         wanted_quanta = trial.statistics[name]

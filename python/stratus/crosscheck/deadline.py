@@ -8,14 +8,14 @@ from pathlib import Path
 from types import FrameType
 from typing import Any
 
-from stratus.crosscheck.trial import Trial
 from stratus.model import Model
 
-_LIBRARIES = (
+LIBRARIES = (
     "<frozen",
     str(Path(__file__).parents[1]),
     *(sysconfig.get_path(name) for name in ("stdlib", "purelib", "platlib")),
 )
+_HERE = str(Path(__file__).parent)
 
 
 class OutOfTime(BaseException):
@@ -31,7 +31,7 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
     end = time.thread_time() + limit_s
     functions = filter(None, [model.trigger_function, model.aggregate_function])
     own = {function.__code__.co_filename for function in functions}
-    receiving, events = Trial.receive.__code__, 0
+    events = 0
 
     def tick(*_: Any) -> Any:
         nonlocal events
@@ -43,9 +43,9 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
     def on_call(frame: FrameType, *_: Any) -> Any:
         file = frame.f_code.co_filename
         # One line of the user's can emit many transitions, as `emit.spread` does.
-        if frame.f_code is receiving:
+        if frame.f_code.co_name == "receive" and file.startswith(_HERE):
             tick()
-        return None if file.startswith(_LIBRARIES) and file not in own else tick
+        return None if file.startswith(LIBRARIES) and file not in own else tick
 
     def limited(work: Callable[..., Any], *arguments: Any) -> Any:
         previous = sys.gettrace()

@@ -49,7 +49,7 @@ class _Loss(NamedTuple):
 
 def find_loss(sample: Sample, trials: list[Trial], limit_s: float) -> str | None:
     """The text of a warning, or `None` if rounding changes no cell that was tried."""
-    trials = [trial for trial in trials if trial.new and not trial.failure]
+    trials = [trial for trial in trials if trial.new]
     first = [trial for trial in trials if trial.iteration == sample.iteration]
     alone = [trial for trial in first if len(trial.rows) == 1 and not trial.moved]
     warning, remote, limited = None, False, time_limit(sample.model, limit_s)
@@ -76,7 +76,7 @@ def _losses(sample: Sample, trial: Trial) -> Iterator[_Loss]:
     everything = [values for received in trial.unrounded.values() for values in received]
     largest = max((abs(v.get(name, 0)) for v in everything for name in sums), default=0)
     suspects = []
-    for index, received in list(trial.unrounded.items()) if not trial.failure else ():
+    for index, received in list(trial.unrounded.items()) if trial.new else ():
         errors = []
         for name in sums:
             exact = math.fsum(values.get(name, 0) for values in received)

@@ -17,6 +17,7 @@ Reader = Callable[[Box], np.ndarray]
 PLACES = 3
 ROWS_PER_TRIAL = 3
 CELLS_PER_TRIAL = 32
+COMPLETE_TRIALS = 8
 #: A model whose reaches need a larger window than this is not checked.
 MAX_WINDOW_CELLS = 1 << 20
 
@@ -55,8 +56,7 @@ class Sample:
 
         A trial may start from the cells of the one before, so run each before asking for the next.
         """
-        sides = np.minimum(2 * (np.maximum(self.reach, 2) + self._halo) + 1, self.grid.shape)
-        if math.prod(sides.tolist()) > MAX_WINDOW_CELLS:
+        if self._is_too_wide():
             return
         ends = [dict.fromkeys([n - 1, 0]) for n in self.grid.shape]
         corners: list[Index] = list(itertools.product(*ends))
@@ -67,6 +67,24 @@ class Sample:
         for _ in range(PLACES - 1):
             yield from self._trials_at_a_random_place()
         yield from map(self._trial_at_corner, corners[2:])
+
+    def complete_trials(self) -> Iterator[Trial]:
+        """Trials of one cell with every observation that reaches it, as in the real run. They suit
+        a model that fails in any cell that receives too little."""
+        for _ in range(0 if self._is_too_wide() else COMPLETE_TRIALS):
+            centre, _ = self._place()
+            region = self.box(centre, np.zeros_like(self.reach))
+            away = np.abs(self.centres - np.array(centre)[:, None])
+            around = np.array(self.grid.shape)[:, None] - away
+            away = np.where(np.array(self.grid.periodic)[:, None], np.minimum(away, around), away)
+            rows = np.flatnonzero((away <= self.reach[:, None]).all(axis=0)).tolist()
+            trial = self.trial(self.window(region), region, rows, [centre])
+            trial.has_statistics = not away[:, rows].any()
+            yield trial
+
+    def _is_too_wide(self) -> bool:
+        sides = np.minimum(2 * (np.maximum(self.reach, 2) + self._halo) + 1, self.grid.shape)
+        return math.prod(sides.tolist()) > MAX_WINDOW_CELLS
 
     def _trials_at_a_random_place(self) -> Iterator[Trial]:
         """One observation alone, and then several in the next iteration. The second trial starts

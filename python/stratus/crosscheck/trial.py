@@ -1,9 +1,11 @@
 """One step of one small region, in plain Python."""
 
+import copy
 import itertools
+import math
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -85,7 +87,12 @@ class Trial(plain.Step):
         self.unrounded: dict[Index, list[dict[str, Any]]] = defaultdict(list)
         #: The cells that were aggregated before the time was up or the model failed.
         self.new: dict[Index, np.void] = {}
+        #: The first failure, and that of each cell. A cell may fail only because a trial has
+        #: fewer observations than the real run, so the other cells are still computed.
         self.failure: ModelError | None = None
+        self.failed_cells: dict[Index, ModelError] = {}
+        #: Whether the compiled module counts the statistics of all the rows in this region.
+        self.has_statistics = True
 
     def receive(self, index: Index, values: dict[str, Any]) -> None:
         if all(map(operator.contains, self._ranges, index)):
@@ -98,9 +105,29 @@ class Trial(plain.Step):
                 for row in self.rows:
                     self.trigger(row)
                 for index in self.chosen:
-                    self.new[index] = self.aggregated(index)
+                    self._try(index)
         except ModelError as failure:
             self.failure = failure
+
+    def _try(self, index: Index) -> None:
+        try:
+            self.new[index] = self.aggregated(index)
+        except ModelError as failure:
+            self.failed_cells[index] = failure
+            self.failure = self.failure or failure
+
+    def by_cell(self) -> Iterator["Trial"]:
+        """The same results as trials of one cell each, those that Python computed first."""
+        centres = {
+            tuple(math.floor(float(row[axis]) + 0.5) for axis in self.grid.axes)
+            for row in self.rows
+        }
+        for index in [*self.new, *self.failed_cells]:
+            part = copy.copy(self)
+            part.region = tuple(slice(along, along + 1) for along in index)
+            part.new = {index: self.new[index]} if index in self.new else {}
+            part.failure, part.has_statistics = self.failed_cells.get(index), centres <= {index}
+            yield part
 
     def aggregated(self, index: Index) -> np.void:
         """A cell's new value."""

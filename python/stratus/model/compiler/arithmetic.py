@@ -1,5 +1,6 @@
 """Operators on single numbers, with Python's rules or NumPy's as the operands require."""
 
+import dataclasses
 import math
 import operator
 from collections.abc import Callable
@@ -9,6 +10,7 @@ import numpy as np
 
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Flow
+from stratus.model.compiler.folding import MAX_MULTIPLIED_EXPONENT, multiplied, small_exponent
 from stratus.model.compiler.ir import BOOL, F32, F64, I64, Value
 from stratus.model.compiler.merging import convert
 from stratus.model.compiler.values import (
@@ -22,8 +24,6 @@ from stratus.model.compiler.values import (
 )
 
 COMPARISONS = ("<", "<=", ">", ">=", "==", "!=")
-#: Up to this constant exponent, a power is computed by multiplying.
-MAX_MULTIPLIED_EXPONENT = 8
 
 DOMAIN = "ValueError: math domain or range error"
 BY_ZERO = "ZeroDivisionError: division by zero"
@@ -127,6 +127,12 @@ def _common_origin(*types: NumberType) -> Origin:
     return next(it for it in (Origin.NUMPY, Origin.EITHER, Origin.PYTHON) if it in origins)
 
 
+def may_all_be_booleans(*types: NumberType) -> bool:
+    """Whether the path that was taken decides if every one of these numbers is a boolean."""
+    could_be = [type.may_be_boolean or type.dtype == "b1" for type in types]
+    return all(could_be) and any(type.may_be_boolean for type in types)
+
+
 def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> Any:
     """`is_ufunc` applies NumPy's rules even to Python's numbers."""
     types = type_of(flow, a), type_of(flow, b)
@@ -138,13 +144,21 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> A
         return typed(result, NumberType("b1", origin))
     dtype = common_dtype(*types)
     if dtype == "b1" and (logical := _on_booleans(flow, symbol, a, b, origin)) is not None:
+        if origin is Origin.EITHER and symbol == "*" and not flow.as_in_0_2:
+            # The product of Python's booleans is an integer.
+            return typed(logical.to(I64), NumberType("i8", origin, may_be_boolean=True))
         return typed(logical, NumberType("b1", origin))
+    is_boolean = may_all_be_booleans(*types)
+    if is_boolean and origin is not Origin.PYTHON and symbol not in ("&", "|", "^", "*", "/"):
+        raise UserCodeError(UNKNOWN_BOOLEAN)
+    is_boolean &= symbol in ("&", "|", "^") or (symbol == "*" and origin is not Origin.PYTHON)
     is_reciprocal = symbol == "**" and origin is Origin.PYTHON and is_constant(b) and b < 0
     if whole and (symbol == "/" or is_reciprocal):
         dtype = "f8"
     if dtype[0] == "f":
         result = narrow(_on_floats(flow, symbol, a, b, dtype, origin), dtype)
-        return typed(result, _float_type(symbol, dtype, origin, *types))
+        type = _float_type(symbol, dtype, origin, *types)
+        return typed(result, dataclasses.replace(type, may_be_boolean=is_boolean))
     if dtype == "u8":
         raise narrow_refusal(dtype)
     dtype = "i8" if dtype == "b1" else dtype
@@ -152,16 +166,18 @@ def binary(flow: Flow, symbol: str, a: Any, b: Any, is_ufunc: bool = False) -> A
     is_flag = symbol in ("&", "|", "^") and any(type.may_be_flag for type in types)
     if is_flag:
         flow.require(result >= 0, "ValueError: a combination of flags is negative")
-    return typed(result, NumberType(dtype, origin, may_be_flag=is_flag))
+    return typed(result, NumberType(dtype, origin, may_be_flag=is_flag, may_be_boolean=is_boolean))
 
 
 def _float_type(symbol: str, dtype: str, origin: Origin, *operands: NumberType) -> NumberType:
     integer = symbol != "/" and all(it.may_be_integer or it.dtype[0] != "f" for it in operands)
     doubtful = any(it.doubtful_zero for it in operands)
     doubtful |= integer and symbol in ("*", "//", "%", "neg")
-    return (
-        NumberType(dtype, origin, integer, doubtful) if dtype == "f8" else NumberType(dtype, origin)
-    )
+    empty = symbol != "/" and any(it.may_be_empty for it in operands)
+    empty &= all(it.may_be_empty or it.may_be_integer or it.dtype[0] != "f" for it in operands)
+    if dtype != "f8":
+        return NumberType(dtype, origin)
+    return NumberType(dtype, origin, integer, doubtful, may_be_empty=empty)
 
 
 def _on_booleans(flow: Flow, symbol: str, a: Any, b: Any, origin: Origin) -> Value | None:
@@ -176,21 +192,24 @@ def _on_booleans(flow: Flow, symbol: str, a: Any, b: Any, origin: Origin) -> Val
     return truth(flow, a).apply(logic[symbol], truth(flow, b)) if symbol in logic else None
 
 
-def _small_exponent(exponent: Any) -> int | None:
-    """A float exponent of 2 also qualifies, since a square is exactly rounded either way."""
-    if not is_constant(exponent):
-        return None
-    is_whole = isinstance(exponent, int | np.integer) or exponent == 2
-    return int(exponent) if is_whole and 0 <= exponent <= MAX_MULTIPLIED_EXPONENT else None
+def power(flow: Flow, x: Value, y: Value) -> Value:
+    """C's `pow`. The shortcuts give the same bits as the nodes' own function."""
+    if flow.as_in_0_2:
+        return x.intrinsic("pow", y)
+    exponent = y.detail if y.op == "constant" else None
+    if exponent == 0.5:
+        return x.like(math.inf).where(x.equals(-math.inf), x.intrinsic("sqrt").abs())
+    if exponent in (-1, 1, 2):
+        return x.like(1) / x if exponent == -1 else multiplied(x, int(exponent), x.like(1))
+    return x.inexact("pow", y)
 
 
-def _multiplied(base: Value, exponent: int) -> Value:
-    result = base.like(1)
-    while exponent:
-        if exponent & 1:
-            result *= base
-        base, exponent = base * base, exponent >> 1
-    return result
+def _multiplied_if_small(x: Value, exponent: Value, otherwise: Value) -> Value:
+    """A power has the same bits whether or not unrolling has made its exponent a constant."""
+    result = x.like(1)
+    for bit in range(MAX_MULTIPLIED_EXPONENT.bit_length()):
+        result, x = (result * x).where((exponent & 1 << bit).compare("!=", 0), result), x * x
+    return result.where((exponent >= 0) & (exponent <= MAX_MULTIPLIED_EXPONENT), otherwise)
 
 
 def _on_floats(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Origin) -> Value:
@@ -201,15 +220,17 @@ def _on_floats(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Orig
         return x.apply({"+": "fadd", "-": "fsub", "*": "fmul", "/": "fdiv"}[symbol], y)
     if symbol not in ("**", "//", "%"):
         raise UserCodeError(f"`{symbol}` needs integers or booleans, not floats.")
-    exponent = _small_exponent(b) if symbol == "**" else None
+    exponent = small_exponent(b) if symbol == "**" else None
     if dtype == "f4" and exponent != 2:
         raise narrow_refusal(dtype)
     if exponent is not None:
-        return _multiplied(x, exponent)
+        return multiplied(x, exponent, x.like(1))
     if symbol == "**":
-        result = x.intrinsic("pow", y)
+        result = power(flow, x, y)
         if origin is not Origin.NUMPY:
             require_in_domain(flow, result, x, y)
+        if type_of(flow, b).dtype[0] in "iu" and not (is_constant(b) or flow.as_in_0_2):
+            return _multiplied_if_small(x, convert(b, I64), result)
         return result
     remainder = flow.call_math("fmod", x, y)
     wrong_side = remainder.compare("!=", 0) & ((y < 0) ^ (remainder < 0))
@@ -254,8 +275,8 @@ def _on_integers(flow: Flow, symbol: str, a: Any, b: Any, dtype: str, origin: Or
         # WebAssembly takes the count modulo 64.
         return x >> y.at_most(63) if symbol == ">>" else (x << y.at_most(63)).where(y < 64, 0)
     if symbol == "**":
-        if (exponent := _small_exponent(b)) is not None:
-            return _multiplied(x, exponent)
+        if (exponent := small_exponent(b)) is not None:
+            return multiplied(x, exponent, x.like(1))
         flow.require(y >= 0, NEGATIVE_POWER)
         return flow.value(flow.invoke(_integer_power, x, y), I64)
     if origin is not Origin.NUMPY:
@@ -290,6 +311,10 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
             raise UserCodeError(
                 "`~` of this value differs between its types. Use `int(...)` or `not`."
             )
+    if type.may_be_boolean and type.origin is Origin.PYTHON:
+        type = dataclasses.replace(type, may_be_boolean=False)
+    elif type.may_be_boolean and function is operator.invert:
+        raise UserCodeError(UNKNOWN_BOOLEAN)
     if type.dtype == "b1":
         if type.origin is Origin.NUMPY and function in (operator.invert, operator.abs):
             return typed(~truth(flow, value), type) if function is operator.invert else value
@@ -303,5 +328,5 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
     if type.dtype == "f8" and function is operator.neg:
         type = _float_type("neg", "f8", type.origin, type)
     elif type.dtype == "f8" and function is operator.abs:
-        type = NumberType("f8", type.origin, type.may_be_integer)
+        type = dataclasses.replace(type, doubtful_zero=False)
     return typed(narrow(result, type.dtype), type)

@@ -1,10 +1,11 @@
 """NumPy arrays: making them, views of them, and their items. `elementwise` has the arithmetic."""
 
 import dataclasses
+import itertools
 import math
 import operator
 from collections.abc import Iterator
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
@@ -21,10 +22,14 @@ from stratus.model.compiler.values import (
     Array,
     Choice,
     HeapList,
+    ItemType,
+    Mark,
+    MaskedTable,
     NumberType,
     Origin,
     Record,
     Scalar,
+    Variable,
     describe,
     is_constant,
     number_type,
@@ -37,6 +42,7 @@ if TYPE_CHECKING:
 #: An array whose size in bytes might exceed this is refused by the arena, without overflow.
 MAX_BYTES = 2**31
 MISMATCH = "ValueError: the shapes of the arrays do not match"
+UNKNOWN_DTYPE = "TypeError: the type of this array depends on its values. Give `np.array` a `dtype`"
 
 
 def check_dtype(given: Any) -> np.dtype:
@@ -63,7 +69,14 @@ def from_table(flow: Flow, table: np.ndarray) -> Array:
     pointer = flow.table(np.asarray(table).astype(dtype).tobytes())
     permuted = table.ndim > 1 and not table.flags.c_contiguous
     strides = _c_strides(dtype, table.shape)
-    return Array(dtype, table.ndim, False, permuted, pointer, table.shape, strides)
+    made = Array(dtype, table.ndim, False, permuted, Mark.NONE, pointer, table.shape, strides)
+    return marked(flow, made, Mark.MASKED) if isinstance(table, MaskedTable) else made
+
+
+def marked(flow: Flow, of: Array, marks: Mark) -> Array:
+    """The same array, with more marks."""
+    is_same = flow.as_in_0_2 or marks in of.marks
+    return of if is_same else dataclasses.replace(of, marks=of.marks | marks)
 
 
 def allocate(flow: Flow, shape: tuple[Any, ...], dtype: np.dtype, permuted: bool = False) -> Array:
@@ -73,7 +86,8 @@ def allocate(flow: Flow, shape: tuple[Any, ...], dtype: np.dtype, permuted: bool
         size *= flow.select(length < MAX_BYTES, length, MAX_BYTES)
         size = flow.select(size < MAX_BYTES, size, MAX_BYTES)
     pointer, strides = flow.allocate(size), _c_strides(dtype, shape)
-    return Array(dtype, len(shape), True, permuted and len(shape) > 1, pointer, shape, strides)
+    permuted = permuted and len(shape) > 1
+    return Array(dtype, len(shape), True, permuted, Mark.NONE, pointer, shape, strides)
 
 
 def _lengths(flow: Flow, shape: Any) -> tuple[Any, ...]:
@@ -94,9 +108,10 @@ def zeros(flow: Flow, shape: Any, dtype: Any = float) -> Array:
 @intrinsic(np.zeros_like, np.empty_like, fold=False)
 def zeros_like(flow: Flow, like: Any, /, dtype: Any = None) -> Array:
     like = as_array(flow, like)
-    return allocate(
+    made = allocate(
         flow, like.shape, check_dtype(like.dtype if dtype is None else dtype), like.permuted
     )
+    return marked(flow, made, like.marks & Mark.MAY_BE_BOOLEAN) if dtype is None else made
 
 
 def as_array(flow: Flow, value: Any) -> Array:
@@ -119,29 +134,68 @@ def array(flow: Flow, source: Any, /, dtype: Any = None) -> Any:
     leaves = list(_leaves(flow, merging.type_of(flow, source), 0))
     if len({depth for depth, _ in leaves}) > 1:
         raise UserCodeError("the rows of an array must have the same number of dimensions.")
-    found = [it for _, it in leaves if it is not None] or [np.dtype(float)]
-    dtype = check_dtype(np.result_type(*found) if dtype is None else dtype)
+    found = [it for _, it in leaves if it is not None] or [_Leaf(np.dtype(float))]
+    is_inferred = dtype is None
+    dtype = check_dtype(np.result_type(*(it.dtype for it in found)) if is_inferred else dtype)
+    is_boolean = is_inferred and dtype != np.bool_ and all(it.may_be_boolean for it in found)
     if leaves[0][0] == 0:
-        return Scalar(arithmetic.cast(flow, source, dtype.str[1:]), _item_type(dtype))
+        return Scalar(arithmetic.cast(flow, source, dtype.str[1:]), _item_type(dtype, is_boolean))
     shape = _shape(flow, source, leaves[0][0])
     made = allocate(flow, shape, dtype, isinstance(source, Array) and source.permuted)
-    _fill(flow, made, source)
-    return made
+    if is_inferred and not flow.as_in_0_2:
+        _fill_and_check_dtype(flow, made, source, [*dict.fromkeys(it.dtype for it in found)])
+    else:
+        _fill(flow, made, source, {})
+    marks = Mark.MAY_BE_BOOLEAN if is_boolean else Mark.NONE
+    if is_inferred and dtype != np.float64 and _may_be_an_empty_list(source):
+        marks |= Mark.FLOAT_IF_EMPTY
+    return marked(flow, made, marks)
 
 
-def _leaves(flow: Flow, type: Any, depth: int) -> Iterator[tuple[int, Any]]:
-    """The depth and the dtype of each kind of number within nested sequences."""
+def _may_be_an_empty_list(source: Any) -> bool:
+    if isinstance(source, Array):
+        return Mark.FLOAT_IF_EMPTY in source.marks
+    return isinstance(source, HeapList)
+
+
+def _fill_and_check_dtype(flow: Flow, made: Array, source: Any, possible: list[np.dtype]) -> None:
+    """The dtype suits all that the source might hold, but NumPy's suits only what it does hold."""
+    if all(it in (np.int64, np.float64) for it in possible) or len(possible) == 1:
+        return _fill(flow, made, source, {})
+    seen = {it: flow.declare(flow.place("seen", it), False) for it in possible}
+    _fill(flow, made, source, seen)
+    is_same: Any = flow.compare("==", math.prod(made.shape), 0)
+    for kinds in itertools.product(possible, repeat=2):
+        # An integer that is a float on other paths is always a float.
+        dtype = np.result_type(*kinds)
+        if dtype == made.dtype or (dtype, made.dtype) == (np.int64, np.float64):
+            is_same |= flow.read(seen[kinds[0]]) & flow.read(seen[kinds[1]])
+    flow.require(is_same, UNKNOWN_DTYPE)
+
+
+class _Leaf(NamedTuple):
+    """One kind of number within nested sequences."""
+
+    dtype: np.dtype
+    may_be_boolean: bool = False
+
+
+def _leaves(flow: Flow, type: Any, depth: int) -> Iterator[tuple[int, _Leaf | None]]:
+    """The depth of each kind of number within nested sequences."""
     type, inner = merging.generalise(type), []
     value, cls = getattr(type, "value", None), getattr(type, "cls", object)
     if number := type if isinstance(type, NumberType) else number_type(value):
-        yield depth, np.dtype(number.dtype)
+        yield depth, _Leaf(np.dtype(number.dtype), number.may_be_boolean or number.dtype == "b1")
     elif isinstance(type, merging.Union):
         for option in type.options:
             yield from _leaves(flow, option, depth)
-    elif cls is Array or cls is Record:
-        yield depth + (type.fixed[1] if cls is Array else 0), type.fixed[0]
+    elif cls is Array:
+        dtype, ndim, *_, marks = type.fixed
+        yield depth + ndim, _Leaf(dtype, dtype == np.bool_ or Mark.MAY_BE_BOOLEAN in marks)
+    elif cls is Record:
+        yield depth, _Leaf(type.fixed[0])
     elif getattr(type, "fixed", ()) and getattr(type.fixed[0], "stands_for", None) is range:
-        yield depth + 1, np.dtype(int)
+        yield depth + 1, _Leaf(np.dtype(int))
     else:
         if cls is HeapList:
             items = type.parts[0].value.root()
@@ -174,10 +228,16 @@ def _shape(flow: Flow, source: Any, ndim: int) -> tuple[Any, ...]:
     return (count, *_shape(flow, lists.item_at(flow, source, 0), ndim - 1))
 
 
-def _fill(flow: Flow, target: Array, source: Any) -> None:
+def _fill(flow: Flow, target: Array, source: Any, seen: dict[np.dtype, Variable]) -> None:
+    """Sets the variable in `seen` for the dtype of each item."""
     if isinstance(source, Choice):
-        return flow.cases(source, lambda option: _fill(flow, target, option))
+        return flow.cases(source, lambda option: _fill(flow, target, option, seen))
     source = flow.stand_in(source)
+    if seen and (type := source if isinstance(source, Array) else number_type(source)):
+        # The items of a sequence that is not unrolled share the widest of their types.
+        if np.dtype(type.dtype) in seen:
+            flow.assign(seen[np.dtype(type.dtype)], True)
+        seen = {}
     if target.ndim == 0:
         return store(flow, target, source)
     count = source.shape[0] if isinstance(source, Array) else flow.invoke(len, source)
@@ -188,7 +248,7 @@ def _fill(flow: Flow, target: Array, source: Any) -> None:
             item = load(flow, row(source, index))
         else:
             item = flow.invoke(operator.getitem, source, index)
-        _fill(flow, row(target, index), item)
+        _fill(flow, row(target, index), item, seen)
 
     if lists.known_items(flow, source) is not None and not is_constant(source):
         for index in range(count):
@@ -197,8 +257,8 @@ def _fill(flow: Flow, target: Array, source: Any) -> None:
         for_range(flow, flow.place("fill", target.ndim), target.shape[0], fill_row)
 
 
-def _item_type(dtype: np.dtype) -> NumberType:
-    return NumberType(dtype.str[1:], Origin.NUMPY)
+def _item_type(dtype: np.dtype, may_be_boolean: bool) -> NumberType:
+    return NumberType(dtype.str[1:], Origin.NUMPY, may_be_boolean=may_be_boolean)
 
 
 def _stored_type(dtype: np.dtype) -> str:
@@ -226,7 +286,8 @@ def load(flow: Flow, of: Array) -> Any:
         return of
     if of.dtype.names:
         return Record(of.dtype, of.pointer)
-    type, value = _item_type(of.dtype), of.pointer.load(_stored_type(of.dtype))
+    type = _item_type(of.dtype, Mark.MAY_BE_BOOLEAN in of.marks)
+    value = of.pointer.load(_stored_type(of.dtype))
     if of.dtype.kind == "b":
         return Scalar(value.compare("!=", 0), type)
     is_unsigned = of.dtype.kind == "u" and value.type != I64
@@ -241,6 +302,9 @@ def store(flow: Flow, target: Array, value: Any) -> None:
         flow.copy(target.pointer, value.pointer, target.dtype.itemsize)
     else:
         converted = arithmetic.cast(flow, value, target.dtype.str[1:])
+        if Mark.MAY_BE_BOOLEAN in target.marks:
+            exact = arithmetic.as_float(flow, value)
+            flow.require(exact.equals(0) | exact.equals(1), UNKNOWN_DTYPE)
         target.pointer.store(converted.to(_stored_type(target.dtype)))
 
 
@@ -250,7 +314,8 @@ def field(flow: Flow, of: Array | Record, name: str) -> Any:
         raise UserCodeError(f"there is no field `{name}`. The fields are: {known}.")
     dtype, offset = of.dtype.fields[name][:2]  # type: ignore[index]
     if isinstance(of, Record):
-        return load(flow, Array(dtype, 0, False, False, of.pointer.offset(offset), (), ()))
+        item = Array(dtype, 0, False, False, Mark.NONE, of.pointer.offset(offset), (), ())
+        return load(flow, item)
     return view(of, of.pointer.offset(offset), of.shape, of.strides, dtype=dtype)
 
 
@@ -307,7 +372,7 @@ def _select(flow: Flow, of: Array, index: Any) -> Array:
             offset += start * stride
         elif part is None:
             kept.append((1, 0))
-        elif getattr(number_type(part), "dtype", "") == "b1":
+        elif (type := number_type(part)) and (type.dtype == "b1" or type.may_be_boolean):
             raise UserCodeError("NumPy takes a boolean index as a mask. Use `int(...)`.")
         else:
             offset += lists.checked_index(flow, part, length) * stride
@@ -349,13 +414,17 @@ def broadcast_to(flow: Flow, source: Array, shape: tuple[Any, ...]) -> Array:
     return view(source, source.pointer, shape, strides)
 
 
+def _may_change(of: Array) -> bool:
+    return of.writable or Mark.MAY_CHANGE in of.marks
+
+
 def assign(flow: Flow, target: Array, value: Any) -> None:
     """`target[...] = value`. Like NumPy, it acts as if it read every item before it wrote any."""
     if number_type(value) or isinstance(value, Record):
         return for_each(flow, [target], lambda item: store(flow, item, value))
     source = as_array(flow, value)
     roots = {allocation_of(it.pointer) for it in (source, target)}
-    if source.writable and (len(roots) == 1 or any(root.op != "allocate" for root in roots)):
+    if _may_change(source) and (len(roots) == 1 or any(root.op != "allocate" for root in roots)):
         source = array(flow, source)
     views = [target, broadcast_to(flow, source, target.shape)]
     for_each(flow, views, lambda item, given: store(flow, item, load(flow, given)))
@@ -413,7 +482,8 @@ def _reshape(flow: Flow, source: Any, shape: Any, may_copy: bool) -> Any:
         return view(of, packed.pointer, lengths, _c_strides(of.dtype, lengths), permuted=False)
 
     def copied() -> Array:
-        flow.require(may_copy or not of.writable, "ValueError: reshape a `.copy()` of this view")
+        note = "ValueError: reshape a `.copy()` of this view"
+        flow.require(may_copy or not _may_change(of), note)
         return reshaped(array(flow, of))
 
     return flow.choose(_is_contiguous(flow, of), lambda: reshaped(of), copied)
@@ -433,7 +503,48 @@ def _diagonal(flow: Flow, matrix: Any) -> Array:
     """A matrix's diagonal. As in NumPy, it is a read-only view."""
     of = as_array(flow, matrix)
     length = flow.select(of.shape[0] < of.shape[1], *of.shape)
-    return view(of, of.pointer, [length], [sum(of.strides)], writable=False)
+    made = view(of, of.pointer, [length], [sum(of.strides)], writable=False)
+    return marked(flow, made, Mark.MAY_CHANGE) if of.writable else made
+
+
+def _typed_like(flow: Flow, made: Any, source: Any) -> Any:
+    """A new array, with the doubts about the dtype of the array whose items it has."""
+    doubts = flow.stand_in(source).marks & (Mark.MAY_BE_BOOLEAN | Mark.FLOAT_IF_EMPTY)
+    # An array that is not empty may have no items that a mask selects.
+    return marked(
+        flow, made, doubts if made.shape == source.shape else doubts & Mark.MAY_BE_BOOLEAN
+    )
+
+
+def _joined_like(flow: Flow, made: Array, parts: Any) -> Array:
+    """A new array, with what NumPy keeps of the arrays that it was joined from."""
+    kinds = _arrays_in(flow, merging.type_of(flow, parts))
+    if flow.as_in_0_2 or not kinds:
+        return made
+    if all(permuted for _, permuted, _ in kinds):
+        made = view(made, made.pointer, made.shape, made.strides, permuted=True)
+    booleans = [dtype == np.bool_ or Mark.MAY_BE_BOOLEAN in marks for dtype, _, marks in kinds]
+    is_boolean = all(booleans) and made.dtype != np.bool_
+    return marked(flow, made, Mark.MAY_BE_BOOLEAN) if is_boolean else made
+
+
+def _arrays_in(flow: Flow, type: Any) -> list[tuple[np.dtype, bool, Mark]]:
+    """The dtype, `permuted` and the marks of each kind of array within nested sequences."""
+    value, inner = getattr(type, "value", None), []
+    if getattr(type, "cls", None) is Array:
+        return [(type.fixed[0], *type.fixed[3:])]
+    if isinstance(value, ItemType):
+        inner = [value.root().type]
+    elif lists.is_sequence(value):
+        inner = [merging.type_of(flow, item) for item in lists.known_items(flow, value) or ()]
+    inner += [*getattr(type, "parts", ()), *getattr(type, "options", ())]
+    return [kind for part in inner for kind in _arrays_in(flow, part)]
+
+
+def _require_known_dtype(flow: Flow, of: Any) -> None:
+    """For a function whose result has the dtype even of an empty argument."""
+    if isinstance(of, Array) and Mark.FLOAT_IF_EMPTY in of.marks:
+        flow.require(flow.compare("!=", math.prod(of.shape), 0), UNKNOWN_DTYPE)
 
 
 @intrinsic(np.dtype)
@@ -442,7 +553,9 @@ def make_dtype(flow: Flow, given: Any, /) -> np.dtype:
 
 
 # What `library` builds on.
-diagonal = primitive(_diagonal)
+diagonal, joined_like = primitive(_diagonal), primitive(_joined_like)
+require_known_dtype, typed_like = primitive(_require_known_dtype), primitive(_typed_like)
+may_be_boolean = primitive(lambda flow, of: Mark.MAY_BE_BOOLEAN in flow.stand_in(of).marks)
 positions = primitive(lambda flow, part, length: slice_bounds(flow, part, length))
 steps = primitive(count_steps)
 index_of = primitive(as_index)

@@ -1,5 +1,6 @@
 """Compiles calls. Every call is inlined, except that a recursive one becomes a real function."""
 
+import dataclasses
 import enum
 import functools
 import inspect
@@ -9,22 +10,28 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
-from stratus.model.compiler import folding, objects, recursion, registry
+from stratus.model.compiler import folding, lists, masked, objects, recursion, registry
 from stratus.model.compiler.errors import Retry, UserCodeError
 from stratus.model.compiler.interpreter import Frame
 from stratus.model.compiler.ir import Value
 from stratus.model.compiler.library import builtins, containers
-from stratus.model.compiler.lists import new_list
 from stratus.model.compiler.registry import Intrinsic, has_own_code
 from stratus.model.compiler.values import (
+    Array,
     Choice,
     Closure,
+    ConstantList,
     Generator,
+    HeapList,
     Instance,
     Message,
     Method,
+    ReadOnlyList,
+    Scalar,
     Symbolic,
+    VirtualList,
     describe,
+    is_constant,
     number_type,
     python_type,
 )
@@ -42,6 +49,8 @@ RANDOM = (
     "Hash the cell's position and the iteration instead."
 )
 PRINT = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
+#: Given numbers, these make an array of no dimensions.
+_MAKE_ARRAYS = (np.array, np.asarray, np.copy, np.where)
 
 
 class _ArgumentError(Exception):
@@ -73,13 +82,46 @@ def call(
         if result is not NotImplemented:
             return result
     replacement = registry.replacement_for(function)
+    run = functools.partial(_dispatch, flow, replacement or objects.unwrap(function))
+    is_numpys = replacement and (isinstance(function, np.ufunc) or "numpy" in _home(function))
     try:
-        return _dispatch(flow, replacement or objects.unwrap(function), arguments, keywords)
+        if is_numpys or masked.is_array_method(function):
+            result = masked.call(flow, function, arguments, keywords, run)
+        else:
+            result = run(arguments, keywords)
     except _ArgumentError as error:
         if replacement or isinstance(function, Intrinsic) or _is_library(function):
             advice = "does not take these arguments here. docs/models.md lists what it takes."
             raise UserCodeError(f"`{_name(function)}` {advice}") from None
         raise UserCodeError(f"`{_name(function)}` {error}.") from None
+    if flow.as_in_0_2:
+        return result
+    if isinstance(function, functools._lru_cache_wrapper):
+        return _read_only(flow, result)
+    is_users = not registry.is_library(flow.frame.code, flow.frame.globals)
+    if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
+        result = Scalar(result.value, result.type)
+        flow.no_dimensions.add(result)
+    return result
+
+
+def _read_only(flow: "ModelFlow", value: Any) -> Any:
+    """The result of a cached function. Python shares it between calls, and compiled code cannot."""
+    if isinstance(value, Choice):
+        return flow.cases(value, lambda option: _read_only(flow, option))
+    if isinstance(value, Array):
+        return dataclasses.replace(value, writable=False)
+    if isinstance(value, Instance):
+        return dataclasses.replace(value, values=_read_only(flow, value.values))
+    if isinstance(value, HeapList) and value.python_type is list:
+        return dataclasses.replace(value, python_type=ReadOnlyList)
+    if isinstance(value, VirtualList):
+        return ConstantList(_read_only(flow, lists.known_items(flow, value)))
+    if isinstance(value, Generator):
+        raise UserCodeError("a cached function cannot give a generator. Give a tuple.")
+    if isinstance(value, tuple):
+        return tuple.__new__(type(value), [_read_only(flow, it) for it in tuple.__iter__(value)])
+    return value
 
 
 def _dispatch(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, Any]) -> Any:
@@ -97,6 +139,11 @@ def _dispatch(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[s
         raise UserCodeError(PRINT)
     if isinstance(function, Symbolic | Value) or not callable(function):
         flow.refuse(f"it cannot call {describe(function)}.", function)
+    if isinstance(function, np.ufunc) and is_constant((*arguments, *keywords.values())):
+        raise UserCodeError(
+            f"it cannot call `{function.__name__}`, which nodes lack, and whose last bits may "
+            "depend on the processor. Compute the constant outside the function."
+        )
     raise UserCodeError(f"it cannot call `{_name(function)}`. docs/models.md lists what it can.")
 
 
@@ -112,7 +159,9 @@ def _is_foldable(function: Any) -> bool:
 
 def _home(function: Any) -> str:
     home = getattr(function, "__module__", None)
-    return home or type(getattr(function, "__self__", function)).__module__
+    return (
+        home if isinstance(home, str) else type(getattr(function, "__self__", function)).__module__
+    )
 
 
 def _is_library(function: Any) -> bool:
@@ -174,10 +223,14 @@ def _construct(flow: "ModelFlow", cls: Any, arguments: Any, keywords: dict[str, 
             raise UserCodeError(f"it cannot call `{_name(cls)}`. docs/models.md lists what it can.")
         raise UserCodeError(
             f"it cannot call `{cls.__name__}`. The only classes that a model can call are "
-            "namedtuples, and dataclasses with no `__init__`, `__post_init__` or `default_factory`."
+            "namedtuples, and dataclasses with no `__init__`, `__post_init__`, `__setattr__`, "
+            "`default_factory`, or field that is a property or a descriptor."
         )
     values = _bind(flow, cls.__init__, (None, *arguments), keywords)[1:]
-    return Instance(cls, cls.__init__.__code__.co_varnames[1 : 1 + len(values)], tuple(values))
+    # An `InitVar` is an argument, but not a field.
+    given = dict(zip(cls.__init__.__code__.co_varnames[1:], values, strict=False))
+    names = tuple(name for name in given if name in [it.name for it in dataclasses.fields(cls)])
+    return Instance(cls, names, tuple(given[name] for name in names))
 
 
 def _parts(function: Any) -> _Parts:
@@ -237,7 +290,9 @@ def _make_generator(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -
     state = flow.declare(place, values)
     generator = Generator(flow.clock(), state, function, place if is_pure else None)
     if is_pure and place in flow.hints.resumed:
-        return flow.invoke(builtins.Cursor, flow.invoke(tuple, generator), new_list(flow, [0]))
+        return flow.invoke(
+            builtins.Cursor, flow.invoke(tuple, generator), lists.new_list(flow, [0])
+        )
     return generator
 
 

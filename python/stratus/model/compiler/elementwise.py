@@ -11,6 +11,7 @@ from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.registry import primitive
 from stratus.model.compiler.values import (
     Array,
+    Mark,
     NumberType,
     Origin,
     Scalar,
@@ -38,10 +39,12 @@ def apply(flow: Flow, function: Callable[..., Any], *operands: Any) -> Any:
     point = flow.checkpoint()
     first = compute(*(arrays.view(it, it.pointer, (), ()) for it in views))
     flow.roll_back(point)
-    dtype = np.dtype(arithmetic.type_of(flow, first).dtype)
-    result = arrays.allocate(flow, shape, dtype, any(it.permuted for it in inputs))
+    type = arithmetic.type_of(flow, first)
+    result = arrays.allocate(flow, shape, np.dtype(type.dtype), any(it.permuted for it in inputs))
     arrays.for_each(flow, [result, *views], lambda to, *at: arrays.store(flow, to, compute(*at)))
-    return result
+    if type.dtype[0] in "iu" and any(Mark.FLOAT_IF_EMPTY in it.marks for it in inputs):
+        result = arrays.marked(flow, result, Mark.FLOAT_IF_EMPTY)
+    return arrays.marked(flow, result, Mark.MAY_BE_BOOLEAN) if type.may_be_boolean else result
 
 
 def _common_shape(flow: Flow, inputs: list[Array]) -> tuple[Any, ...]:

@@ -12,7 +12,7 @@ from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.ir import F64, I32, I64, VOID, Value
 from stratus.model.compiler.records import groups
 from stratus.model.compiler.scope import Scope
-from stratus.model.compiler.values import Array
+from stratus.model.compiler.values import Array, Mark
 from stratus.model.resolved import Margin, record_dtype
 from stratus.model.site import Site
 
@@ -121,7 +121,7 @@ def _transitions(scope: Scope, items: Value, number: Value) -> Array:
     dtype = np.dtype([(name, "<f8") for name in scope.model.transition])
     start, end = (items + number * 8).load(I64), (items + number * 8).load(I64, 8)
     count = (end - start).apply("udiv", dtype.itemsize)
-    return Array(dtype, 1, True, False, start.offset(0), (count,), (dtype.itemsize,))
+    return Array(dtype, 1, True, False, Mark.NONE, start.offset(0), (count,), (dtype.itemsize,))
 
 
 def _store_cell(flow: "ModelFlow", address: Value) -> None:

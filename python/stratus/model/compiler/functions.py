@@ -22,6 +22,7 @@ from stratus.model.compiler.values import (
     Scalar,
     is_constant,
     number_type,
+    python_type,
     typed,
 )
 
@@ -59,6 +60,10 @@ def _compute(flow: Flow, name: str, *arguments: Any) -> Value:
     if name == "copysign":
         # Processors disagree about the sign of a NaN, and this is how a model could see it.
         return first.intrinsic(name, others[0].where(others[0].equals(others[0]), 1.0))
+    if name == "pow":
+        return arithmetic.power(flow, first, others[0])
+    if name == "exp" and not flow.as_in_0_2:
+        return first.inexact(name)
     if name in _INSTRUCTIONS:
         return first.intrinsic(name, *others)
     return flow.call_math("tgamma" if name == "gamma" else name, first, *others)
@@ -88,9 +93,13 @@ def _math_function(name: str) -> Callable[..., Any]:
 
 def _ufunc_dtype(flow: Flow, ufunc: np.ufunc, arguments: Any) -> str:
     """The type of a ufunc's result. NumPy computes in a narrow type if the arguments have one."""
-    common = arithmetic.common_dtype(*(type_of(flow, argument) for argument in arguments))
+    types = [type_of(flow, argument) for argument in arguments]
+    if arithmetic.may_all_be_booleans(*types):
+        raise UserCodeError(arithmetic.UNKNOWN_BOOLEAN)
+    common = arithmetic.common_dtype(*types)
+    dtypes = [it.dtype if it.origin is Origin.NUMPY else common for it in types]
     with np.errstate(all="ignore"):
-        return ufunc(*[np.ones(1, common)] * ufunc.nin).dtype.str[1:]
+        return ufunc(*[np.ones(1, dtype) for dtype in dtypes]).dtype.str[1:]
 
 
 def _float_ufunc(ufunc: np.ufunc, name: str) -> Callable[..., Any]:
@@ -156,8 +165,9 @@ def _unary_ufunc(function: Callable[[Any], Any]) -> Callable[..., Any]:
 
 def _promote(flow: Flow, *values: Any) -> tuple[Any, ...]:
     """Some numbers as NumPy numbers of one type."""
-    dtype = arithmetic.common_dtype(*(type_of(flow, value) for value in values))
-    type = NumberType(dtype, Origin.NUMPY)
+    types = [type_of(flow, value) for value in values]
+    dtype = arithmetic.common_dtype(*types)
+    type = NumberType(dtype, Origin.NUMPY, may_be_boolean=arithmetic.may_all_be_booleans(*types))
     return tuple(Scalar(arithmetic.cast(flow, value, dtype), type) for value in values)
 
 
@@ -184,13 +194,14 @@ def _assume_float(flow: Flow, value: Any) -> Any:
     type = number_type(value)
     if type is None or is_constant(value) or not type.may_be_integer:
         return value
-    return typed(value.value, dataclasses.replace(type, may_be_integer=False))
+    return typed(value.value, dataclasses.replace(type, may_be_integer=False, may_be_empty=True))
 
 
 # What `library` builds on.
 promote, origin, assume_float = primitive(_promote), primitive(_origin), primitive(_assume_float)
 fma = primitive(lambda flow, *values: flow.call_math("fma", *(as_float(flow, it) for it in values)))
 rint = primitive(lambda flow, value: as_float(flow, value).intrinsic("rint"))
+is_numpys_boolean = primitive(lambda flow, value: python_type(value) is np.bool_)
 round_to_integer = primitive(_rounding("rint"))
 logarithm, hypot_of_two = primitive(_math_function("log")), primitive(_math_function("hypot"))
 

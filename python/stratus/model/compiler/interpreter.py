@@ -24,7 +24,7 @@ from stratus.model.compiler.bytecode import (
 )
 from stratus.model.compiler.errors import Unreachable, UserCodeError
 from stratus.model.compiler.flow import Edge
-from stratus.model.compiler.library import containers
+from stratus.model.compiler.library import containers, primitives
 from stratus.model.compiler.registry import is_library
 from stratus.model.compiler.values import (
     UNBOUND,
@@ -451,7 +451,7 @@ class Frame:
         self._invoke(len, self.stack[-1])
 
     def MATCH_SEQUENCE(self, _: Instruction) -> None:
-        self._invoke(isinstance, self.stack[-1], (tuple, list, range))
+        self._invoke(primitives.matches_sequence, self.stack[-1])
 
     # Strings
 

@@ -127,6 +127,12 @@ class Value:
         """One of LLVM's functions on floats."""
         return self.builder.call(f"llvm.{name}.f64", self, *map(self.like, others), result=F64)
 
+    def inexact(self, name: str, *others: Any) -> "Value":
+        """Like `intrinsic`, but LLVM may not evaluate it, which it would do with the C library."""
+        result = self.intrinsic(name, *others)
+        result.template += " nobuiltin"
+        return result
+
     def abs(self) -> "Value":
         return self.intrinsic("fabs") if self.type == F64 else self.where(self >= 0, -self)
 

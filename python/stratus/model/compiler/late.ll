@@ -60,7 +60,7 @@ here:
   %result = fmul double %y, %power
   ret double %result
 host:
-  %hosts = call double @llvm.exp.f64(double %x)
+  %hosts = call double @llvm.exp.f64(double %x) nobuiltin
   ret double %hosts
 }
 

@@ -1,7 +1,9 @@
 """Attributes and methods, and the objects that a model takes from outside."""
 
+import collections
 import dataclasses
 import functools
+import inspect
 import types
 from typing import TYPE_CHECKING, Any
 
@@ -15,6 +17,7 @@ from stratus.model.compiler.values import (
     Array,
     Choice,
     Instance,
+    MaskedTable,
     Method,
     Origin,
     Record,
@@ -22,6 +25,7 @@ from stratus.model.compiler.values import (
     Symbolic,
     describe,
     is_constant,
+    number_type,
     python_type,
 )
 
@@ -29,6 +33,7 @@ if TYPE_CHECKING:
     from stratus.model.compiler.translate import ModelFlow
 
 _MISSING: Any = object()
+_TUPLE_FIELD = type(vars(collections.namedtuple("Pair", "a b"))["a"])
 
 
 class View(Symbolic):
@@ -67,8 +72,8 @@ def from_outside(value: Any, label: str) -> Any:
         return value
     # netCDF4 gives a masked array even if nothing is masked.
     if isinstance(value, np.ma.MaskedArray) and not np.ma.is_masked(value):
-        return value.data
-    if type(value) not in (np.ndarray, np.memmap, np.recarray):
+        return value.data.view(MaskedTable) if value.ndim else value.data[()]
+    if type(value) not in (np.ndarray, np.memmap, np.recarray, MaskedTable):
         raise UserCodeError(
             f"it uses `{label}`, a {type(value).__name__}, which compiled code would take for a "
             "plain array. Make it one, for example with `.filled(...)`."
@@ -97,6 +102,17 @@ def is_plain_dataclass(cls: Any) -> bool:
         and constructor.co_qualname.startswith("__create_fn__")
         and not hasattr(cls, "__post_init__")
         and all(it.init and not callable(it.default_factory) for it in dataclasses.fields(cls))
+        and not _intercepts(cls, [it.name for it in dataclasses.fields(cls)])
+    )
+
+
+def _intercepts(cls: Any, names: list[str]) -> bool:
+    """Whether a class runs code of its own to make an instance, or to store or read some fields."""
+    specials = [cls.__new__, cls.__setattr__, cls.__getattribute__, type(cls).__call__]
+    codes = [it.__code__ for it in specials if inspect.isfunction(it)]
+    members = [inspect.getattr_static(cls, name, None) for name in names]
+    return any(not code.co_qualname.startswith("__create_fn__") for code in codes) or any(
+        inspect.isdatadescriptor(it) and not inspect.ismemberdescriptor(it) for it in members
     )
 
 
@@ -143,12 +159,33 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
         found = _of_constant(flow, value, name)
     else:
         found = _of_symbolic(flow, value, name)
+        if default is not _MISSING and not _is_in_python(flow, value, name, found):
+            return default
     if found is _MISSING and default is _MISSING:
         flow.refuse(_explain_missing(flow, value, name), value)
     return default if found is _MISSING else found
 
 
+def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:
+    """Whether a value has an attribute in Python. Refuses one that only the compiler lacks."""
+    cls, type = python_type(value), number_type(value)
+    fields = value.dtype.names or () if isinstance(value, Array | Record) else ()
+    if isinstance(value, Instance) and cls is value.cls:
+        fields = value.names
+    classes = [cls]
+    if type is not None:
+        classes += [int] * (type.may_be_integer or type.may_be_empty)
+        classes += [np.dtype(type.dtype).type] * (type.origin is Origin.EITHER)
+    answers = {any(name in vars(base) for base in it.__mro__) for it in classes}
+    exists = name in fields or True in answers
+    if len(answers) > 1 or (found is _MISSING and (exists or hasattr(cls, "__getattr__"))):
+        raise UserCodeError(f"`.{name}` of {describe(value)} is not supported.")
+    return exists
+
+
 def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
+    if isinstance(value, tuple) and name == "_replace" and hasattr(value, "_fields"):
+        return _of_symbolic(flow, value, name)
     if type(value) is dict and name == "get":
         return Method(Intrinsic(_get_from_dict), value)
     stand_in = flow.stand_in(value) if isinstance(value, dict | set | frozenset | range) else value
@@ -171,8 +208,10 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
 def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if isinstance(value, Instance) and name in value.names:
         return value.values[value.names.index(name)]
-    if isinstance(value, tuple) and name in getattr(value, "_fields", ()):
-        return tuple.__getitem__(value, value._fields.index(name))  # type: ignore[attr-defined]
+    if isinstance(value, tuple) and inspect.isfunction(type(value).__getattribute__):
+        raise UserCodeError(f"it cannot use {describe(value)}, which has a `__getattribute__`.")
+    if isinstance(value, tuple) and isinstance(_class_attribute(value, name), _TUPLE_FIELD):
+        return _class_attribute(value, name).__get__(value)
     if isinstance(value, Array | Record) and name in (value.dtype.names or ()):
         if hasattr(np.recarray if isinstance(value, Array) else np.record, name):
             raise UserCodeError(f'NumPy has a `{name}` of its own. Write `["{name}"]`.')
@@ -186,7 +225,7 @@ def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
     if name == "__class__":
         return python_type(value)
     found = _class_attribute(value, name)
-    if name == "_replace" and found is not _MISSING:
+    if name == "_replace" and found is not _MISSING and not overrides(value, name):
         found = registry.METHODS[tuple].replace_fields
     if isinstance(found, property):
         return flow.invoke(found.fget, value)

@@ -22,6 +22,8 @@ class Recursion:
 
     function: Any
     name: str
+    #: The variables that its closures can read, in the order in which they are passed.
+    variables: list[Variable]
     inputs: merging.Type
     #: The type that it is assumed to return. Without one, it is assumed never to return.
     result: merging.Type | None = None
@@ -30,17 +32,20 @@ class Recursion:
 def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
     """Calls a real function. What its closures can read is passed by value."""
     variables = _captured(flow, (function, values))
+    active = [
+        it for it in flow.recursions if it.function is function and {*it.variables} == {*variables}
+    ]
+    variables = active[0].variables if active else variables
     inputs = values, tuple(flow.peek(variable) for variable in variables)
     type = merging.generalise(merging.type_of(flow, inputs), shapes=True)
     for part in merging.stateful_parts(type):
         if not isinstance(part, Closure):
             merging.require_lasting(flow, merging.known(part))
-    active = [it for it in flow.recursions if it.function is function]
     recursion, op = next((it for it in active if _accepts(flow, it.inputs, type)), None), "reenter"
     if recursion is None:
         if len(flow.recursions) >= MAX_NESTED_RECURSIONS:
             raise UserCodeError("this recursion has arguments of another type at each level.")
-        recursion = Recursion(function, f"recursive{flow.clock()}", type)
+        recursion = Recursion(function, f"recursive{flow.clock()}", variables, type)
         op = _define(flow, recursion, variables)
     type = recursion.inputs
     flow.require(flow.call("has_stack", result=BOOL), "RecursionError: it recursed too deeply")

@@ -48,6 +48,10 @@ class NumberType:
     doubtful_zero: bool = False
     #: This integer may be an `enum.IntFlag`, for which `~` means something else.
     may_be_flag: bool = False
+    #: This number is a boolean on some paths, as `n and x > 0` is. NumPy has other rules for those.
+    may_be_boolean: bool = False
+    #: This float may be the sum of no values, which is an integer. Only `isinstance` can tell.
+    may_be_empty: bool = False
 
     @property
     def ir_type(self) -> str:
@@ -112,17 +116,38 @@ class Compound(Symbolic):
     FIXED: ClassVar[int]
 
 
+class Mark(enum.Flag):
+    """How an array in NumPy differs from a plain array of its `dtype`, or may differ."""
+
+    NONE = 0
+    #: It is a masked array in which nothing is masked.
+    MASKED = enum.auto()
+    #: A function made it from a masked array, so it may be one too.
+    MAY_BE_MASKED = enum.auto()
+    #: It holds booleans on some paths.
+    MAY_BE_BOOLEAN = enum.auto()
+    #: It was made from a list, so it holds floats if it is empty.
+    FLOAT_IF_EMPTY = enum.auto()
+    #: It is a read-only view of an array that can change.
+    MAY_CHANGE = enum.auto()
+
+
+class MaskedTable(np.ndarray):
+    """The data of a masked array in which nothing is masked, such as netCDF4 gives."""
+
+
 @dataclass(eq=False)
 class Array(Compound):
     """A NumPy array. Each length and stride is an integer or an `ir.Value`."""
 
-    FIXED = 4
+    FIXED = 5
     python_type = np.ndarray
     dtype: np.dtype
     ndim: int
     writable: bool
     #: NumPy may hold it in another order than C's, since it is or comes from a transpose.
     permuted: bool
+    marks: Mark
     pointer: Value
     shape: tuple[Any, ...]
     #: In bytes.
@@ -185,6 +210,10 @@ class HeapList(Compound):
     python_type: type = field()
     items: ItemType
     pointer: Value
+
+
+class ReadOnlyList(list):
+    """The `python_type` of a heap list that must not be changed."""
 
 
 class ConstantList(tuple):
@@ -259,6 +288,8 @@ def python_type(value: Any) -> Any:
         return getattr(value.cls, "stands_for", value.cls)
     if isinstance(value, Symbolic):
         return value.python_type
+    if isinstance(value, MaskedTable):
+        return np.ndarray
     return list if isinstance(value, ConstantList) else type(value)
 
 

@@ -9,10 +9,12 @@ from typing import Any
 
 import numpy as np
 
+from stratus.model.compiler import objects
 from stratus.model.compiler.arrays import index_of
 from stratus.model.compiler.functions import assume_float
 from stratus.model.compiler.library.primitives import (
     ABSENT,
+    as_in_0_2,
     is_generator,
     is_known,
     is_pushed,
@@ -20,7 +22,7 @@ from stratus.model.compiler.library.primitives import (
     refuse,
 )
 from stratus.model.compiler.lists import as_tuple
-from stratus.model.compiler.registry import implements
+from stratus.model.compiler.registry import implements, is_library, primitive
 
 
 @implements(list, fold=False)
@@ -177,6 +179,17 @@ def numbered(values, start=0):
         start += 1
 
 
+def _in_order(flow, values):
+    """The items of an iterable that cannot be indexed. Those of a dict are not copied, since the
+    loop may change them."""
+    items = None if flow.as_in_0_2 else objects.method(flow.stand_in(values), "in_order")
+    is_dicts = items and is_library(items.function.__code__, items.function.__globals__)
+    return flow.invoke(items) if is_dicts else flow.invoke(list, values)
+
+
+in_order = primitive(_in_order)
+
+
 def _is_iterator(values):
     return is_generator(values) or isinstance(values, Cursor)
 
@@ -184,7 +197,7 @@ def _is_iterator(values):
 def _indexable(values):
     if _is_iterator(values):
         refuse("only the first argument can be a generator here. Make the others lists.")
-    return list(values) if is_pushed(values) else values
+    return in_order(values) if is_pushed(values) else values
 
 
 @implements(zip, fold=False)
@@ -221,7 +234,11 @@ def filtered(function, values, /):
 @implements(reversed, fold=False)
 def backwards(values, /):
     items = _indexable(values)
-    for index in range(len(items) - 1, -1, -1):
+    return _backwards(items, len(items))
+
+
+def _backwards(items, count):
+    for index in range(count - 1, -1, -1):
         yield items[index]
 
 
@@ -265,6 +282,20 @@ def chain(*iterables):
 
 @implements(itertools.pairwise, fold=False)
 def pairwise(values, /):
+    is_fixed = is_known(values) or isinstance(values, (tuple, range)) or as_in_0_2()
+    return _fixed_pairs(values) if is_fixed else _pairs(values)
+
+
+def _pairs(values):
+    """Each item is read once, since the loop may change it."""
+    previous = ABSENT
+    for value in values:
+        if previous is not ABSENT:
+            yield present(previous), value
+        previous = value
+
+
+def _fixed_pairs(values):
     items = _indexable(values)
     for index in range(1, len(items)):
         yield items[index - 1], items[index]

@@ -5,9 +5,8 @@ from typing import Any
 
 from stratus.model.compiler import lists
 from stratus.model.compiler.arrays import index_of, positions, steps
-from stratus.model.compiler.library.builtins import contains
 from stratus.model.compiler.library.maths import Complex
-from stratus.model.compiler.library.primitives import ABSENT, refuse
+from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, as_key, refuse
 from stratus.model.compiler.lists import as_tuple, remake, shorten
 from stratus.model.compiler.registry import Intrinsic, implements, methods_of
 from stratus.model.compiler.values import Instance
@@ -39,8 +38,8 @@ def _repeated(items, count):
     return [item for _ in range(index_of(count)) for item in items]
 
 
-def _index(self, wanted, /):
-    for index in range(len(self)):
+def _index(self, wanted, start=0, stop=None, /):
+    for index in range(len(self))[start:stop] if start or stop is not None else range(len(self)):
         if self[index] == wanted:
             return index
     raise ValueError("the value is not there")
@@ -124,10 +123,13 @@ class ListMethods(_comparisons(list)):
             self[start + number * step] = values[number]
 
     def __delitem__(self, index):
-        if isinstance(index, slice):
+        if not isinstance(index, slice):
+            self.pop(index)
+        elif index.step is None:
             self[index] = ()
         else:
-            self.pop(index)
+            deleted = range(len(self))[index]
+            self[:] = [self[place] for place in range(len(self)) if place not in deleted]
 
     def extend(self, values, /):
         if isinstance(values, list):
@@ -216,6 +218,22 @@ def make_range(start, stop=ABSENT, step=1, /):
     return Range(index_of(start), index_of(stop), index_of(step))
 
 
+def _has_key(keys, wanted):
+    for key in keys:  # noqa: SIM110
+        if as_key(key) == as_key(wanted):
+            return True
+    return False
+
+
+def _of_fixed_count(items):
+    """Loops over a dict's keys or values."""
+    count = len(items)
+    for item in items:
+        yield item
+        if len(items) != count:
+            raise RuntimeError("dictionary changed size during iteration")
+
+
 @dataclass(frozen=True, eq=False)
 class Dict:
     """Its keys are searched in order, which suits the small dicts that models use."""
@@ -228,26 +246,29 @@ class Dict:
         return len(self.key_list)
 
     def __iter__(self):
+        return self.key_list if as_in_0_2() else _of_fixed_count(self.key_list)
+
+    def in_order(self):
         return self.key_list
 
     def __contains__(self, key):
-        return contains(self.key_list, key)
+        return _has_key(self.key_list, key)
 
     def __getitem__(self, key):
         for index in range(len(self.key_list)):
-            if self.key_list[index] == key:
+            if as_key(self.key_list[index]) == as_key(key):
                 return self.value_list[index]
         raise KeyError("the key is not in the dict")
 
     def get(self, key, default=None, /):
         for index in range(len(self.key_list)):
-            if self.key_list[index] == key:
+            if as_key(self.key_list[index]) == as_key(key):
                 return self.value_list[index]
         return default
 
     def __setitem__(self, key, value):
         for index in range(len(self.key_list)):
-            if self.key_list[index] == key:
+            if as_key(self.key_list[index]) == as_key(key):
                 self.value_list[index] = value
                 return
         self.key_list.append(key)
@@ -293,6 +314,9 @@ class Items:
         return len(self.items)
 
     def __iter__(self):
+        return self.items if as_in_0_2() else _of_fixed_count(self.items)
+
+    def in_order(self):
         return self.items
 
 
@@ -304,8 +328,20 @@ class Pairs:
         return len(self.of)
 
     def __iter__(self):
-        for index in range(len(self.of)):
+        count = len(self.of)
+        for index in range(count):
             yield self.of.key_list[index], self.of.value_list[index]
+            if not as_in_0_2() and len(self.of) != count:
+                raise RuntimeError("dictionary changed size during iteration")
+
+    def in_order(self):
+        return _IndexedPairs(self.of)
+
+
+@dataclass(frozen=True, eq=False)
+class _IndexedPairs(Pairs):
+    def __getitem__(self, index):
+        return self.of.key_list[index], self.of.value_list[index]
 
 
 def make_dict(pairs):
@@ -340,7 +376,7 @@ class Set:
         refuse("the order of a set is not defined. Loop over a tuple or a list.")
 
     def __contains__(self, value):
-        return contains(self.members, value)
+        return _has_key(self.members, value)
 
     def add(self, value, /):
         if value not in self:
@@ -354,11 +390,24 @@ class Set:
         return self.members
 
 
-@implements(set, frozenset, fold=False)
+@dataclass(frozen=True, eq=False)
+class FrozenSet(Set):
+    stands_for = frozenset
+
+    def add(self, value, /):
+        raise AttributeError("a frozenset cannot be changed")
+
+
+@implements(set, fold=False)
 def make_set(values=(), /):
     made = Set([])
     made.update(values)
     return made
+
+
+@implements(frozenset, fold=False)
+def make_frozen_set(values=(), /):
+    return FrozenSet(make_set(values).members)
 
 
 def stand_in(value: Any) -> Instance:
@@ -372,5 +421,5 @@ def stand_in(value: Any) -> Instance:
         cls, parts = Dict, (list(value), list(value.values()))
     else:
         # The order of a set of strings changes from one process to the next.
-        cls, parts = Set, (sorted(value, key=repr),)
+        cls, parts = Set if isinstance(value, set) else FrozenSet, (sorted(value, key=repr),)
     return Instance(cls, tuple(cls.__dataclass_fields__), parts)

@@ -1,9 +1,11 @@
 """Products and norms of small vectors and matrices. Every sum adds from left to right."""
 
+import math
+
 import numpy as np
 
-from stratus.model.compiler.library.primitives import is_number, refuse
-from stratus.model.compiler.library.reductions import items_of
+from stratus.model.compiler.library.primitives import is_known, is_number, refuse
+from stratus.model.compiler.library.reductions import along, items_of
 from stratus.model.compiler.registry import implements
 
 
@@ -59,7 +61,43 @@ def cross(a, b):
 
 
 @implements(np.linalg.norm)
-def norm(x):
+def norm(x, ord=None, axis=None):
+    if ord is None and axis is None:
+        return _length(x)
+    x = np.asarray(x)
+    if x.dtype == np.float32:
+        refuse("NumPy adds float32 in its own order. Convert the array with `.astype(float)`.")
+    if axis is None and x.ndim > 2:
+        refuse("a norm with an `ord` takes a vector or a matrix.")
+    if isinstance(axis, tuple) and len(axis) > 1:
+        if ord is not None and ord != "fro":
+            refuse("a norm along two axes takes no `ord` here.")
+        return np.sqrt(np.sum(np.square(x.astype(float)), axis))
+    if axis is None and x.ndim == 2:
+        return _matrix_norm(np.abs(x.astype(float)), ord)
+    return along(lambda vector: _vector_norm(np.abs(vector.astype(float)), ord), x, axis)
+
+
+def _vector_norm(sizes, ord):
+    if ord is None or ord == 2:
+        return _length(sizes)
+    if ord == math.inf or ord == -math.inf:
+        return np.max(sizes, initial=0.0) if ord > 0 else np.min(sizes)
+    if ord == 0 or ord == 1:
+        return np.sum(sizes) if ord else np.float64(np.count_nonzero(sizes))
+    return np.sum(sizes ** float(ord)) ** (1 / ord)
+
+
+def _matrix_norm(sizes, ord):
+    if not is_known(ord) or ord not in ("fro", 1, -1, math.inf, -math.inf):
+        refuse('the `ord` of a matrix norm must be "fro", 1, -1, inf or -inf here.')
+    if ord == "fro":
+        return _length(sizes)
+    sums = np.sum(sizes, 0 if abs(ord) == 1 else 1)
+    return np.max(sums) if ord > 0 else np.min(sums)
+
+
+def _length(x):
     x, total = np.asarray(x), np.float64(0)
     if x.dtype == np.float32:
         refuse("NumPy adds float32 in its own order. Convert the array with `.astype(float)`.")

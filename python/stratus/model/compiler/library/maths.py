@@ -12,13 +12,14 @@ from stratus.model.compiler.elementwise import map_items
 from stratus.model.compiler.functions import (
     fma,
     hypot_of_two,
+    is_numpys_boolean,
     logarithm,
     origin,
     promote,
     rint,
     round_to_integer,
 )
-from stratus.model.compiler.library.primitives import ABSENT, refuse
+from stratus.model.compiler.library.primitives import ABSENT, is_number, refuse
 from stratus.model.compiler.registry import implements, methods_of
 from stratus.model.compiler.values import NUMPY_DTYPES
 
@@ -33,6 +34,8 @@ def divide_with_remainder(a, b, /):
 
 @implements(round)
 def round_number(number, ndigits=None):
+    if is_numpys_boolean(number):
+        raise TypeError("NumPy's booleans cannot be rounded")
     if ndigits is None:
         return round_to_integer(number)
     if origin(number) == "NUMPY":
@@ -147,7 +150,7 @@ class NumberMethods:
         return float(self) if kind == "f" else bool(self) if kind == "b" else int(self)
 
     def astype(self, dtype):
-        return np.array(self, dtype)
+        return np.array(self, np.dtype(dtype))
 
     def clip(self, min=None, max=None):
         return np.clip(self, min, max)
@@ -270,8 +273,13 @@ def _without_nan(a, b):
 
 
 @implements(np.clip)
-def clip(a, /, a_min=None, a_max=None, *, min=None, max=None):
-    low, high = min if a_min is None else a_min, max if a_max is None else a_max
+def clip(a, /, a_min=ABSENT, a_max=ABSENT, *, min=None, max=None):
+    if (a_min is ABSENT) != (a_max is ABSENT):
+        raise TypeError("`clip` needs both bounds, though one may be None")
+    return clipped(a, min if a_min is ABSENT else a_min, max if a_max is ABSENT else a_max)
+
+
+def clipped(a, low, high):
     if low is not None and high is not None:
         return np.minimum(high, np.maximum(low, np.array(a)))
     result = np.array(a) if low is None else np.maximum(np.array(a), low)
@@ -291,6 +299,8 @@ def where(condition, a=ABSENT, b=ABSENT, /):
 
 
 def _sign(number):
+    if is_numpys_boolean(promote(number)[0]):
+        raise TypeError("a boolean has no sign")
     number, one, zero = promote(number, 1, 0)
     return one if number > 0 else -one if number < 0 else zero if number == 0 else number
 
@@ -374,7 +384,9 @@ def logical_not(a, /):
 
 @implements(np.isclose)
 def is_close(a, b, rtol=1e-5, atol=1e-8):
-    near = np.abs(np.subtract(a, b)) <= atol + rtol * np.abs(b)
+    if np.asarray(b).dtype.kind != "f":
+        b = b * 1.0 if is_number(b) else np.multiply(b, 1.0)
+    near = np.abs(np.subtract(a, b)) <= atol + rtol * (abs(b) if is_number(b) else np.abs(b))
     return near & np.isfinite(b) | np.equal(a, b)
 
 
@@ -384,9 +396,13 @@ def all_close(a, b, rtol=1e-5, atol=1e-8):
 
 
 @implements(np.nan_to_num)
-def nan_to_num(a, /, *, nan=0.0):
+def nan_to_num(a, /, *, nan=0.0, posinf=None, neginf=None):
+    if np.asarray(a).dtype.kind != "f":
+        return np.array(a)
     largest = 1.7976931348623157e308
-    return np.where(np.isnan(a), nan, np.clip(_wide(a), -largest, largest))
+    made = np.where(np.isnan(a), nan, np.clip(_wide(a), -largest, largest))
+    made = made if posinf is None else np.where(np.equal(a, math.inf), posinf, made)
+    return made if neginf is None else np.where(np.equal(a, -math.inf), neginf, made)
 
 
 def expit(a, /):

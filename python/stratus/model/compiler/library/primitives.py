@@ -1,5 +1,7 @@
 """What the library needs from the compiler, beyond Python's own functions."""
 
+import enum
+import operator
 from typing import Any
 
 import numpy as np
@@ -8,6 +10,7 @@ from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.registry import intrinsic, primitive
 from stratus.model.compiler.values import (
+    Choice,
     Generator,
     Origin,
     describe,
@@ -18,6 +21,8 @@ from stratus.model.compiler.values import (
 
 #: The default of a parameter that may also be given `None`.
 ABSENT: Any = type("Absent", (), {})
+#: `Py_TPFLAGS_SEQUENCE`, which `match` tests. Arrays have it only in recent versions of NumPy.
+_SEQUENCE = 1 << 5
 
 
 def _refuse(flow: Flow, advice: str, culprit: Any = ABSENT) -> None:
@@ -37,10 +42,26 @@ def _present(flow: Flow, value: Any) -> Any:
     return value
 
 
+def _as_key(flow: Flow, value: Any) -> Any:
+    """A key of a dict or a set. Keys are found by their hashes, so a float32 is not rounded to."""
+    if isinstance(value, Choice) and any(_as_key(flow, it) is not it for it in value.options):
+        return flow.cases(value, lambda option: _as_key(flow, option))
+    if type(value) is tuple:
+        parts = tuple(_as_key(flow, it) for it in value)
+        return value if all(map(operator.is_, parts, value)) else parts
+    if getattr(number_type(value), "dtype", "") != "f4" or flow.as_in_0_2:
+        return value
+    return float(value) if is_constant(value) else value.value
+
+
+_as_key.takes_choices = True  # type: ignore[attr-defined]
+as_key = primitive(_as_key)
 refuse, is_pushed, present = primitive(_refuse), primitive(_is_pushed), primitive(_present)
 is_number = primitive(lambda flow, value: number_type(value) is not None)
 is_known = primitive(lambda flow, value: is_constant(value))
 is_generator = primitive(lambda flow, value: isinstance(value, Generator))
+matches_sequence = primitive(lambda flow, value: bool(python_type(value).__flags__ & _SEQUENCE))
+as_in_0_2 = primitive(lambda flow: flow.as_in_0_2)
 
 
 @intrinsic(isinstance, fold=False)
@@ -49,12 +70,19 @@ def is_instance(flow: Flow, value: Any, classes: Any, /) -> bool:
         raise UserCodeError("`isinstance` needs constant classes.")
     type = number_type(value)
     answer = issubclass(python_type(value), classes)
-    if type and (type.may_be_integer or type.origin is Origin.EITHER) and not is_constant(value):
-        possible = [int] * type.may_be_integer
+    if type and not is_constant(value):
+        possible: list[Any] = [int] * (type.may_be_integer or type.may_be_empty)
+        possible += [bool] * (type.may_be_boolean and type.origin is not Origin.NUMPY)
+        possible += [np.bool_] * (type.may_be_boolean and type.origin is Origin.NUMPY)
+        possible += _subclasses(enum.IntFlag) if type.may_be_flag else []
         possible += [np.dtype(type.dtype).type] * (type.origin is Origin.EITHER)
         if any(issubclass(other, classes) != answer for other in possible):
             raise UserCodeError("the type of this number depends on the path that led here.")
     return answer
+
+
+def _subclasses(cls: type) -> list[type]:
+    return [cls, *(it for child in cls.__subclasses__() for it in _subclasses(child))]
 
 
 @intrinsic(slice)

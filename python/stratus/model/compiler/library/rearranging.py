@@ -5,9 +5,17 @@ import math
 
 import numpy as np
 
-from stratus.model.compiler.arrays import diagonal, index_of
-from stratus.model.compiler.library.primitives import is_number, refuse
-from stratus.model.compiler.library.reductions import axis_number
+from stratus.model.compiler.arrays import (
+    diagonal,
+    index_of,
+    joined_like,
+    may_be_boolean,
+    require_known_dtype,
+    typed_like,
+)
+from stratus.model.compiler.library.maths import clipped
+from stratus.model.compiler.library.primitives import ABSENT, is_known, is_number, refuse
+from stratus.model.compiler.library.reductions import axes_numbers, axis_number
 from stratus.model.compiler.registry import implements, methods_of
 
 
@@ -39,7 +47,7 @@ def full_like(a, fill_value, dtype=None):
 
 @implements(np.ones, fold=False)
 def ones(shape, dtype=float):
-    return np.full(shape, 1, dtype)
+    return np.full(shape, 1, np.dtype(dtype))
 
 
 @implements(np.ones_like, fold=False)
@@ -47,22 +55,32 @@ def ones_like(a, dtype=None):
     return np.full_like(a, 1, dtype)
 
 
-@implements(np.eye, np.identity, fold=False)
-def eye(n, /, *, dtype=float):
+@implements(np.identity, fold=False)
+def identity(n, dtype=float):
     return np.diag(np.ones(n, dtype))
 
 
+@implements(np.eye, fold=False)
+def eye(N, M=None, k=0, dtype=float):
+    if M is None and is_known(k) and k == 0:
+        return np.identity(N, dtype)
+    made = np.zeros((N, N if M is None else M), dtype)
+    for row in range(max(-k, 0), min(N, made.shape[1] - k)):
+        made[row, row + k] = 1
+    return made
+
+
 @implements(np.diag, fold=False)
-def diag(v):
-    v = np.asarray(v)
+def diag(v, k=0):
+    v, up, down = np.asarray(v), max(index_of(k), 0), max(-index_of(k), 0)
     if v.ndim == 2:
-        return diagonal(v)
+        return diagonal(v if is_known(k) and k == 0 else v[down:, up:])
     if v.ndim != 1:
         refuse("`diag` takes a vector or a matrix.")
-    made = np.zeros((len(v), len(v)), v.dtype)
+    made = np.zeros((len(v) + up + down, len(v) + up + down), v.dtype)
     for index in range(len(v)):
-        made[index, index] = v[index]
-    return made
+        made[index + down, index + up] = v[index]
+    return typed_like(made, v)
 
 
 @implements(np.arange, fold=False)
@@ -77,8 +95,13 @@ def arange(start, /, stop=None, step=1, dtype=None):
     if np.asarray(start + stop + step).dtype.kind == "f":
         if not math.isfinite(step):
             raise ValueError("the step is not finite")
-        start, count = float(start), max(math.ceil((float(stop) - float(start)) / float(step)), 0)
-        made, step = np.zeros(count), (start + float(step)) - start
+        if np.float32 in (np.asarray(start).dtype, np.asarray(stop).dtype, np.asarray(step).dtype):
+            # NumPy finds the count and the second item in the types of the arguments.
+            made = np.zeros(max(math.ceil((stop - start) / step), 0))
+            start, step = float(start), float(start + step) - float(start)
+        else:
+            start, count = float(start), math.ceil((float(stop) - float(start)) / float(step))
+            made, step = np.zeros(max(count, 0)), (start + float(step)) - start
     else:
         start, step = int(start), int(step)
         made = np.zeros(len(range(start, stop, step)), int)
@@ -107,6 +130,8 @@ def _axis_first(a, axis):
 
 @implements(np.concatenate, fold=False)
 def concatenate(arrays, /, axis=0):
+    if axis is None:
+        return np.concatenate([_flattened(part) for part in arrays])
     parts = [np.asarray(part) for part in arrays]
     first, count = parts[0], 0
     axis, zero = axis_number(axis, first.ndim), np.zeros(1, first.dtype)
@@ -118,27 +143,37 @@ def concatenate(arrays, /, axis=0):
     target, start = _axis_first(made, axis), 0
     for part in parts:
         source = _axis_first(part, axis)
+        if made.dtype != np.float64:
+            require_known_dtype(part)
         if source.shape[1:] != target.shape[1:]:
             raise ValueError("the shapes of the arrays do not match")
         target[start : start + len(source)] = source
         start += len(source)
-    return made
+    return joined_like(made, parts)
 
 
 def _at_least_1d(a):
     return np.array([a]) if is_number(a) else np.asarray(a)
 
 
+def _flattened(a):
+    return _at_least_1d(a).flatten()
+
+
 @implements(np.append, fold=False)
-def append(arr, values):
-    return np.concatenate((_at_least_1d(arr).flatten(), _at_least_1d(values).flatten()))
+def append(arr, values, axis=None):
+    if axis is not None:
+        return np.concatenate((arr, values), axis)
+    return np.concatenate((_flattened(arr), _flattened(values)))
 
 
 @implements(np.stack, fold=False)
 def stack(arrays, axis=0):
-    rows = np.array([np.asarray(part) for part in arrays])
+    parts = [np.asarray(part) for part in arrays]
+    rows = np.array(parts)
     axis = axis_number(axis, rows.ndim)
-    return np.transpose(rows, (*range(1, axis + 1), 0, *range(axis + 1, rows.ndim))).copy()
+    made = np.transpose(rows, (*range(1, axis + 1), 0, *range(axis + 1, rows.ndim))).copy()
+    return joined_like(made, parts)
 
 
 @implements(np.hstack, fold=False)
@@ -154,24 +189,63 @@ def vstack(tup):
 
 
 @implements(np.diff, fold=False)
-def diff(a):
+def diff(a, n=1, axis=-1, prepend=ABSENT, append=ABSENT):
     a = np.asarray(a)
-    return a[..., 1:] != a[..., :-1] if a.dtype == np.bool_ else a[..., 1:] - a[..., :-1]
+    axis = axis_number(axis, a.ndim)
+    if n < 0:
+        raise ValueError("the order of a difference cannot be negative")
+    if n > 0 and prepend is not ABSENT:
+        a = np.concatenate((_as_layer(prepend, a, axis), a), axis)
+    if n > 0 and append is not ABSENT:
+        a = np.concatenate((a, _as_layer(append, a, axis)), axis)
+    for _ in range(n):
+        later, earlier = a[_at(axis, slice(1, None))], a[_at(axis, slice(None, -1))]
+        a = later != earlier if a.dtype == np.bool_ else later - earlier
+    return a
+
+
+def _at(axis, part):
+    """The index that takes a slice along one axis."""
+    return (slice(None),) * axis + (part,)
+
+
+def _as_layer(values, a, axis):
+    return (
+        np.full((*a.shape[:axis], 1, *a.shape[axis + 1 :]), values) if is_number(values) else values
+    )
 
 
 @implements(np.flip, fold=False)
-def flip(m):
+def flip(m, axis=None):
     m = np.asarray(m)
-    return m[(slice(None, None, -1),) * m.ndim]
+    if axis is None:
+        return m[(slice(None, None, -1),) * m.ndim]
+    for along in axes_numbers(axis, m.ndim):
+        m = m[_at(along, slice(None, None, -1))]
+    return m
 
 
 @implements(np.roll, fold=False)
-def roll(a, shift):
+def roll(a, shift, axis=None):
     a = np.asarray(a)
+    if axis is not None:
+        axes = axis if isinstance(axis, (tuple, list)) else (axis,)
+        shifts = (shift,) * len(axes) if is_number(shift) else shift
+        for along, count in zip(axes, shifts, strict=True):
+            a = _rolled(a, index_of(count), axis_number(along, a.ndim))
+        return a
     flat, made = a.flatten(), np.zeros(a.size, a.dtype)
     for index in range(a.size):
         made[(index + index_of(shift)) % a.size] = flat[index]
-    return made.reshape(a.shape)
+    return typed_like(made.reshape(a.shape), a)
+
+
+def _rolled(a, shift, axis):
+    made, length = np.zeros_like(a), a.shape[axis]
+    cut = shift % max(length, 1)
+    made[_at(axis, slice(cut, None))] = a[_at(axis, slice(length - cut))]
+    made[_at(axis, slice(cut))] = a[_at(axis, slice(length - cut, None))]
+    return made
 
 
 @implements(np.flatnonzero, fold=False)
@@ -206,7 +280,12 @@ def size_of(a):
 
 
 def _is_mask(index):
-    return not isinstance(index, tuple) and np.asarray(index).dtype == np.bool_
+    if isinstance(index, tuple):
+        return False
+    index = np.asarray(index)
+    if not is_number(index) and may_be_boolean(index):
+        refuse("this index is a mask on some paths. Give `np.array` a `dtype`.")
+    return index.dtype == np.bool_
 
 
 def _masked(a, mask):
@@ -233,7 +312,7 @@ def _listed(index):
 @methods_of(np.ndarray)
 class ArrayMethods:
     all, any, argmax, argmin, argsort = np.all, np.any, np.argmax, np.argmin, np.argsort
-    clip, cumprod, cumsum, dot, max, mean = np.clip, np.cumprod, np.cumsum, np.dot, np.max, np.mean
+    cumprod, cumsum, dot, max, mean = np.cumprod, np.cumsum, np.dot, np.max, np.mean
     min, nonzero, prod, ravel, round, std = np.min, np.nonzero, np.prod, np.ravel, np.round, np.std
     searchsorted, sum, trace, var = np.searchsorted, np.sum, np.trace, np.var
 
@@ -253,12 +332,15 @@ class ArrayMethods:
         return np.any(self == value)
 
     def astype(self, dtype):
-        return np.array(self, dtype)
+        return np.array(self, np.dtype(dtype))
+
+    def clip(self, min=None, max=None):
+        return clipped(self, min, max)
 
     def copy(self):
         made = np.zeros(self.shape, self.dtype)
         made[...] = self
-        return made
+        return typed_like(made, self)
 
     def fill(self, value):
         self[...] = np.array([value], self.dtype)[0]
@@ -274,8 +356,8 @@ class ArrayMethods:
     def reshape(self, *shape):
         return np.reshape(self, shape[0] if len(shape) == 1 else shape)
 
-    def sort(self):
-        self[...] = np.sort(self)
+    def sort(self, axis=-1, kind=None):
+        self[...] = np.sort(self, axis_number(axis, self.ndim))
 
     def tolist(self):
         return [row.item() if self.ndim == 1 else row.tolist() for row in self]
@@ -291,12 +373,12 @@ class ArrayMethods:
             for place in _masked(self, mask):
                 made[count] = self[place]
                 count += 1  # noqa: SIM113
-            return made
+            return typed_like(made, self)
         shape, parts = _listed(index)
         made = np.zeros(shape + self.shape[len(parts) :], self.dtype)
         for place in np.ndindex(shape):
             made[place] = self[tuple([part[place] for part in parts])]
-        return made
+        return typed_like(made, self)
 
     def put_by_array(self, index, value):
         """`self[index] = value`. The indices and the values are read before anything is written."""
