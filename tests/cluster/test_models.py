@@ -1,5 +1,7 @@
 """Stencils and ordered folds keep their bits on real nodes, across blocks and through kills."""
 
+import math
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ import stratus
 from cluster.cases import assert_same_bits, eventually
 from http_api.client import Client
 from model import specimens
+from model import test_small_sums as small_sums
 
 heat = stratus.Model({"t": "f8"}, neighbours=1)
 
@@ -140,3 +143,34 @@ def test_a_window_of_a_forks_old_commit_equals_the_reference_without_a_replay(
             assert np.array_equal(fork.read(iteration)[field][window], expected[field][window])
         path = f"/v1/simulations/{fork.name}/iterations/{iteration}/cells?if_stored=true"
         assert Client(cluster.url, cluster.token).send("GET", path).status == 409
+
+
+def test_a_source_that_the_default_quantum_would_lose_is_refused_before_it_starts(cluster, name):
+    model = small_sums.model_of(small_sums.scaled_by_the_state)
+    simulation = cluster.simulation(name, model, small_sums.INITIAL)
+    simulation.observe({"x": [4.0], "rate": [1e-8]})
+    simulation.run(5)
+    with pytest.raises(stratus.ModelError, match=r"too small.*Sum\(quantum=2\*\*-51\)"):
+        simulation.run(6)
+    assert simulation.status()["committed"] == 5
+    accepting = small_sums.model_of(small_sums.scaled_by_the_state, stratus.Sum(2**-24))
+    cluster.simulation(name, accepting).run(6)
+
+
+def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name):
+    def decaying(days):
+        model = stratus.Model({"t": "f8"})
+        model.aggregate(lambda cell, total: setattr(cell, "t", cell.t / math.log(days)))
+        return model
+
+    model, older = decaying(3), decaying(3)
+    older.compile = older._compile_as_in_0_2
+    assert older.compile(1).module != model.compile(1).module
+    begun = cluster.simulation(name, older, {"t": np.ones(4)})
+    begun.fork(f"{name}-fork", 0, model=older)
+
+    resumed = cluster.simulation(name, model, {"t": np.ones(4)})
+    resumed.fork(f"{name}-fork", 0, model=model).delete()
+    assert_same_bits(resumed.run(2), stratus.reference(older, {"t": np.ones(4)}, until=2))
+    with pytest.raises(stratus.ConflictError, match="another model"):
+        cluster.simulation(name, decaying(4))

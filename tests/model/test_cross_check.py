@@ -202,7 +202,7 @@ def test_a_model_is_compared_although_its_trials_fail_in_some_cells(fewest, tmp_
 def test_there_is_a_warning_if_no_cell_could_be_compared():
     with (
         pytest.warns(stratus.CrossCheckWarning, match="every cell"),
-        pytest.raises(stratus.ModelError, match="ZeroDivisionError"),
+        pytest.raises(stratus.ModelError, match="not finite"),
     ):
         stratus.reference(mean(fewest=11), {"t": np.zeros(40)}, [(1, DENSE)])
 

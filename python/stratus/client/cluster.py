@@ -151,7 +151,7 @@ class Cluster:
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
                 does not wait for the others; `sim.wait(0)` does.
         """
-        from stratus.client.definition import checked, define, fingerprinted, stated_shape
+        from stratus.client.definition import checked, created, define, fingerprinted, stated_shape
         from stratus.client.initial import Initial
         from stratus.client.simulation import Simulation
 
@@ -176,7 +176,7 @@ class Cluster:
         if retention is not ...:
             definition["retention"] = retention
         definition = fingerprinted(definition, existing, None if part else source)
-        description = self._transport.change("PUT", path, definition, kind="create")
+        description = created(self._transport, "PUT", path, definition, model, shape)
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, progress)

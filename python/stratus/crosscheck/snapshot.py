@@ -15,7 +15,7 @@ from typing import Any
 import numpy as np
 
 from stratus.crosscheck.deadline import LIBRARIES
-from stratus.model import Model
+from stratus.model import Model, nearby
 from stratus.model.compiler.abi import MAX_MODULE_BYTES
 from stratus.model.compiler.registry import has_own_code
 
@@ -76,7 +76,7 @@ class _Copier:
         if isinstance(value, np.ndarray):
             return value.copy(order="K") if value.nbytes <= MAX_MODULE_BYTES else value
         if isinstance(value, FunctionType):
-            return self._function(value) if has_own_code(value) else value
+            return self._function(value) if has_own_code(value) and value is not nearby else value
         if isinstance(value, ModuleType):
             return self._module(value) if _is_users(value) else value
         if isinstance(value, type):

@@ -6,6 +6,10 @@ from numbers import Real
 from stratus.errors import ModelError
 
 
+class DefaultQuantum(float):
+    """A quantum that the user did not choose."""
+
+
 @dataclass(frozen=True)
 class Sum:
     """An exact sum, which no order of arrival can change.
@@ -13,9 +17,11 @@ class Sum:
     Each value is rounded to the nearest multiple of `quantum`, ties to even, and the multiples are
     added as 64-bit integers. A total may therefore reach `quantum * 2**63`. A power of two is
     fastest.
+
+    With no `quantum` given, a run is refused if all the values are too small for the default.
     """
 
-    quantum: float = 2**-24
+    quantum: float = DefaultQuantum(2**-24)
 
     def __post_init__(self) -> None:
         if not (isinstance(self.quantum, Real) and 1e-100 <= self.quantum <= 1e100):

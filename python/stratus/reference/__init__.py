@@ -12,6 +12,7 @@ import xarray as xr
 from stratus import binary
 from stratus.client.initial import InitialLike
 from stratus.crosscheck import CrossCheck
+from stratus.crosscheck.small_sums import SmallSums
 from stratus.errors import Error, InvalidError, ModelError
 from stratus.grid import Grid, for_kernel
 from stratus.model import Model, plain
@@ -59,6 +60,10 @@ def reference(
             if first_iteration <= until:
                 check.keep(sequence, first_iteration, rows)
         check.run(int(start), problem.cells.__getitem__)
+    small_sums = SmallSums(model, problem.grid)
+    for sequence, (first_iteration, rows) in enumerate(problem.batches):
+        small_sums.keep(sequence, first_iteration, rows)
+    small_sums.run(int(start), int(until), problem.cells.__getitem__)
     cells, steps = _run(problem, int(start), int(until), progress)
     dataset = problem.dataset(cells, until, [step["statistics"] for step in steps])
     return dataset.assign_attrs(digests=[step["digest"] for step in steps])

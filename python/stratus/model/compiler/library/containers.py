@@ -6,7 +6,7 @@ from typing import Any
 from stratus.model.compiler import lists
 from stratus.model.compiler.arrays import index_of, positions, steps
 from stratus.model.compiler.library.maths import Complex
-from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, as_key, refuse
+from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, as_key, has_step, refuse
 from stratus.model.compiler.lists import as_tuple, remake, shorten
 from stratus.model.compiler.registry import Intrinsic, implements, methods_of
 from stratus.model.compiler.values import Instance
@@ -125,7 +125,7 @@ class ListMethods(_comparisons(list)):
     def __delitem__(self, index):
         if not isinstance(index, slice):
             self.pop(index)
-        elif index.step is None:
+        elif not has_step(index):
             self[index] = ()
         else:
             deleted = range(len(self))[index]

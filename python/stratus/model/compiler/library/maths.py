@@ -19,7 +19,7 @@ from stratus.model.compiler.functions import (
     rint,
     round_to_integer,
 )
-from stratus.model.compiler.library.primitives import ABSENT, is_number, refuse
+from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, is_number, refuse
 from stratus.model.compiler.registry import implements, methods_of
 from stratus.model.compiler.values import NUMPY_DTYPES
 
@@ -384,7 +384,7 @@ def logical_not(a, /):
 
 @implements(np.isclose)
 def is_close(a, b, rtol=1e-5, atol=1e-8):
-    if np.asarray(b).dtype.kind != "f":
+    if not as_in_0_2() and np.asarray(b).dtype.kind != "f":
         b = b * 1.0 if is_number(b) else np.multiply(b, 1.0)
     near = np.abs(np.subtract(a, b)) <= atol + rtol * (abs(b) if is_number(b) else np.abs(b))
     return near & np.isfinite(b) | np.equal(a, b)
@@ -397,7 +397,7 @@ def all_close(a, b, rtol=1e-5, atol=1e-8):
 
 @implements(np.nan_to_num)
 def nan_to_num(a, /, *, nan=0.0, posinf=None, neginf=None):
-    if np.asarray(a).dtype.kind != "f":
+    if not as_in_0_2() and np.asarray(a).dtype.kind != "f":
         return np.array(a)
     largest = 1.7976931348623157e308
     made = np.where(np.isnan(a), nan, np.clip(_wide(a), -largest, largest))

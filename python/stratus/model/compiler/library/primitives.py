@@ -61,6 +61,7 @@ is_number = primitive(lambda flow, value: number_type(value) is not None)
 is_known = primitive(lambda flow, value: is_constant(value))
 is_generator = primitive(lambda flow, value: isinstance(value, Generator))
 matches_sequence = primitive(lambda flow, value: bool(python_type(value).__flags__ & _SEQUENCE))
+has_step = primitive(lambda flow, part: part.step is not None)
 as_in_0_2 = primitive(lambda flow: flow.as_in_0_2)
 
 

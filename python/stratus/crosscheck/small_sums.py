@@ -1,0 +1,233 @@
+"""Refuses a run in which every value of a `Sum()` is too small for the default quantum.
+
+Nodes cannot judge that. A tiny weight at the rim of one observation looks to its cell just like a
+tiny source, and what else a node sees depends on the layout of the blocks. So before each run the
+client runs the trigger in plain Python, for some observations and some of the coming iterations.
+A sum that has once had a large value is not examined again, which for most models takes one call.
+"""
+
+import contextlib
+import math
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import numpy as np
+
+from stratus.crosscheck import MAX_ROWS, packed
+from stratus.crosscheck.deadline import OutOfTime, time_limit
+from stratus.crosscheck.sample import MAX_WINDOW_CELLS, Reader
+from stratus.crosscheck.snapshot import snapshot
+from stratus.crosscheck.trial import Window
+from stratus.errors import ModelError
+from stratus.grid import AXES, Grid
+from stratus.model import Model, Sum, plain
+from stratus.model.folds import DefaultQuantum
+from stratus.model.resolved import record_dtype
+
+#: Rounding changes a value of this many quanta by less than 1%.
+LARGE_QUANTA = 64
+#: A run is refused if rounding changes the values of a sum by more than this share in all.
+MAX_LOSS = 0.01
+#: Below this share of another sum's values, a value is taken for a rounded zero.
+NOISE = 1e-13
+#: How many batches are kept, and how many rows of each are drawn besides its extremes.
+MAX_BATCHES, DRAWN_ROWS = 64, 4
+#: How many of a run's iterations are tried, and how far ahead large values are looked for.
+ITERATIONS, HORIZON = 48, 1 << 20
+#: The calls of the trigger and the transitions that one pass may take. Unlike a limit on time,
+#: this gives the same verdict on every machine.
+MAX_WORK = 8_000
+#: A pass that takes more processor time than this gives no verdict.
+LIMIT_S = 2.0
+
+#: An observation, and an iteration in which it is live.
+Call = tuple[np.void, int]
+
+
+class SmallSums:
+    """The check of one model on one grid."""
+
+    def __init__(self, model: Model, grid: Grid) -> None:
+        #: The sums that have had no large value yet.
+        self._open = set(_default_sums(model)) if model.trigger_function else set()
+        self.model, self._grid = snapshot(model) if self._open else model, grid
+        #: The dtype of the cells that `run` reads.
+        self.cell_dtype = record_dtype(model.state)
+        self._batches: dict[int, tuple[int, np.ndarray]] = {}
+        self._lock = threading.Lock()
+
+    def room(self) -> int:
+        """How many observations of the next batch the check would look at."""
+        return MAX_ROWS if self._open else 0
+
+    def keep_table(self, sequence: int, first_iteration: int, table: Any) -> None:
+        """Like `keep`, for an Arrow table that a node has accepted."""
+        self.keep(sequence, first_iteration, packed(self.model, sequence, table))
+
+    def keep(self, sequence: int, first_iteration: int, rows: np.ndarray) -> None:
+        """Keeps a few of a batch's packed rows: those with each field's extremes, and others."""
+        with self._lock:
+            if not (self._open and len(rows)):
+                return
+            fields = [rows[name] for name in self.model.observation if name not in AXES]
+            chosen = [int(pick(field)) for field in fields for pick in (np.argmax, np.argmin)]
+            chosen += np.linspace(0, len(rows) - 1, DRAWN_ROWS).astype(int).tolist()
+            rows = rows[list(dict.fromkeys(chosen))]
+            self._batches[sequence] = first_iteration, rows
+            if len(self._batches) > MAX_BATCHES:
+                del self._batches[min(self._batches)]
+            self._try([(row, first_iteration) for row in rows], None)
+
+    def has_work(self) -> bool:
+        """Whether `run` has anything to examine."""
+        return bool(self._open and self._batches)
+
+    def run(self, committed: int, until: int, read: Reader) -> None:
+        """Raises a `ModelError` if the iterations up to `until` would lose a sum's values."""
+        with self._lock:
+            coming = list(self._calls(committed + 1, until, np.linspace))
+            if not self._open or (seen := self._try(coming, None)) is None:
+                return
+            if seen.has_read and (seen.lost(self._open) or not seen.transitions):
+                seen = self._try(coming, read)
+            if seen is None or not (lost := seen.lost(self._open)):
+                return
+            if seen.has_read:
+                # The misfit of a converged state is small too, but it grows if the state is moved.
+                moved = self._try(coming, read, scale=1 + 2**-10, closes=False)
+                lost = {it for it in lost if moved and 0.5 < moved.sizes[it] / seen.sizes[it] < 2}
+            later = self._calls(committed + 1, max(until, committed + HORIZON), np.geomspace)
+            self._try(list(later) if lost else [], read)
+            if lost := lost & self._open:
+                raise ModelError(seen.explain(min(lost)))
+
+    def _calls(self, first: int, last: int, spacing: Callable[..., Any]) -> Iterator[Call]:
+        """The kept rows in some of their iterations. If the list is cut short, it is still spread
+        over the iterations, and the newest batches come first."""
+        lifetime = self.model.lifetime or math.inf
+        rounds: dict[int, list[Call]] = defaultdict(list)
+        for _, (start, rows) in sorted(self._batches.items(), reverse=True):
+            low, high = max(first, start), int(min(last, start + lifetime - 1))
+            steps = spacing(1, high - low + 1, ITERATIONS).round() if low <= high else []
+            steps = [int(step) - 1 for step in np.unique(steps)][::-1]
+            # Reversing the bits of a count spreads its values evenly.
+            for turn, n in enumerate(sorted(range(len(steps)), key=lambda n: f"{n:08b}"[::-1])):
+                rounds[turn] += [(row, low + steps[n]) for row in rows]
+        return (call for turn in sorted(rounds) for call in rounds[turn])
+
+    def _try(
+        self, calls: list[Call], read: Reader | None, scale: float = 1, closes: bool = True
+    ) -> "_Emitted | None":
+        """Triggers some observations. Without `read`, every field of the state is 1."""
+        seen, limited = _Emitted(self.model, self._grid), time_limit(self.model, LIMIT_S)
+        cells = _LazyState(self.model, self._grid, read, scale)
+        try:
+            for work, (row, iteration) in enumerate(calls):
+                if not self._open or work + seen.transitions > MAX_WORK:
+                    break
+                cells.move_to(row)
+                seen.cells, seen.iteration = cells, iteration
+                # The run itself reports a failure, which may also be due to the state used here.
+                with contextlib.suppress(ModelError), np.errstate(all="ignore"):
+                    limited(seen.trigger, row)
+                seen.has_read = cells.has_read
+                if cells.error:
+                    raise cells.error
+                self._open -= seen.settled() if closes else set()
+        except OutOfTime:
+            self._open.clear()
+            return None
+        return seen
+
+
+def _default_sums(model: Model) -> dict[str, float]:
+    sums = {name: fold for name, fold in model.transition.items() if isinstance(fold, Sum)}
+    return {name: it.quantum for name, it in sums.items() if isinstance(it.quantum, DefaultQuantum)}
+
+
+class _Emitted(plain.Step):
+    """Measures the values that observations emit to the default sums."""
+
+    def __init__(self, model: Model, grid: Grid) -> None:
+        super().__init__(model, grid, Window(grid.shape, []), 0)
+        self._quanta = _default_sums(model)
+        self.sizes, self._losses, self._largest = (
+            dict.fromkeys(self._quanta, 0.0) for _ in range(3)
+        )
+        self._largest_at: dict[str, int] = {}
+        self.transitions, self.has_read = 0, False
+
+    def receive(self, index: plain.Index, values: dict[str, Any]) -> None:
+        self.transitions += 1
+        for name in self._quanta.keys() & values.keys():
+            size = abs(float(values[name]))
+            if size > self._largest[name]:
+                self._largest[name], self._largest_at[name] = size, self.iteration
+            self._losses[name] += abs(math.remainder(size, self._quanta[name]))
+            self.sizes[name] += size
+
+    def settled(self) -> set[str]:
+        """The sums whose small values stand beside large ones."""
+        large = {
+            it for it, size in self._largest.items() if size >= LARGE_QUANTA * self._quanta[it]
+        }
+        # What is computed from the state is mostly a misfit, of which some parts may vanish.
+        return set(self._quanta) if large and self.has_read else large
+
+    def lost(self, names: set[str]) -> set[str]:
+        noise = NOISE * max(self._largest.values())
+        lossy = (it for it in names if self._losses[it] > MAX_LOSS * self.sizes[it])
+        return {it for it in lossy if self._largest[it] > noise}
+
+    def explain(self, name: str) -> str:
+        largest, share = self._largest[name], self._losses[name] / self.sizes[name]
+        exponent = max(math.floor(math.log2(largest)) - 24, -332)
+        return (
+            f"Nothing was run: the values of `{name}` are too small for the default quantum of its "
+            f"Sum, {self._quanta[name]:.2g}. In a sample the largest is {largest:.2g}, "
+            f"in iteration {self._largest_at[name]}, and rounding changes them by {share:.0%}. "
+            f"Declare it as Sum(quantum=2**{exponent}). To accept the rounding, and to go on with "
+            "a simulation that has begun, write Sum(quantum=2**-24)."
+        )
+
+
+class _LazyState:
+    """The state around one observation, which is read only if the trigger uses it."""
+
+    def __init__(self, model: Model, grid: Grid, read: Reader | None, scale: float) -> None:
+        self.shape, self.ndim, self.has_read = grid.shape, len(grid.shape), False
+        self._grid, self._read, self._scale = grid, read, scale
+        self._reach = [max(cells, 1) for cells in model.resolve(self.ndim).read[-self.ndim :]]
+        self._ones = np.ones(1, record_dtype(model.state))
+        self._windows: dict[plain.Index, Window] = {}
+        self._centre: plain.Index = ()
+        #: A failure to read, which the trigger's caller would take for the model's own.
+        self.error: Exception | None = None
+
+    def move_to(self, row: np.void) -> None:
+        sides = zip(self._grid.axes, self.shape, strict=True)
+        self._centre = tuple(math.floor(float(row[axis]) + 0.5) % n for axis, n in sides)
+
+    def __getitem__(self, index: plain.Index) -> Any:
+        self.has_read = True
+        if self._read is None:
+            return self._ones[0]
+        cell = np.array([self._window(self._read)[index]])
+        for name in self._ones.dtype.names or ():
+            if cell.dtype[name].kind == "f":
+                cell[name] *= self._scale
+        return cell[0]
+
+    def _window(self, read: Reader) -> Window:
+        if math.prod(2 * cells + 1 for cells in self._reach) > MAX_WINDOW_CELLS // MAX_BATCHES:
+            raise OutOfTime
+        if self._centre not in self._windows:
+            region = tuple(slice(along, along + 1) for along in self._centre)
+            try:
+                self._windows[self._centre] = Window.around(self._grid, region, self._reach, read)
+            except Exception as error:
+                self.error = error
+                raise
+        return self._windows[self._centre]

@@ -1,0 +1,103 @@
+"""A `Sum()` whose values are all too small for its quantum is refused, and no other is."""
+
+import math
+import re
+
+import numpy as np
+import pytest
+
+import stratus
+from stratus import Model, ModelError, Sum, nearby
+
+pytestmark = pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+
+
+def model_of(trigger, fold=None, reach=0):
+    folds = {"q": fold or Sum(), "other": Sum()}
+    model = Model({"q": "f8", "density": "f8"}, {"rate": "f8"}, folds, reach, lifetime=None)
+    model.trigger(trigger)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.q += total.q
+
+    return model
+
+
+def steady(obs, state, emit):
+    emit(int(obs.x), q=obs.rate)
+
+
+def late(obs, state, emit):
+    if state.iteration > 5:
+        emit(int(obs.x), q=obs.rate)
+
+
+def late_and_weighted(obs, state, emit):
+    if state.iteration > 90:
+        emit.spread(obs, lambda distance: math.exp(-distance), q=obs.rate, other=1)
+
+
+def scaled_by_the_state(obs, state, emit):
+    if state[int(obs.x)].density > 1.1 and state.iteration > 5:
+        emit(int(obs.x), q=obs.rate * state[int(obs.x)].density)
+
+
+INITIAL = {"q": np.zeros(9), "density": np.full(9, 1.2)}
+
+
+def released(model, rates, initial=INITIAL, until=100, **options):
+    batch = {"x": np.full(len(rates), 4.0), "rate": rates}
+    return stratus.reference(model, initial, [(1, batch)], until, **options)["q"].values
+
+
+@pytest.mark.parametrize("rate", [4e-8, 1e-8, -3e-12])
+@pytest.mark.parametrize("trigger", [steady, late, late_and_weighted, scaled_by_the_state])
+def test_a_lost_source_is_refused_and_the_quantum_that_is_named_keeps_it(trigger, rate):
+    with pytest.raises(ModelError, match="`q` are too small") as refusal:
+        released(model_of(trigger, reach=2), [rate])
+    exponent = int(re.search(r"as Sum\(quantum=2\*\*(-\d+)\)", str(refusal.value))[1])
+    found = released(model_of(trigger, Sum(2.0**exponent), reach=2), [rate])
+    scaled = released(model_of(trigger, Sum(2**-40), reach=2), [1.0]) * rate
+    np.testing.assert_allclose(found, scaled, rtol=1e-6)
+
+
+def test_it_is_refused_even_without_the_cross_check(monkeypatch):
+    monkeypatch.setenv("STRATUS_CROSS_CHECK", "0")
+    with pytest.raises(ModelError, match="too small"):
+        released(model_of(late), [1e-8])
+
+
+def test_a_quantum_that_was_chosen_rounds_as_it_says():
+    assert not released(model_of(late, Sum(2**-24)), [1e-8]).any()
+    assert Sum() == Sum(2**-24)
+
+
+def narrow_gaussian(obs, state, emit):
+    for i in nearby(obs):
+        emit(i, q=obs.rate * math.exp(-9 * (i - obs.x) ** 2))
+
+
+def nudging_unless_far(obs, state, emit):
+    if abs(miss := obs.rate - state[int(obs.x)].q) < 3:
+        emit(int(obs.x), q=miss / 2)
+
+
+def pulse(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * math.exp(-(((state.iteration - 500) / 100) ** 2)))
+
+
+def due_north(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * math.cos(math.pi / 2), other=obs.rate)
+
+
+def test_small_values_beside_large_ones_are_legal():
+    released(model_of(narrow_gaussian, reach=3), [1.0])
+    released(model_of(steady), [1e-9] * 500 + [1.0] + [1e-9] * 500)
+    released(model_of(pulse), [1.0], until=20)
+    released(model_of(due_north), [1.0])
+
+
+def test_the_misfit_of_a_converged_state_is_legal():
+    converged = INITIAL | {"q": np.full(9, 290 + 1e-8)}
+    released(model_of(nudging_unless_far), [290.0], converged)
