@@ -4,7 +4,7 @@
 use proptest::prelude::*;
 use stratus_grid::{Cells, Dtype, Field, Grid, Origin, RowFormat};
 use stratus_kernel::{
-    Compiled, Failure, Input, Model, Observations, Outcome, check, compile, load,
+    Compiled, Failure, Input, Kernel, Model, Observations, Outcome, Safepoint, check, compile, load,
 };
 
 const IMPORTS: &str = r#"
@@ -30,11 +30,15 @@ fn module(extra: &str, trigger: &str, aggregate: &str) -> Model {
 }
 
 fn step(model: &Model) -> Result<Outcome, Failure> {
+    step_with(model, &*load(model)?)
+}
+
+fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
     let grid = &Grid::new([3, 4, 5], [false, false, true]).expect("the shape is small");
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
-    load(model)?.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
+    kernel.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
 }
 
 #[track_caller]
@@ -145,6 +149,74 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
     let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
     assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
+}
+
+/// The failure of a step in the sandbox that `safepoint` ends.
+fn stopped_by(model: &Model, safepoint: Safepoint) -> Failure {
+    let code = compile(&model.module).expect("the module is valid");
+    // SAFETY: `compile` has just returned this code.
+    let kernel = unsafe { Compiled::from_native(&code) }.and_then(|it| it.kernel(model, safepoint));
+    step_with(model, &*kernel.expect("it loads")).expect_err("it must be stopped")
+}
+
+/// Fails the 20th interruption of a step. Each interruption brings about the next, so the step
+/// meets one wherever it looks for one.
+fn fail_when_interrupted_often(was_interrupted: bool, _: usize) -> Result<(), Failure> {
+    thread_local!(static COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
+    stratus_kernel::interrupt();
+    COUNT.set(if was_interrupted { COUNT.get() + 1 } else { 0 });
+    if COUNT.get() < 20 { Ok(()) } else { Err(Failure::uncertain("was cancelled")) }
+}
+
+#[test]
+fn every_call_of_the_host_is_a_safepoint() {
+    let exp = r#"(import "env" "exp" (func $exp (param f64) (result f64)))"#;
+    for call in [
+        &format!("(call $flush {OUTPUT})"),
+        "(drop (call $interpolate (i32.const 0) (i32.const 1)))",
+        "(drop (call $exp (f64.const 1)))",
+    ] {
+        let model = module(exp, &(call.repeat(30) + "unreachable"), "");
+        let failure = stopped_by(&model, fail_when_interrupted_often);
+        assert!(failure.message.contains("was cancelled"), "{call}: {failure:?}");
+    }
+}
+
+#[test]
+fn ordered_transitions_are_counted_as_they_grow_within_one_call() {
+    // The word 1 is the header of a spread, and also serves as its value and its weights.
+    let record_bytes = 8 * (1 + storm().transition.len() + 3 * 5);
+    let trigger = format!(
+        "(local i32 i32) (local.set 1 {OUTPUT})
+         (local.set 2 (i32.add (local.get 1) (i32.const {})))
+         (loop (i64.store (local.get 1) (i64.const 1))
+           (br_if 0 (i32.lt_u (local.tee 1 (i32.add (local.get 1) (i32.const 8))) (local.get 2))))
+         {} unreachable",
+        5000 * record_bytes,
+        "(call $flush (local.get 2))".repeat(30)
+    );
+    let mut model = Model { ordered: true, ..module("", &trigger, "") };
+    model.transition.iter_mut().for_each(|field| field.fold = stratus_kernel::Fold::Ordered);
+    let failure = stopped_by(&model, |_, bytes| match bytes >> 20 {
+        0..4 => Ok(()),
+        4..12 => Err(Failure::uncertain("was stopped in time")),
+        _ => Err(Failure::uncertain("was stopped late")),
+    });
+    assert!(failure.message.contains("in time"), "{failure:?}");
+}
+
+#[test]
+fn a_call_does_not_begin_with_the_progress_of_the_call_before() {
+    let aggregate = "(if (i32.load (local.get 0)) (then unreachable))
+        (i32.store (local.get 0) (i32.const 255))";
+    let model = module("", "", aggregate);
+    stratus_kernel::load_sandbox(&model).and_then(|it| step_with(&model, &*it)).unwrap();
+}
+
+#[test]
+fn a_module_cannot_repeat_an_import_until_memory_runs_out() {
+    let exp = r#"(import "env" "exp" (func (param f64) (result f64)))"#;
+    assert_fails(&module(&exp.repeat(1000), "", ""), true, "imports");
 }
 
 #[test]

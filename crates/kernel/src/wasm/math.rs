@@ -1,10 +1,24 @@
 //! The math functions that a module may call. They come from the `libm` crate, which gives the
 //! same bits on every processor; a system's own library does not.
 
-use wasmtime::{AsContextMut, Func};
+use wasmtime::{Caller, Func, Store};
 
 /// A function of one or two doubles. The former ignores its second argument.
 pub(super) type OnDoubles = fn(f64, f64) -> f64;
+
+/// The data of a store whose module can be stopped where it calls the host.
+pub(super) trait Interruptible: Sized + 'static {
+    /// Reaches a safepoint, if steps have been interrupted since the last one.
+    fn poll(caller: &mut Caller<'_, Self>) -> wasmtime::Result<()>;
+}
+
+macro_rules! wrap {
+    ($store:ident, $name:ident($($argument:ident),+)) => {
+        Func::wrap($store, |mut caller: Caller<'_, T>, $($argument),+| {
+            T::poll(&mut caller).map(|()| libm::$name($($argument),+))
+        })
+    };
+}
 
 macro_rules! offer {
     (
@@ -21,13 +35,11 @@ macro_rules! offer {
             &[$(|x, _| libm::$unary(x),)* $(libm::$binary),*];
 
         /// The function called `name`.
-        pub(super) fn function(store: impl AsContextMut, name: &str) -> Option<Func> {
+        pub(super) fn function<T: Interruptible>(store: &mut Store<T>, name: &str) -> Option<Func> {
             match name {
-                $(stringify!($unary) => Some(Func::wrap(store, libm::$unary)),)*
-                $(stringify!($binary) => Some(Func::wrap(store, libm::$binary)),)*
-                $(stringify!($name) => {
-                    Some(Func::wrap(store, |$($argument),+| libm::$name($($argument),+)))
-                })*
+                $(stringify!($unary) => Some(wrap!(store, $unary(x))),)*
+                $(stringify!($binary) => Some(wrap!(store, $binary(x, y))),)*
+                $(stringify!($name) => Some(wrap!(store, $name($($argument),+))),)*
                 _ => None,
             }
         }

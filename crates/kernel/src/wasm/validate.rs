@@ -8,6 +8,8 @@ use super::math;
 
 const MAX_DATA_PAGES: u64 = 256;
 pub(super) const MAX_TABLE_ENTRIES: u64 = 1024;
+/// Each import takes memory in every instance. A node offers fewer than half as many.
+const MAX_IMPORTS: usize = 256;
 const MAX_CODE_BYTES: u32 = 1 << 20;
 
 /// Checks that a module is valid, defines no memory or globals, and imports only what the host
@@ -19,7 +21,10 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     for payload in Parser::new(0).parse_all(module) {
         match payload.map_err(|error| error.to_string())? {
             Payload::ImportSection(imports) => {
-                for import in imports.into_imports().flatten() {
+                for (earlier, import) in imports.into_imports().flatten().enumerate() {
+                    if earlier == MAX_IMPORTS {
+                        return Err(format!("it has over {MAX_IMPORTS} imports"));
+                    }
                     if import.module != "env" || !is_offered(import.name, import.ty) {
                         return Err(format!("it calls {}, which nodes do not offer", import.name));
                     }

@@ -204,6 +204,21 @@ fn a_step_reaches_a_safepoint_for_every_column_and_can_be_cancelled_at_each() {
 }
 
 #[test]
+fn the_aggregate_of_one_large_plane_reaches_many_safepoints() {
+    thread_local!(static CALLS: Cell<usize> = const { Cell::new(0) });
+    let cancel_late: Safepoint = |_, _| match CALLS.replace(CALLS.get() + 1) < 100 {
+        true => Ok(()),
+        false => Err(Failure::uncertain("was cancelled")),
+    };
+    let model = specimen("storm");
+    let grid = &Grid::new([1, 256, 256], [false; 3]).unwrap();
+    let state = &[Cells::new(grid.whole(), vec![0; 256 * 256 * model.state.bytes()])];
+    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations: &[] };
+    let stepped = Formulas::new(&model, cancel_late).unwrap().step(&input, &mut |_, _| ());
+    assert!(matches!(stepped, Err(Stop::Cancelled(_))));
+}
+
+#[test]
 fn fixed_totals_are_cached_only_if_they_are_small_beside_the_state() {
     let mut formulas = Formulas::new(&specimen("storm"), |_, _| Ok(())).unwrap();
     // Rows are padded to whole vectors, so one cell of 4 bytes has at least 16 bytes of totals.

@@ -23,6 +23,8 @@ use crate::{Failure, Model};
 /// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
 /// takes a fraction of a second.
 const MAX_UNPACED_LANES: usize = 1 << 14;
+/// Ordered transitions are kept, so their memory is reported whenever it has grown by this much.
+const MAX_UNREPORTED_BYTES: usize = 1 << 20;
 
 /// An observation that is being triggered.
 #[derive(Clone, Copy)]
@@ -43,6 +45,9 @@ pub(in crate::wasm) struct Collector {
     model: Arc<Model>,
     /// Set if a spread can take so long that the step must be able to stop before each one.
     pacer: Option<Pacer>,
+    safepoint: Safepoint,
+    /// The bytes of ordered transitions that were open at the last report.
+    reported_bytes: usize,
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -63,6 +68,8 @@ impl Collector {
             model: model.clone(),
             pacer: (widths.iter().product::<usize>() * model.transition.len() > MAX_UNPACED_LANES)
                 .then(|| Pacer::new(safepoint)),
+            safepoint,
+            reported_bytes: 0,
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             items: Vec::new(),
@@ -87,6 +94,16 @@ impl Collector {
     fn pause(&mut self) -> Result<(), Failure> {
         let bytes = self.bytes();
         self.pacer.as_mut().map_or(Ok(()), |pacer| pacer.pause(bytes))
+    }
+
+    #[inline(always)]
+    fn report_growth(&mut self) -> Result<(), Failure> {
+        let Store::Ordered(lists) = &self.store else { return Ok(()) };
+        if lists.open_bytes().abs_diff(self.reported_bytes) < MAX_UNREPORTED_BYTES {
+            return Ok(());
+        }
+        self.reported_bytes = lists.open_bytes();
+        (self.safepoint)(false, lists.bytes())
     }
 
     /// Starts a step.
@@ -152,6 +169,9 @@ impl Collector {
                 _ => self.add_statistics(item, words),
             };
             folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
+            if !PLAIN {
+                self.report_growth()?;
+            }
             log = rest;
         }
         Ok(())

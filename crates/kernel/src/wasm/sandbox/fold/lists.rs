@@ -79,6 +79,11 @@ impl Lists {
         sorted + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
+    /// The size of the transitions in the planes that are not yet closed.
+    pub fn open_bytes(&self) -> usize {
+        self.open_bytes
+    }
+
     pub fn begin(&mut self, region: Region) {
         self.region = region;
     }
