@@ -8,6 +8,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
+import numpy as np
+import pyarrow as pa
 import pytest
 
 import stratus
@@ -221,6 +223,36 @@ def test_uploads_wait_while_a_forecast_runs_and_not_afterwards(admin, user):
     with ThreadPoolExecutor() as pool:
         waiting = pool.submit(ada.ok, "POST", f"{path}/batches/a", arrow(table()))
         for n in range(50):
+            admin.ok("POST", f"{forecast}/batches/{n}", arrow(table()))
+        assert not waiting.done()
+        admin.ok("POST", f"{forecast}/cancel")
+        waiting.result()
+
+
+def test_reads_that_are_refused_use_none_of_the_rate_beside_a_forecast(admin, user):
+    forecast, ada = admin.simulation("forecast", priority=1, retention=0), user()
+    path = ada.simulation("own")
+    admin.ok("PUT", "/v1/simulations/large", definition(shape=[2000, 2500], readers=["*"]))
+    admin.ok("POST", f"{forecast}/run", {"until": 10**9})
+    admin.ok("GET", f"{forecast}/wait?until=1")
+    # Each of these would cost a minute, so that the last would wait beyond the client's timeout.
+    with ThreadPoolExecutor(4) as pool:
+        answers = pool.map(ada.send, ["GET"] * 4, ["/v1/simulations/large/iterations/9/cells"] * 4)
+        assert [answer.status for answer in answers] == [404] * 4
+    assert ada.send("GET", f"{path}/iterations/0/cells").status == 200
+
+
+def test_a_compressed_batch_pays_for_its_rows_beside_a_forecast(admin, user):
+    forecast, ada = admin.simulation("forecast", priority=1, retention=0), user()
+    path = ada.simulation("own")
+    admin.ok("POST", f"{forecast}/run", {"until": 10**9})
+    admin.ok("GET", f"{forecast}/wait?until=1")
+    # These rows cost 16 s, and their compressed bytes next to nothing.
+    rows = pa.table(dict.fromkeys(["y", "x", "t"], np.ones(1_000_000, "f4")))
+    ada.ok("POST", f"{path}/batches/large", arrow(rows, "zstd"))
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(ada.ok, "POST", f"{path}/batches/a", arrow(table()))
+        for n in range(10):
             admin.ok("POST", f"{forecast}/batches/{n}", arrow(table()))
         assert not waiting.done()
         admin.ok("POST", f"{forecast}/cancel")

@@ -3,8 +3,7 @@
 use std::time::{Duration, Instant};
 
 use stratus_node::Handle;
-use stratus_protocol::ledger::Call;
-use stratus_protocol::{Ledger, Request, Response};
+use stratus_protocol::{Ledger, Request, Requester, Response};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -47,23 +46,33 @@ impl Cluster {
         Kind::Unavailable.with_message(why)
     }
 
+    /// Makes a request that writes nothing in a client's name.
     pub async fn ask(&self, request: Request) -> Result<Response> {
         debug_assert!(!request.is_change(), "a change must carry its client's call");
-        self.call(None, request).await
+        self.call(Requester::default(), request).await
+    }
+
+    /// Makes a request that writes nothing once the token of `caller` has been revoked.
+    pub async fn ask_for(&self, caller: &Caller, request: Request) -> Result<Response> {
+        self.call(caller.requester(), request).await
     }
 
     /// Makes a change, as an attempt of the call that `caller` named.
     pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
-        self.call(caller.call, request).await
+        caller.submission.mark();
+        self.ask_for(caller, request).await
     }
 
-    async fn call(&self, call: Option<Call>, request: Request) -> Result<Response> {
+    async fn call(&self, requester: Requester, request: Request) -> Result<Response> {
         let time_limit = match request {
-            Request::Load { .. } | Request::Observe { .. } | Request::Read { .. } => DATA_TIMEOUT,
+            Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
+            Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };
-        Ok(timeout(time_limit, self.node.call(call, request)).await.map_err(|_| no_answer())??)
+        Ok(timeout(time_limit, self.node.call(requester, request))
+            .await
+            .map_err(|_| no_answer())??)
     }
 
     /// Runs `look` on this node's ledger, which may be stale. `look` blocks the node: keep it

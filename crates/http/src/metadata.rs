@@ -2,25 +2,25 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use serde::de::{MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Map, Number, Value};
 use stratus_grid::{Dtype, Schema};
+
+use crate::json_size::JsonSize;
+
+/// A response holds the parsed metadata, a copy of its attributes, and the document with both.
+const COPIES_IN_A_RESPONSE: usize = 3;
 
 /// Free-form attributes, such as those of the CF conventions.
 pub(crate) type Attributes = Map<String, Value>;
 
 /// Any JSON, read as plain data. `Value` gives a meaning to some keys that begin with
 /// `$serde_json`, so it cannot read back all that it can write.
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Plain {
-    Number(Number),
-    Text(String),
-    List(Vec<Plain>),
-    Object(BTreeMap<String, Plain>),
-    Bool(bool),
-    Null,
-}
+struct Plain(Value);
+
+/// Builds each value directly. A derived, untagged enum would copy it once for each level above it.
+struct PlainVisitor;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -63,28 +63,75 @@ fn attributes_by_field<'de, D: Deserializer<'de>>(
 }
 
 fn object(entries: BTreeMap<String, Plain>) -> Attributes {
-    entries.into_iter().map(|(key, value)| (key, value.into())).collect()
+    entries.into_iter().map(|(key, value)| (key, value.0)).collect()
 }
 
-impl From<Plain> for Value {
-    fn from(plain: Plain) -> Value {
-        match plain {
-            Plain::Number(number) => number.into(),
-            Plain::Text(text) => text.into(),
-            Plain::List(items) => items.into(),
-            Plain::Object(entries) => object(entries).into(),
-            Plain::Bool(truth) => truth.into(),
-            Plain::Null => Value::Null,
+impl<'de> Deserialize<'de> for Plain {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Plain, D::Error> {
+        from.deserialize_any(PlainVisitor).map(Plain)
+    }
+}
+
+impl<'de> Visitor<'de> for PlainVisitor {
+    type Value = Value;
+
+    fn expecting(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        out.write_str("any JSON")
+    }
+
+    fn visit_unit<E>(self) -> Result<Value, E> {
+        Ok(Value::Null)
+    }
+
+    fn visit_bool<E>(self, truth: bool) -> Result<Value, E> {
+        Ok(truth.into())
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<Value, E> {
+        Ok(number.into())
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<Value, E> {
+        Ok(number.into())
+    }
+
+    fn visit_f64<E>(self, number: f64) -> Result<Value, E> {
+        Ok(number.into())
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Value, E> {
+        Ok(text.into())
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut from: A) -> Result<Value, A::Error> {
+        let mut items = Vec::new();
+        while let Some(Plain(item)) = from.next_element()? {
+            items.push(item);
         }
+        Ok(Value::Array(items))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut from: A) -> Result<Value, A::Error> {
+        let mut entries = Map::new();
+        while let Some((key, Plain(value))) = from.next_entry()? {
+            entries.insert(key, value);
+        }
+        Ok(Value::Object(entries))
     }
 }
 
 impl Metadata {
     /// Encodes the metadata for the ledger, and checks that it decodes, since every node must do
     /// so.
-    pub fn encode(&self) -> Result<String, serde_json::Error> {
-        let text = serde_json::to_string(self)?;
+    pub fn encode(self) -> Result<String, serde_json::Error> {
+        let text = serde_json::to_string(&self)?;
+        drop(self);
         serde_json::from_str::<Metadata>(&text).map(|_| text)
+    }
+
+    /// The memory that it takes to build a response from the `encoded` metadata.
+    pub fn response_bytes(encoded: &str) -> usize {
+        COPIES_IN_A_RESPONSE * JsonSize::of(encoded.as_bytes()).parsed_bytes
     }
 
     /// Fills in the defaults, and checks that it describes a store that readers can open.

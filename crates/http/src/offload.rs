@@ -9,9 +9,14 @@ use serde_json::Value;
 use crate::Server;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
+use crate::limiter::Permit;
+use crate::metadata::Metadata;
+use crate::path_simulation::PathSimulation;
 
 /// Smaller responses need no permit, because the connection limit already bounds their memory.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
+/// Smaller metadata needs no permit, because the limit on JSON tasks already bounds its memory.
+const MIN_COUNTED_METADATA_BYTES: usize = 4 << 20;
 
 pub(crate) async fn offload<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
@@ -29,6 +34,21 @@ pub(crate) async fn json_task<T: Send + 'static>(
 ) -> Result<T> {
     let turn = server.json_tasks.reserve(caller, 1).await?;
     offload(move || work().inspect(|_| drop(turn))).await
+}
+
+/// Reserves the memory for parsing the metadata of `sim`, unless it is small. The work that parses
+/// it must hold the permit, because that work goes on if its client hangs up.
+pub(crate) async fn metadata_permit(
+    server: &Server,
+    caller: &Caller,
+    sim: &PathSimulation,
+) -> Result<Option<Permit>> {
+    let bytes = Metadata::response_bytes(&sim.definition.attributes);
+    if bytes < MIN_COUNTED_METADATA_BYTES {
+        return Ok(None);
+    }
+    // A node with more memory may have accepted it, and it has to stay readable here.
+    server.answers.reserve(caller, bytes.min(server.answers.max_amount(caller))).await.map(Some)
 }
 
 /// Builds a response and serializes it as JSON, on another thread.

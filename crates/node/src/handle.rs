@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use stratus_consensus::{Consensus, Status};
-use stratus_protocol::ledger::Call;
-use stratus_protocol::{Error, Event, MemoryPool, Request, Response, Ticket};
+use stratus_protocol::{Error, Event, MemoryPool, Request, Requester, Response, Ticket};
 use stratus_rpc::{Link, Traffic};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -66,17 +65,22 @@ impl Handle {
 
     /// Makes a request. Dropping the future abandons it, though it may still take effect.
     pub async fn request(&self, request: Request) -> Result<Response, Error> {
-        self.call(None, request).await
+        self.call(Requester::default(), request).await
     }
 
-    /// As [`Handle::request`]. A change is applied once for all the attempts that name one `call`.
-    pub async fn call(&self, call: Option<Call>, request: Request) -> Result<Response, Error> {
+    /// As [`Handle::request`]. A change is applied once for all the attempts that name one call.
+    pub async fn call(&self, requester: Requester, request: Request) -> Result<Response, Error> {
         let _room = self.0.room.clone().try_acquire_owned().map_err(|_| {
             Error::Busy("this node has too many open requests: try again, or try another".into())
         })?;
         let ticket = Ticket(self.0.tickets.fetch_add(1, Relaxed));
         let (reply, response) = oneshot::channel();
-        self.0.inbox.send(DriverMessage::Request(ticket, call, request, Client { reply, _room }));
+        self.0.inbox.send(DriverMessage::Request(
+            ticket,
+            requester,
+            request,
+            Client { reply, _room },
+        ));
         let mut waiting = Waiting(&self.0.inbox, Some(ticket));
         let response = response.await;
         waiting.1.take();

@@ -1,7 +1,8 @@
 //! How other threads and tasks reach the driver.
 
-use stratus_protocol::ledger::Call;
-use stratus_protocol::{Counters, Error, Event, Ledger, NodeId, Request, Response, Ticket};
+use stratus_protocol::{
+    Counters, Error, Event, Ledger, NodeId, Request, Requester, Response, Ticket,
+};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 /// A node's state at one instant.
@@ -24,7 +25,7 @@ pub(crate) struct Client {
 
 pub(crate) enum DriverMessage {
     Event(Event),
-    Request(Ticket, Option<Call>, Request, Client),
+    Request(Ticket, Requester, Request, Client),
     Inspect(Box<dyn FnOnce(&View<'_>) + Send>),
     /// The store's file has been deleted, replaced or truncated.
     FolderLost,

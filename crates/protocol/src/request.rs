@@ -8,8 +8,19 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::ledger::{Ack, Applied, CommitRecord, Definition, Fork, Resource, Token};
+use crate::ledger::{Ack, Applied, Call, CommitRecord, Definition, Fork, Resource, Token};
 use crate::{Error, Iteration, Reader, SimId, Status};
+
+/// Who makes a request. The default is the cluster itself, or the holder of its folder's token.
+#[derive(Clone, Debug, Default)]
+pub struct Requester {
+    /// The call that a change is an attempt of, if the client named one.
+    pub call: Option<Call>,
+    /// The hash of a named token. The ledger refuses the request's commands once it is revoked.
+    pub token: Option<[u8; 32]>,
+    /// The user whom a read's recomputation counts against, unless exempt from quotas.
+    pub user: Option<String>,
+}
 
 /// A client's request. When it has succeeded, the node's own ledger shows its effect.
 #[derive(Clone, Debug)]
@@ -50,6 +61,10 @@ pub enum Request {
     /// Read a part of a commit, all fields or one: [`Response::Cells`]. Renews the lease, and waits
     /// for as long as it takes to recompute the commit; with `if_stored` it does neither.
     Read { sim: SimId, iteration: Iteration, region: Region, field: Option<usize>, if_stored: bool },
+    /// As `Read`, but gives [`Response::Done`] in place of waiting for a replay.
+    TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
+    /// Wait, for as long as it takes, until a part of a commit is on disk.
+    Replay { sim: SimId, iteration: Iteration, region: Region },
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
@@ -82,7 +97,7 @@ pub enum Request {
 
 impl Request {
     /// Whether a late duplicate could undo a later request, so that it needs a
-    /// [`Call`](crate::ledger::Call). Pieces and batches have unique names, and leases expire.
+    /// [`Call`]. Pieces and batches have unique names, and leases expire.
     pub fn is_change(&self) -> bool {
         use Request::*;
         match self {
@@ -92,6 +107,7 @@ impl Request {
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
+            TryRead { .. } | Replay { .. } => false,
             FindBatch { .. } | Status | Blocks { .. } => false,
         }
     }

@@ -8,6 +8,7 @@ mod fingerprint;
 mod http_listener;
 mod log_queue;
 mod logs;
+mod private;
 mod reference;
 mod run;
 
@@ -61,6 +62,7 @@ fn main() -> ExitCode {
         Command::Init { dir } => cluster_folder::init(&dir),
         Command::Run(options) => run::run(*options),
         Command::Restore { name, dirs } => {
+            private::create_only_private_files();
             dirs.iter().try_for_each(|dir| Ok(stratus_node::mark_restored(dir, &name)?))
         }
         Command::Compile => stratus_node::run_compiler().map_err(Into::into),

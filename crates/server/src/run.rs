@@ -8,7 +8,7 @@ use anyhow::Result;
 use stratus_node::{Handle, Quit, VoterId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::{cluster_folder, http_listener, logs};
+use crate::{cluster_folder, http_listener, logs, private};
 
 /// How to run a node.
 #[derive(clap::Args)]
@@ -79,6 +79,8 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 /// Runs a node until it is drained, is interrupted, or cannot go on.
 pub fn run(options: Options) -> Result<()> {
     logs::init(options.log_format)?;
+    private::create_only_private_files();
+    private::close_folder(&options.dir);
     let runtime = stratus_node::runtime(options.threads)?;
     let outcome = runtime.block_on(serve(options));
     // Do not wait for other threads: no guarantee depends on their unfinished work.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Call, CallerId};
-use stratus_protocol::{Error, Event, Index, Request, Response, Ticket, inspect};
+use stratus_protocol::{Error, Event, Index, Request, Requester, Response, Ticket, inspect};
 
 use crate::World;
 use crate::check::Circumstances;
@@ -98,6 +98,13 @@ impl World {
         self.request(host, None, request, timeout, Box::new(|_, _| {}));
     }
 
+    /// Sends a request in the name of a user or a token. Nothing checks its response.
+    pub fn send_as(&mut self, host: HostId, requester: Requester, request: Request) {
+        let (node, ticket) =
+            (self[host].process.as_ref().map(|it| it.id), self.network.new_ticket());
+        self.tell(node.expect("the node runs"), Event::Requested { ticket, requester, request });
+    }
+
     /// Retries a request until it has a final response. Panics if that takes too long.
     pub fn call(&mut self, request: Request) -> Result<Response, Error> {
         let outcome = std::rc::Rc::new(std::cell::RefCell::new(None));
@@ -189,7 +196,8 @@ impl World {
                 then(world, reply);
             });
         }
-        self.tell(node, Event::Requested { ticket, call, request: request.clone() });
+        let requester = Requester { call, ..Requester::default() };
+        self.tell(node, Event::Requested { ticket, requester, request: request.clone() });
         self.clients.waiting.insert(ticket, Waiting { node, request, circumstances, then });
         self.after(timeout, move |world| world.give_up(ticket));
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stratus_protocol::ledger::{Call, CallerId, MAX_CALLERS, Resource, Role, Token};
-use stratus_protocol::{Event, Request};
+use stratus_protocol::{Event, Request, Requester};
 
 use crate::World;
 use crate::check::GUEST;
@@ -47,7 +47,8 @@ impl World {
         let Some(node) = self[host].process.as_ref().map(|process| process.id) else { return };
         self.marks.insert("a request was duplicated late");
         let ticket = self.network.new_ticket();
-        self.tell(node, Event::Requested { ticket, call: Some(call), request });
+        let requester = Requester { call: Some(call), ..Requester::default() };
+        self.tell(node, Event::Requested { ticket, requester, request });
         self.after(DUPLICATE_TIMEOUT, move |world| world.tell(node, Event::Abandoned(ticket)));
     }
 

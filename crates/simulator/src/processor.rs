@@ -40,6 +40,14 @@ impl Processor {
         all.filter(|priority| is_step(priority)).count()
     }
 
+    /// The class of the most urgent step that has a thread or waits for one.
+    fn first_class(&self) -> Option<i64> {
+        let all = self.running.values().chain(self.queue.keys().map(|(priority, _)| priority));
+        let class =
+            |it: &Priority| if let Priority::Step { class, .. } = *it { Some(class) } else { None };
+        all.filter_map(class).min()
+    }
+
     /// Takes the next job that can start. Jobs other than steps get one extra thread.
     fn take_next(&mut self) -> Option<(Op, Job)> {
         let next = self.queue.first_entry()?;
@@ -56,6 +64,12 @@ fn is_step(priority: &Priority) -> bool {
 }
 
 impl World {
+    /// The highest priority of any step that a node is taking, or is about to take.
+    pub fn highest_step_priority(&self) -> Option<i64> {
+        let processes = self.hosts().into_iter().filter_map(|host| self[host].process.as_ref());
+        processes.filter_map(|it| it.processor.first_class()).min().map(|class| -class)
+    }
+
     pub(crate) fn queue_job(&mut self, id: ProcessId, op: Op, priority: Priority, job: Job) {
         self.process(id).and_then(|process| process.processor.queue.insert((priority, op), job));
     }

@@ -1,8 +1,9 @@
 //! Simulations of different priorities on one cluster.
 
 use crate::scene::{SECOND, Scene, each_seed};
+use stratus_grid::{Grid, Region};
 use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Error, Request, SimId};
+use stratus_protocol::{Error, Request, Requester, SimId};
 use stratus_simulator::World;
 
 #[test]
@@ -62,7 +63,7 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
             let host = scene.world.add_host(3);
             scene.world.start(host);
             scene.world.until("it joins", |world| world.is_up_to_date(host));
-            let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
+            let read = Request::Read { sim, iteration: 20, region, field: None, if_stored: false };
             scene.world.call_and_forget(host, read, 30 * SECOND);
             let batch =
                 Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
@@ -71,6 +72,70 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
                 Some(Err(Error::Busy(_))) => assert_eq!(priority, 0),
                 other => panic!("{other:?}"),
             }
+        }
+    });
+}
+
+#[test]
+fn a_read_that_waits_for_a_replay_keeps_no_other_read_waiting() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.retention = 50);
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        scene.world.run(sim, 49).unwrap();
+        // This node has the memory for one request.
+        scene.world.set_budgets(1 << 17, 1 << 30);
+        let host = scene.world.add_host(3);
+        scene.world.start(host);
+        scene.world.until("it joins", |world| world.is_up_to_date(host));
+        let read =
+            |iteration| Request::Read { sim, iteration, region, field: None, if_stored: false };
+        scene.world.call_and_forget(host, read(45), 30 * SECOND);
+        let reply = scene.world.call_once(host, read(49), 30 * SECOND);
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
+    });
+}
+
+#[test]
+fn a_readers_lease_does_not_lower_the_priority_of_a_replay_for_a_tag() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| (it.priority, it.retention) = (1, 50));
+        let (sim, user) = (scene.sim, Some("bob".to_owned()));
+        scene.world.run(sim, 40).unwrap();
+        let lease = Request::TakeLease { sim, iteration: Some(30), reader: None, user };
+        scene.world.call(lease).unwrap();
+        assert_eq!(scene.world.ledger().priority_of_reading(sim, 30), 0);
+        let tag = Request::Tag { sim, tag: "kept".into(), iteration: 30 };
+        scene.world.call_and_forget(scene.follower(), tag, 30 * SECOND);
+        scene.world.until("a replay starts", |world| {
+            let ledger = world.ledger();
+            let replay = ledger.runs_of(sim).find(|(_, run)| run.replay_to.is_some());
+            replay.inspect(|(_, run)| assert_eq!(ledger.priority_of(run), 1)).is_some()
+        });
+    });
+}
+
+#[test]
+fn a_readers_cones_do_not_outrank_other_users() {
+    each_seed(|seed| {
+        for (user, expected) in [(None, 1), (Some("bob".to_owned()), 0)] {
+            let mut scene = Scene::new(seed, 3, |it| {
+                it.grid = Grid::new([1, 64, 64], [false; 3]).unwrap();
+                (it.priority, it.retention) = (1, 50);
+            });
+            let (sim, region) = (scene.sim, Region { low: [0, 30, 30], high: [1, 32, 32] });
+            scene.world.run(sim, 8).unwrap();
+            scene.world.pass(SECOND);
+            let read = Request::TryRead { sim, iteration: 6, region, field: None };
+            scene.world.send_as(scene.follower(), Requester { user, ..Requester::default() }, read);
+            let highest = std::cell::Cell::new(None);
+            let steps = std::cell::Cell::new(0);
+            scene.world.until("the cone has been computed", |world| {
+                highest.set(highest.get().max(world.highest_step_priority()));
+                steps.set(steps.get() + 1);
+                steps.get() > 3000 && highest.get().is_some()
+            });
+            assert_eq!(highest.get(), Some(expected));
+            assert_eq!(scene.world.ledger().runs_of(sim).count(), 1);
         }
     });
 }

@@ -1,0 +1,75 @@
+"""Whatever a request makes a node hold is bounded, or is charged before it is held."""
+
+import contextlib
+import json
+import re
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import stratus
+from http_api.client import Client, definition
+
+MEMORY_MIB = 512
+
+
+@pytest.fixture
+def cluster():
+    with stratus.LocalCluster(3, threads=1, memory=f"{MEMORY_MIB}MiB", disk="400MB") as cluster:
+        yield cluster
+
+
+def memory_mib(node, kind="VmHWM"):
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    return int(re.findall(kind + r":\s+(\d+)", status)[0]) >> 10
+
+
+def with_attribute(text):
+    body = json.dumps(definition(metadata={"attributes": {"a": "VALUE"}}))
+    return body.replace('"VALUE"', text).encode()
+
+
+def one_key_objects(count):
+    return "[" + ",".join(['{"":' * 20 + "0" + "}" * 20] * (count // 20)) + "]"
+
+
+def test_a_connection_with_no_token_keeps_only_a_small_buffer(cluster):
+    node = cluster.nodes[1]
+    check = b"GET /v1/health HTTP/1.1\r\nHost: a\r\nPadding: " + b"a" * 15_000 + b"\r\n\r\n"
+    before = memory_mib(node, "RssAnon")
+    with contextlib.ExitStack() as stack:
+        address = "127.0.0.1", node.http_port
+        strangers = [stack.enter_context(socket.create_connection(address)) for _ in range(500)]
+        for stranger in strangers:
+            stranger.sendall(check * 100)
+        for stranger in strangers:
+            answers = b""
+            while answers.count(b"HTTP/1.1 ") < 100:
+                answers += stranger.recv(1 << 16) or pytest.fail("the node hung up")
+        assert memory_mib(node, "RssAnon") - before < 64
+
+
+@pytest.mark.parametrize(
+    "value",
+    [one_key_objects(490_000), "[" * 100 + ",".join("0" * 400_000) + "]" * 100],
+    ids=["objects", "depth"],
+)
+def test_json_bodies_are_charged_for_their_parsed_size(cluster, value):
+    node, body = cluster.nodes[1], with_attribute(value)
+    ada = Client(node.url, cluster.create_token("ada"))
+    with ThreadPoolExecutor(4) as pool:
+        answers = list(pool.map(lambda n: ada.send("PUT", f"/v1/simulations/s{n}", body), range(4)))
+    assert {answer.status for answer in answers} <= {413, 429}
+    assert memory_mib(node) < MEMORY_MIB
+    assert cluster.simulations() == []
+
+
+def test_stored_metadata_is_charged_while_it_is_parsed(cluster):
+    node, body = cluster.nodes[1], with_attribute(one_key_objects(58_000))
+    admin = Client(node.url, cluster.token)
+    admin.ok("PUT", "/v1/simulations/described", body)
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda _: admin.ok("GET", "/v1/simulations/described"), range(16)))
+    assert memory_mib(node) < MEMORY_MIB
