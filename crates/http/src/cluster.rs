@@ -34,8 +34,13 @@ impl Cluster {
         if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
     }
 
-    /// Also fails until this node's vote counts, since a rolling restart then stops the next node.
+    /// Also fails until this node's vote and all its copies count, since a rolling restart then
+    /// stops the next node.
     pub fn check_health(&self) -> Result<()> {
+        if self.node.ready() && !self.node.has_claimed_all() {
+            let why = "this node is still verifying its part of the batch and commit tables";
+            return Err(Kind::Unavailable.with_message(why));
+        }
         if self.node.abstains() { Err(self.not_caught_up()) } else { self.check_ready() }
     }
 

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
-use stratus_store::{Entry, Error, Record, Store, Usage};
+use stratus_store::{Entry, Error, Record, Scrubbed, Store, Usage};
 
 use crate::epoch_file::EpochFile;
 use crate::inbox::{DriverMessage, Inbox};
@@ -105,7 +105,18 @@ impl Disk {
     pub fn verify_deferred(&self) {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         self.readers.run([task(Reading::Deferred, move || {
-            let records = Vec::from_iter(store.verify_deferred().into_iter().map(found));
+            let records = loop {
+                match store.verify_deferred() {
+                    Ok(entries) => break Vec::from_iter(entries.into_iter().map(found)),
+                    Err(error) => tracing::warn!("cannot verify the records yet: {error}"),
+                }
+                // The node has stopped.
+                if Arc::strong_count(&store) == 1 {
+                    return;
+                }
+                inbox.report(Event::Unreadable(Vec::new()));
+                std::thread::sleep(CHECK_PERIOD);
+            };
             tracing::info!(
                 records = records.len(),
                 "verified the pages of the batch and commit tables"
@@ -123,7 +134,11 @@ impl Disk {
             let Usage { used_bytes, available_bytes } = store.usage();
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
             let bytes = (used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
-            for name in store.scrub(bytes).lost {
+            let Scrubbed { lost, unreadable, .. } = store.scrub(bytes);
+            if !unreadable.is_empty() {
+                inbox.report(Event::Unreadable(unreadable));
+            }
+            for name in lost {
                 tracing::warn!(
                     "a record failed its checksum, and will be repaired from another copy"
                 );

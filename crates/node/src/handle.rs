@@ -30,6 +30,7 @@ struct Shared {
     room: Arc<Semaphore>,
     tickets: AtomicU64,
     ready: AtomicBool,
+    claimed: AtomicBool,
 }
 
 /// A guard that abandons a request when dropped, unless its ticket has been cleared.
@@ -60,6 +61,7 @@ impl Handle {
             room: Arc::new(Semaphore::new(MAX_REQUESTS)),
             tickets: AtomicU64::new(FIRST_TICKET),
             ready: AtomicBool::new(false),
+            claimed: AtomicBool::new(false),
         }))
     }
 
@@ -109,6 +111,16 @@ impl Handle {
 
     pub(crate) fn set_ready(&self) {
         self.0.ready.store(true, Relaxed);
+    }
+
+    /// Whether the node has verified and listed its part of the batch and commit tables, which it
+    /// does after it has joined.
+    pub fn has_claimed_all(&self) -> bool {
+        self.0.claimed.load(Relaxed)
+    }
+
+    pub(crate) fn set_claimed(&self) {
+        self.0.claimed.store(true, Relaxed);
     }
 
     /// The traffic counters of the node's links.

@@ -52,6 +52,7 @@ pub const MAX_NODES_IN_ACTIVITY: usize = 8;
 // Used by `runtime.rs`.
 
 /// A disk is stuck if it finishes no operation for this long, plus the time for its pending bytes.
+/// A read that takes as long counts as failed.
 pub const DISK_TIMEOUT: Duration = Duration::from_secs(20);
 /// The throughput assumed of the slowest working disk, so that large writes are not taken for a
 /// hang.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
-use stratus_store::{Entry, Error, Failure, Record};
+use stratus_store::{Entry, Error, Failure, Record, Scrubbed};
 
 use crate::World;
 use crate::check::Promise;
@@ -102,6 +102,21 @@ impl World {
         });
     }
 
+    fn after_reading(&mut self, id: ProcessId, delay: Duration, then: SimEvent) {
+        let read = move |world: &mut World| match world[id.host].reads_hang {
+            true if world[id.host].starts != id.start => {}
+            true => world.after_reading(id, Duration::from_secs(1), then),
+            false => then(world),
+        };
+        self.after_disk(id, delay, Box::new(read));
+    }
+
+    /// Tells a node of damage, which counts as undetected for as long as that node is paused.
+    fn report_damage(&mut self, id: ProcessId, event: Event) {
+        self.process(id).into_iter().for_each(|process| process.has_unseen_damage = true);
+        self.tell(id, event);
+    }
+
     fn finish_write(&mut self, id: ProcessId) {
         let Some(Process { disk_queue: queue, store, is_unlinked, .. }) = self.process(id) else {
             return;
@@ -151,12 +166,12 @@ impl World {
             };
             if matches!(result, Err(Error::Corrupt)) {
                 world.marks.insert("a read found rot");
-                world.tell(id, Event::Corrupted(name));
+                world.report_damage(id, Event::Corrupted(name));
             }
             let result = result.map_err(|error| DiskError(error.to_string()));
             world.tell(id, Event::Loaded { op, result });
         };
-        self.after_disk(id, delay, Box::new(read));
+        self.after_reading(id, delay, Box::new(read));
     }
 
     /// Verifies the deferred records, after a delay that covers LSM tables of any size.
@@ -171,22 +186,31 @@ impl World {
             let Some(entries) = world.process(id).map(|it| it.store.verify_deferred()) else {
                 return;
             };
+            let Ok(entries) = entries else {
+                world.report_damage(id, Event::Unreadable(Vec::new()));
+                return world.after(Duration::from_secs(1), move |world| world.verify_deferred(id));
+            };
             world
                 .marks
                 .extend((!entries.is_empty()).then_some("pages were verified after joining"));
             let delay = world.about(world.pace.flush);
             world.after(delay, move |world| world.tell(id, Event::Verified(found(entries))));
         };
-        self.after_disk(id, delay, Box::new(verify));
+        self.after_reading(id, delay, Box::new(verify));
     }
 
     pub(crate) fn scrub_later(&mut self, id: ProcessId) {
         let delay = self.between(4000..16_000);
         self.after(delay, move |world| {
             let Some(process) = world.process(id) else { return };
-            for name in process.store.scrub(u64::MAX).lost {
+            let Scrubbed { lost, unreadable, .. } = process.store.scrub(u64::MAX);
+            for name in lost {
                 world.marks.insert("scrubbing found rot");
-                world.tell(id, Event::Corrupted(name));
+                world.report_damage(id, Event::Corrupted(name));
+            }
+            if !unreadable.is_empty() {
+                world.marks.insert("scrubbing could not read");
+                world.report_damage(id, Event::Unreadable(unreadable));
             }
             world.oracle.disks.scrubbed(id.host);
             world.tell(id, Event::DiskCapacity(world.pace.disk_bytes));

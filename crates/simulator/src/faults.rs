@@ -129,6 +129,11 @@ impl World {
         self[host].disk_hangs = hung;
     }
 
+    /// Sets whether every read on `host` hangs, while its writes go on.
+    pub fn set_reads_hung(&mut self, host: HostId, hung: bool) {
+        self[host].reads_hang = hung;
+    }
+
     /// Slows parts of `host`.
     pub fn set_slowness(&mut self, host: HostId, slowness: Slowness) {
         self[host].slowness = slowness;
@@ -180,6 +185,7 @@ impl World {
             self.fail_disk(host, None);
             self.set_disk_full(host, false);
             self.set_disk_hung(host, false);
+            self.set_reads_hung(host, false);
             self.set_slowness(host, Slowness::NONE);
             self.set_paused(host, false);
             self.set_starved(host, false);

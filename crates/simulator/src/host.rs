@@ -37,6 +37,7 @@ pub struct Host {
     pub(crate) slowness: Slowness,
     /// While this is set, no read or write ends.
     pub(crate) disk_hangs: bool,
+    pub(crate) reads_hang: bool,
     /// The crash record. It is never cleared, so every later start reports it again.
     last_crash: Option<Crash>,
 }
@@ -67,6 +68,8 @@ pub(crate) struct Process {
     pub ready: bool,
     /// Whether the process's files were deleted while it ran.
     pub is_unlinked: bool,
+    /// Whether a report of damaged or unreadable records waits for the node to advance.
+    pub has_unseen_damage: bool,
     /// The last leader hint that consensus gave the process.
     pub leader_hint: Option<SocketAddr>,
     /// The log's last index when the process started.
@@ -111,6 +114,7 @@ impl World {
             leaving: false,
             slowness: Slowness::NONE,
             disk_hangs: false,
+            reads_hang: false,
             last_crash: None,
         });
         HostId(self.hosts.len() - 1)
@@ -223,6 +227,7 @@ impl World {
             paused: false,
             ready: false,
             is_unlinked: false,
+            has_unseen_damage: false,
             leader_hint: None,
             index_at_start: self.ledger().index,
             seeds: self.hosts.len(),
@@ -311,6 +316,7 @@ impl World {
     fn advance(&mut self, id: ProcessId) {
         let now = self.now;
         let Some(process) = self.process(id) else { return };
+        process.has_unseen_damage = false;
         let effects = process.node.advance(process.clock.reading(now));
         if let Some(delay) = process.node.wake_at().map(|time| process.clock.until(time, now)) {
             self.wake(id, delay);
@@ -350,7 +356,7 @@ impl World {
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
             Effect::TransferLeadership => self.hand_over(id),
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
-            Effect::SaveSeeds(_) => {}
+            Effect::SaveSeeds(_) | Effect::Claimed => {}
             Effect::Ready => self.mark_ready(id),
             Effect::SaveEpochs(epochs) => self[id.host].epoch = epochs.latest(),
             Effect::Stop(Err(Quit::AbandonedHistory)) => self.refuse_folder(id),

@@ -8,6 +8,8 @@ use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::{Disk, Error, GuardedFile, PAGE_BYTES};
 
 /// File system space that the store leaves free, mainly for the consensus log. That log must stay
@@ -82,7 +84,10 @@ impl Disk for FileDisk {
     fn spare_pages(&self) -> io::Result<u64> {
         let system = rustix::fs::fstatvfs(self.guarded.file())?;
         let free_bytes = system.f_bavail.saturating_mul(system.f_frsize);
-        Ok(free_bytes.saturating_sub(RESERVE_BYTES) / PAGE_BYTES as u64)
+        let limit_pages =
+            getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX) / PAGE_BYTES as u64;
+        let free_pages = free_bytes.saturating_sub(RESERVE_BYTES) / PAGE_BYTES as u64;
+        Ok(free_pages.min(limit_pages.saturating_sub(self.pages()?)))
     }
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {

@@ -6,9 +6,11 @@
 //!   released. A whole group costs one flush.
 //! - [`Store::open`] and [`Store::read`] give only bytes that were written under that name.
 //! - A flipped bit costs at most the record that it hits.
+//! - A failed read costs nothing: the record keeps its pages. A disk that cannot be read, but for
+//!   some bad sectors, is not opened.
 //! - A failed flush fails its group for good. Its bytes are never flushed again and then trusted.
 //! - No write succeeds once the file has been deleted, replaced, truncated or overwritten, even by
-//!   an older copy of itself.
+//!   an older or newer copy of itself. Nor does one succeed while the disk fails every read.
 //!
 //! A release is not durable, and a failed write may have reached the disk, so `open` can list
 //! records that nobody expects. Of several writings of one name, it lists the newest.
@@ -39,6 +41,7 @@ mod disk;
 mod error;
 mod file;
 mod fragment;
+mod generations;
 mod guarded;
 mod record;
 mod recovery;

@@ -1,19 +1,24 @@
 //! Finding the whole records on a disk, in one pass. A large disk is read by several threads.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
 
 use crate::disk::Buffer;
 use crate::fragment::{self, Fragment, Place, Stamp};
 use crate::space::Extent;
-use crate::{Disk, Entry, PAGE_BYTES};
+use crate::superblock::Superblock;
+use crate::{Disk, Entry, Error, PAGE_BYTES};
 
 /// The size of one read. At twice the longest fragment, each fragment is whole in some read.
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
 const MAX_THREADS: u64 = 8;
+/// This many unreadable pages in one read are not bad sectors, but a part of the disk that is away,
+/// such as one stripe of a parallel file system.
+const OUTAGE_PAGES: usize = 256;
 
 /// What a disk holds.
 pub struct Recovered {
@@ -30,8 +35,9 @@ struct Writing {
     extents: BTreeMap<u64, Extent>,
 }
 
-/// Finds the records that lie wholly within `extents`, no two of which touch.
-pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
+/// Finds the records that lie wholly within `extents`, no two of which touch. The caller will reuse
+/// all other pages, so this fails if the disk cannot be read, but for some bad sectors.
+pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Result<Recovered, Error> {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |fragment: Fragment, extent| {
         let mut writings = writings.lock().expect("no thread panics");
@@ -58,16 +64,17 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
                 extent.end(),
                 &mut buffer,
                 found,
-            );
+            )?;
             before += extent.pages;
         }
+        Ok(())
     };
-    std::thread::scope(|scope| {
-        for thread in 1..threads {
-            scope.spawn(move || scan(thread));
-        }
-        scan(0);
+    let scanned: io::Result<()> = std::thread::scope(|scope| {
+        let others = Vec::from_iter((1..threads).map(|thread| scope.spawn(move || scan(thread))));
+        scan(0)?;
+        others.into_iter().try_for_each(|other| other.join().expect("no thread panics"))
     });
+    scanned.map_err(Error::Failed)?;
     let writings = writings.into_inner().expect("no thread panics");
     let next_sequence = writings.last_key_value().map_or(0, |(stamp, _)| stamp.sequence + 1);
     let mut records = BTreeMap::new();
@@ -77,7 +84,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Recovered {
             records.insert(entry.name.clone(), (entry, place));
         }
     }
-    Recovered { records, next_sequence }
+    Ok(Recovered { records, next_sequence })
 }
 
 /// Finds the fragments that begin in `range` and end by page `end`.
@@ -88,12 +95,12 @@ fn each_piece(
     end: u64,
     buffer: &mut Buffer,
     found: impl Fn(Fragment, Extent),
-) {
+) -> io::Result<()> {
     let mut page = range.start;
     while page < range.end {
         let window = Extent { first: page, pages: WINDOW_PAGES.min(end - page) };
         let bytes = buffer.pages(window.pages);
-        read_what_can_be_read(disk, page, bytes);
+        read_what_can_be_read(disk, page, bytes)?;
         while page < window.end().min(range.end) {
             let rest = &bytes[(page - window.first) as usize * PAGE_BYTES..];
             let claimed = fragment::claimed_pages(secret, rest);
@@ -110,15 +117,30 @@ fn each_piece(
             page = extent.end();
         }
     }
+    Ok(())
 }
 
 /// Reads a range, page by page after an error, so that a bad sector loses only its own record.
-fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) {
-    if disk.read(first, bytes).is_err() {
-        for (page, bytes) in (first..).zip(bytes.chunks_mut(PAGE_BYTES)) {
-            if disk.read(page, bytes).is_err() {
-                bytes.fill(0);
+fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::Result<()> {
+    if disk.read(first, bytes).is_ok() {
+        return Ok(());
+    }
+    let mut bad_pages = 0;
+    for (page, bytes) in (first..).zip(bytes.chunks_mut(PAGE_BYTES)) {
+        let Err(error) = disk.read(page, bytes) else { continue };
+        if error.kind() != io::ErrorKind::UnexpectedEof {
+            // A bad sector fails both before and after a read that succeeds, and again later.
+            let fails_again = |_| Superblock::is_readable(disk) && disk.read(page, bytes).is_err();
+            let is_bad = (0..2).all(fails_again);
+            if !is_bad && disk.read(page, bytes).is_ok() {
+                continue;
+            }
+            bad_pages += 1;
+            if !is_bad || bad_pages == OUTAGE_PAGES {
+                return Err(error);
             }
         }
+        bytes.fill(0);
     }
+    Ok(())
 }

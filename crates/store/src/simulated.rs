@@ -24,6 +24,8 @@ pub enum Failure {
     Writes,
     /// Reads fail.
     Reads,
+    /// Reads that include a page from the first of these numbers up to the second fail.
+    BadPages(u64, u64),
     /// After this many more writes and flushes nothing happens any more, as if the process died.
     StopAfter(u32),
 }
@@ -182,7 +184,10 @@ impl Disk for SimulatedDisk {
 
     fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
         let state = self.state();
-        if state.failure == Some(Failure::Reads) {
+        let end = page + (buffer.len() / PAGE_BYTES) as u64;
+        if state.failure == Some(Failure::Reads)
+            || matches!(state.failure, Some(Failure::BadPages(from, to)) if from < end && page < to)
+        {
             return Err(io::Error::other("a simulated read failed"));
         }
         for (at, out) in (page..).zip(buffer.chunks_mut(PAGE_BYTES)) {

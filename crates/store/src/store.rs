@@ -3,13 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Bound;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
 
 use crate::disk::Buffer;
 use crate::fragment::{Fragment, Place, Stamp};
+use crate::generations::Generations;
 use crate::recovery::recover;
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
@@ -27,8 +27,6 @@ pub struct Store {
     disk: Box<dyn Disk>,
     /// The superblock as it was when the store was opened.
     superblock: Superblock,
-    /// The generation of the last group that was flushed. Only a writer changes it.
-    generation: AtomicU64,
     budget_pages: u64,
     is_deferred: LabelTest,
     /// Held from a group's first write to its flush, and locked before `index`. The OS reports a
@@ -41,6 +39,7 @@ pub struct Store {
 
 struct Writer {
     next: Stamp,
+    generations: Generations,
     buffer: Buffer,
     /// The scan map on the disk, if this opening has flushed it and no write has failed since.
     map: Option<ScanMap>,
@@ -76,8 +75,11 @@ pub struct Usage {
 /// The outcome of a step of scrubbing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Scrubbed {
-    /// The names of records that are damaged or unreadable. The store has forgotten them.
+    /// The names of records that are damaged. The store has forgotten them.
     pub lost: Vec<Vec<u8>>,
+    /// The names of records that the disk failed to read. The store keeps them, because the error
+    /// may pass.
+    pub unreadable: Vec<Vec<u8>>,
     /// How much was read.
     pub bytes: u64,
     /// Whether the step reached the last record, so that the next begins a new round.
@@ -115,9 +117,9 @@ impl Store {
         deferring: Option<LabelTest>,
     ) -> Result<(Store, Vec<Entry>), Error> {
         let superblock = Superblock::establish(&*disk, cluster)?;
-        if Superblock::is_damaged(&*disk) {
-            superblock.repair(&*disk);
-        }
+        let opening = disk.random()?;
+        let mut generations = Generations::read(&*disk, superblock, opening);
+        generations.repair(&*disk);
         let end = disk.pages()?.max(FIRST_RECORD_PAGE);
         let (extents, min_sequence) = match deferring
             .and_then(|_| ScanMap::read(&*disk, superblock.disk_id, end))
@@ -126,7 +128,7 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
-        let recovered = recover(&*disk, superblock.secret, &extents);
+        let recovered = recover(&*disk, superblock.secret, &extents)?;
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -136,14 +138,13 @@ impl Store {
         let mut space = Space::new(FIRST_RECORD_PAGE, end, taken);
         let unread = deferring.map(|_| space.take_holes()).unwrap_or_default();
         let sequence = recovered.next_sequence.max(min_sequence);
-        let next = Stamp { sequence, opening: disk.random()? };
+        let next = Stamp { sequence, opening };
         let store = Store {
             disk,
             superblock,
-            generation: superblock.generation.into(),
             budget_pages: budget_bytes / PAGE_BYTES as u64,
             is_deferred,
-            writer: Mutex::new(Writer { next, buffer: Buffer::reused(), map: None }),
+            writer: Mutex::new(Writer { next, generations, buffer: Buffer::reused(), map: None }),
             deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
             index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
         };
@@ -152,14 +153,16 @@ impl Store {
 
     /// Reads the rest of the disk, and lists the deferred records whose every byte verifies and
     /// that have not been written again. Other threads can use the store meanwhile.
-    pub fn verify_deferred(&self) -> Vec<Entry> {
-        std::mem::take(&mut self.read_the_rest().found)
+    ///
+    /// If the disk cannot be read, nothing changes, and the call can be repeated.
+    pub fn verify_deferred(&self) -> Result<Vec<Entry>, Error> {
+        Ok(std::mem::take(&mut self.read_the_rest()?.found))
     }
 
-    fn read_the_rest(&self) -> MutexGuard<'_, Deferred> {
+    fn read_the_rest(&self) -> Result<MutexGuard<'_, Deferred>, Error> {
         let mut deferred = lock(&self.deferred);
+        let recovered = recover(&*self.disk, self.superblock.secret, &deferred.unread)?;
         let unread = std::mem::take(&mut deferred.unread);
-        let recovered = recover(&*self.disk, self.superblock.secret, &unread);
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
             // Any other record here was released or was never confirmed.
@@ -170,7 +173,7 @@ impl Store {
             }
         }
         index.space.give_back_except(&unread, taken);
-        deferred
+        Ok(deferred)
     }
 
     /// A random id, drawn when the disk was first used. A copy of the disk has the same id.
@@ -205,7 +208,7 @@ impl Store {
         };
         // There may be room among the pages that have not been read.
         let layout = lay_out().or_else(|_| {
-            drop(self.read_the_rest());
+            drop(self.read_the_rest()?);
             lay_out()
         })?;
         let placed = records.iter().zip(&layout.places);
@@ -214,12 +217,12 @@ impl Store {
         let has_deferred = prompt.len() < records.len();
         let covered = Vec::from_iter(prompt.into_iter().flatten().copied());
 
-        let written = (self.update_map(&mut writer, &covered, has_deferred))
+        let written = (writer.generations.begin_group(&*self.disk))
+            .and_then(|()| self.update_map(&mut writer, &covered, has_deferred))
             .and_then(|()| {
                 layout.write(records, &*self.disk, self.superblock.secret, &mut writer.buffer)
             })
-            .and_then(|()| self.flushed_superblock().flush_next_generation(&*self.disk))
-            .map(|flushed| self.generation.store(flushed.generation, SeqCst));
+            .and_then(|()| writer.generations.end_group(&*self.disk));
         if written.is_err() {
             writer.map = None;
             layout.abandon(&mut lock(&self.index).space);
@@ -263,11 +266,7 @@ impl Store {
     /// Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
         self.disk.check()?;
-        self.flushed_superblock().check(&*self.disk)
-    }
-
-    fn flushed_superblock(&self) -> Superblock {
-        Superblock { generation: self.generation.load(SeqCst), ..self.superblock }
+        lock(&self.writer).generations.check(&*self.disk)
     }
 
     /// The payload of the record called `name`, verified.
@@ -308,7 +307,8 @@ impl Store {
         }
     }
 
-    /// Verifies the next records, until it has read `bytes`. Call it periodically.
+    /// Verifies the next records, until it has read `bytes`. Call it periodically. If the whole disk
+    /// fails its reads, every record is reported as unreadable at once.
     ///
     /// At the end of each round it also repairs the superblock, and releases memory and disk space
     /// that were not needed during the round.
@@ -321,24 +321,32 @@ impl Store {
                 break;
             };
             step.bytes += place.extents.iter().map(|at| at.pages * PAGE_BYTES as u64).sum::<u64>();
-            if self.each_piece(&name, &place, |_| {}).is_err() {
-                let mut index = lock(&self.index);
-                if index.is_current(&name, &place) {
+            let Err(error) = self.each_piece(&name, &place, |_| {}) else { continue };
+            let is_corrupt = matches!(error, Error::Corrupt);
+            if !is_corrupt && !Superblock::is_readable(&*self.disk) {
+                step.unreadable = lock(&self.index).places.keys().cloned().collect();
+                break;
+            }
+            let mut index = lock(&self.index);
+            match index.is_current(&name, &place) {
+                true if is_corrupt => {
                     index.remove(&name);
                     step.lost.push(name);
                 }
+                true => step.unreadable.push(name),
+                false => {}
             }
         }
         step
     }
 
     fn tidy(&self) {
-        let is_damaged = Superblock::is_damaged(&*self.disk);
+        let is_damaged = !Superblock::damaged_pages(&*self.disk).is_empty();
         let mut writer = lock(&self.writer);
         writer.buffer = Buffer::reused();
         // Check first, because a repair would hide that the file has been overwritten.
-        if is_damaged && self.check().is_ok() {
-            self.flushed_superblock().repair(&*self.disk);
+        if is_damaged && writer.generations.check(&*self.disk).is_ok() {
+            writer.generations.repair(&*self.disk);
         }
         let mut index = lock(&self.index);
         let used_pages = index.space.used_pages();

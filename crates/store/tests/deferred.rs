@@ -92,7 +92,7 @@ fn a_deferred_record_is_missing_until_it_is_verified_and_a_damaged_one_for_good(
     let (store, found) = open(disk);
     assert!(found.iter().map(|it| &it.name).eq([&record(2).name]));
     assert!(matches!(store.read(&record(3).name), Err(Error::Missing)));
-    assert!(store.verify_deferred().iter().map(|it| &it.name).eq([&record(3).name]));
+    assert!(store.verify_deferred().unwrap().iter().map(|it| &it.name).eq([&record(3).name]));
     assert!(holds(&store, &record(3)) && !holds(&store, &record(1)));
 }
 
@@ -104,7 +104,7 @@ fn a_damaged_scan_map_costs_no_record() {
         let damaged = disk.copy(bit);
         damaged.flip_bit(2 * PAGE * 8 + bit);
         let (store, found) = open(damaged);
-        assert_eq!((found.len(), store.verify_deferred().len()), (1, 1));
+        assert_eq!((found.len(), store.verify_deferred().unwrap().len()), (1, 1));
     }
 }
 
@@ -118,7 +118,7 @@ fn a_full_disk_uses_the_room_among_the_pages_that_it_had_not_read() {
     disk.set_capacity(disk.pages().unwrap() * PAGE);
     let store = open(disk).0;
     store.write(&[record(2)]).unwrap();
-    assert_eq!(store.verify_deferred().len(), 2);
+    assert_eq!(store.verify_deferred().unwrap().len(), 2);
 }
 
 #[test]
@@ -147,7 +147,7 @@ fn what_was_confirmed_survives_failures_and_power_cuts_before_and_after_verifica
                 10 | 11 => {
                     disk.fail(None);
                     if rng.bool() {
-                        store.verify_deferred();
+                        store.verify_deferred().unwrap();
                         assert!(confirmed.values().all(|it| holds(&store, it)), "seed {seed}");
                     }
                 }
@@ -193,4 +193,17 @@ fn records_in_more_runs_than_the_scan_map_can_list_are_all_found() {
     for count in [508, 509, 510, 700] {
         assert!(pages_read_for_scattered_records(count, 1) < count + 10);
     }
+}
+
+#[test]
+fn a_verification_that_cannot_read_the_disk_frees_nothing_and_can_be_repeated() {
+    let disk = SimulatedDisk::new(1);
+    open(disk.clone()).0.write(&[record(1)]).unwrap();
+    let store = open(disk.clone()).0;
+    disk.fail(Some(Failure::Reads));
+    assert!(matches!(store.verify_deferred(), Err(Error::Failed(_))));
+    disk.fail(None);
+    store.write(&[record(2)]).unwrap();
+    assert_eq!(store.verify_deferred().unwrap().len(), 1);
+    assert!(holds(&store, &record(1)));
 }

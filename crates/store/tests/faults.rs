@@ -3,6 +3,8 @@
 #![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
+use std::io;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -224,4 +226,117 @@ fn the_file_stays_near_its_contents_under_churn_and_shrinks_afterwards() {
     store.scrub(u64::MAX);
     store.scrub(u64::MAX);
     assert!(disk.pages().unwrap() * PAGE < 17 << 20);
+}
+
+#[test]
+fn scrubbing_reports_the_records_that_it_cannot_read_and_keeps_them() {
+    let disk = SimulatedDisk::new(1);
+    let (store, records) = (open(&disk).0, [record(1, 100), record(2, 100)]);
+    store.write(&records).unwrap();
+    let end = disk.pages().unwrap();
+    for (failure, bytes, count) in
+        [(Failure::BadPages(end - 1, end), u64::MAX, 1), (Failure::Reads, 1, 2)]
+    {
+        disk.fail(Some(failure));
+        let scrubbed = store.scrub(bytes);
+        assert_eq!((scrubbed.lost.len(), scrubbed.unreadable.len()), (0, count));
+    }
+    disk.fail(None);
+    store.write(&[record(3, 100)]).unwrap();
+    assert!(records.iter().all(|record| holds(&store, record)));
+}
+
+#[test]
+fn a_disk_is_opened_despite_a_bad_sector_but_not_while_a_part_of_it_is_away() {
+    let disk = SimulatedDisk::new(1);
+    open(&disk).0.write(&[record(1, 100), record(2, 2 << 20)]).unwrap();
+    disk.fail(Some(Failure::BadPages(10, 11)));
+    assert_eq!(open(&disk).1.len(), 1);
+    disk.fail(Some(Failure::BadPages(10, 266)));
+    assert!(matches!(Store::open(disk.clone(), CLUSTER, u64::MAX), Err(Error::Failed(_))));
+    disk.fail(None);
+    assert_eq!(open(&disk).1.len(), 2);
+}
+
+#[test]
+fn a_disk_that_fails_every_read_confirms_no_write() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    disk.fail(Some(Failure::Reads));
+    assert!(matches!(store.write(&[record(1, 100)]), Err(Error::Failed(_))));
+    disk.fail(Some(Failure::BadPages(1, 2)));
+    (0..2).for_each(|number| store.write(&[record(number, 100)]).unwrap());
+}
+
+/// A disk that a copy is written over in place, just before one of its own writes.
+struct Overwritten {
+    disk: SimulatedDisk,
+    /// The copy, and how many writes come before it.
+    pending: Arc<Mutex<Option<(SimulatedDisk, u32)>>>,
+}
+
+#[repr(align(4096))]
+struct Page([u8; PAGE_BYTES]);
+
+impl Disk for Overwritten {
+    fn pages(&self) -> io::Result<u64> {
+        self.disk.pages()
+    }
+
+    fn spare_pages(&self) -> io::Result<u64> {
+        self.disk.spare_pages()
+    }
+
+    fn read(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.read(page, buffer)
+    }
+
+    fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.disk.read(page, buffer)
+    }
+
+    fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
+        let (mut pending, mut bytes) = (self.pending.lock().unwrap(), Page([0; PAGE_BYTES]));
+        if let Some((copy, _)) = pending.take_if(|(_, writes)| *writes == 0) {
+            for at in 0..copy.pages()? {
+                copy.read(at, &mut bytes.0)?;
+                self.disk.write(at, &bytes.0)?;
+            }
+        }
+        pending.iter_mut().for_each(|(_, writes)| *writes -= 1);
+        self.disk.write(page, buffer)
+    }
+
+    fn flush(&self) -> io::Result<()> {
+        self.disk.flush()
+    }
+
+    fn check(&self) -> io::Result<()> {
+        self.disk.check()
+    }
+
+    fn truncate(&self, pages: u64) -> io::Result<()> {
+        self.disk.truncate(pages)
+    }
+
+    fn random(&self) -> io::Result<u64> {
+        self.disk.random()
+    }
+}
+
+#[test]
+fn a_copy_that_lands_before_any_write_of_a_group_fails_that_group_and_the_next() {
+    for writes in 0..6 {
+        let (disk, pending) = (SimulatedDisk::new(writes.into()), Arc::default());
+        let overwritten = Overwritten { disk: disk.clone(), pending: Arc::clone(&pending) };
+        let store = Store::open(overwritten, CLUSTER, u64::MAX).unwrap().0;
+        store.write(&[record(0, 100)]).unwrap();
+        let copy = disk.copy(0);
+        store.write(&[record(1, 100)]).unwrap();
+        *pending.lock().unwrap() = Some((copy, writes));
+        for number in 2..10 {
+            let written = store.write(&[record(number, 100)]);
+            assert_eq!(matches!(written, Err(Error::Lost)), pending.lock().unwrap().is_none());
+        }
+    }
 }

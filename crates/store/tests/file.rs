@@ -174,3 +174,23 @@ fn an_older_copy_written_over_an_open_file_is_noticed_whether_or_not_the_store_i
         assert!(matches!(store.check(), Err(Error::Lost)));
     }
 }
+
+#[test]
+fn a_newer_copy_written_over_a_file_that_was_restored_is_noticed() {
+    for groups in 0..4 {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("records");
+        let back_up = |count| {
+            let store = open(&path).unwrap().0;
+            (0..count).for_each(|_| store.write(&[record(1, 100)]).unwrap());
+            std::fs::read(&path).unwrap()
+        };
+        let (monday, tuesday) = (back_up(5), back_up(2));
+        std::fs::write(&path, monday).unwrap();
+        let store = open(&path).unwrap().0;
+        store.release(&record(1, 0).name);
+        (0..groups).for_each(|_| store.write(&[record(2, 100)]).unwrap());
+        std::fs::write(&path, tuesday).unwrap();
+        assert!(matches!(store.check(), Err(Error::Lost)), "after {groups} groups");
+    }
+}

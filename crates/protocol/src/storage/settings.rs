@@ -26,6 +26,11 @@ pub const SPARE_BYTES: usize = 192 << 20;
 /// rebuilding a lost block would have to recompute its neighbours too.
 pub const SUPERSEDED_DISK_DIVISOR: u64 = 32;
 
+// Used by `compaction.rs`.
+
+/// The time between two searches for chains to rewrite. A search visits every record.
+pub const CHAIN_REVIEW_PERIOD: Duration = Duration::from_secs(1);
+
 // Used by `group_flush.rs`.
 
 /// The longest that a write waits to share a flush, so that the disk works while the steps do.
@@ -47,3 +52,8 @@ pub const MAX_PROBE_PAUSE: Duration = Duration::from_secs(4);
 
 /// A range of at most this many rows is scanned, which is quicker than dividing it further.
 pub const LINEAR_SCAN_ROWS: usize = 24;
+
+// Used by `unreadable.rs`.
+
+/// The pause between attempts to read what the disk has failed to read.
+pub const REREAD_PAUSE: Duration = Duration::from_secs(1);

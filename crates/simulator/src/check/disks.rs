@@ -310,7 +310,8 @@ impl World {
         let is_listed = ledger.simulations.values().all(is_copied)
             && ledger.parcels.values().all(|parcel| machines(&parcel.holders) >= wanted)
             && ledger.files.values().all(|file| machines(&file.holders) >= wanted)
-            && self.oracle.disks.rotting.iter().all(|&host| self[host].retired);
+            && self.oracle.disks.rotting.iter().all(|&host| self[host].retired)
+            && self.hosts.iter().flat_map(|host| &host.process).all(|it| !it.has_unseen_damage);
         if !is_listed {
             return false;
         }

@@ -5,6 +5,7 @@
 
 mod age;
 mod backups;
+mod chains;
 mod cones;
 mod copies;
 mod differences;
@@ -27,5 +28,6 @@ mod stopping;
 mod stragglers;
 mod takeovers;
 mod traffic;
+mod unreadable;
 mod voters;
 mod wrong_bits;

@@ -1,0 +1,99 @@
+//! Records that the disk has failed to read, or has not read in time.
+//!
+//! Such an error may last, so the record stops counting as a copy at once, and the node takes no
+//! work until a probe can be written and read back. The error may also pass, and may have struck
+//! every holder at once. So the record keeps its pages until it can be read again, has been replaced,
+//! has all its copies elsewhere, or is no longer wanted.
+
+use std::ops::Bound::{Excluded, Unbounded};
+use std::rc::Rc;
+
+use super::LocalStore;
+use super::catalog::predecessor;
+use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE};
+use crate::{FileId, Name};
+
+/// Handles the disk's report that it has failed to read, with the names of the records concerned.
+pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
+    let mut catalog = cx.catalog.borrow_mut();
+    for disk_name in disk_names {
+        if let Ok((name, past_len)) = postcard::from_bytes::<(Name, u8)>(disk_name)
+            && catalog.label(name).is_some_and(|label| label.past_len == past_len)
+        {
+            catalog.withdraw(cx, name);
+        }
+    }
+    if cx.failed_write.get().is_none() {
+        tracing::error!("a read failed; taking no work until the disk recovers");
+        cx.failed_write.set(Some(MIN_PROBE_BYTES));
+    }
+    cx.fault_detected.notify();
+}
+
+/// Reads the withdrawn records again, in turn.
+pub(crate) async fn retry_reads(cx: &Rc<LocalStore>) {
+    let mut last_failure = None;
+    loop {
+        cx.fault_detected.until(|| (!cx.catalog.borrow().withdrawn.is_empty()).then_some(())).await;
+        cx.rt.sleep(REREAD_PAUSE).await;
+        let mut has_restored = false;
+        let mut last = last_failure.take();
+        // One failure ends a pass, because a failing disk can take seconds over each.
+        while last_failure.is_none()
+            && let Some(name) = next_to_read(cx, last)
+        {
+            last = Some(name);
+            match read_again(cx, name).await {
+                true => has_restored = true,
+                false => last_failure = last,
+            }
+        }
+        if has_restored {
+            tracing::info!("records that could not be read are sound, and count again");
+            cx.must_rejoin.set(true);
+            cx.fault_detected.notify();
+        }
+    }
+}
+
+/// The first withdrawn record after `last` whose chain is here.
+fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
+    let catalog = cx.catalog.borrow();
+    let mut later = catalog.withdrawn.range((last.map_or(Unbounded, Excluded), Unbounded));
+    later.find(|&(&name, entry)| catalog.supports(name, &entry.label)).map(|(&name, _)| name)
+}
+
+/// Returns whether the record counts again.
+async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
+    let old = cx.catalog.borrow().withdrawn[&name].clone();
+    let is_read = cx.rt.read(old.label.disk_name(name), old.bytes).await.is_ok();
+    let mut catalog = cx.catalog.borrow_mut();
+    let is_same = catalog.withdrawn.get(&name).is_some_and(|entry| entry.serial == old.serial);
+    let is_sound = is_read && is_same && catalog.supports(name, &old.label);
+    if is_sound {
+        catalog.restore(cx, name);
+    }
+    is_sound
+}
+
+/// Withdraws a record whose read hangs, and releases the withdrawn records that are not needed.
+pub(super) fn review(cx: &Rc<LocalStore>) {
+    if let Some(disk_name) = cx.rt.take_overdue_read() {
+        on_read_errors(cx, &[disk_name]);
+    }
+    let (ledger, mut catalog) = (cx.ledger(), cx.catalog.borrow_mut());
+    let (mut unneeded, mut base) = (Vec::new(), None);
+    for (&name, entry) in catalog.withdrawn.iter().rev() {
+        let is_needed = match name {
+            _ if ledger.keeps(name) => !ledger.is_surplus_on(cx.config.disk, name),
+            Name::Block(id) => ledger.is_open(id.sim, id.iteration),
+            Name::Parcel(id) | Name::Page(FileId(id), _) => ledger.is_uploading(id),
+        };
+        if is_needed || base == Some(name) {
+            base = predecessor(name).filter(|_| entry.label.past_len > 0);
+        } else {
+            unneeded.push(name);
+        }
+    }
+    unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
+}

@@ -1,0 +1,108 @@
+//! Disks whose reads fail or hang, while their writes go on.
+
+use stratus_protocol::ledger::{Cause, NodeHealth};
+use stratus_protocol::{Request, SimId};
+use stratus_simulator::{HostId, World};
+use stratus_store::Failure;
+
+use crate::scene::{SECOND, Scene, each_seed};
+
+/// Restarts every node, so that nothing is in memory.
+fn restart(world: &mut World) {
+    world.hosts().into_iter().for_each(|host| world.kill(host));
+    world.heal();
+    world.until("all are back", |world| world.hosts().iter().all(|&host| world.is_ready(host)));
+    world.pass(5 * SECOND);
+}
+
+fn ask_to_read(world: &mut World, host: HostId, sim: SimId, iteration: u64) {
+    let region = world.definition(sim).grid.whole();
+    let read = Request::Read { sim, iteration, region, field: None, if_stored: false };
+    world.call_and_forget(host, read, 60 * SECOND);
+}
+
+fn is_listed(scene: &Scene, host: HostId) -> bool {
+    let (ledger, node) = (scene.world.ledger(), scene.member(host).id);
+    ledger.parcels.values().any(|parcel| parcel.holders.contains(&node))
+        || ledger.checkpoints.values().any(|it| it.all_holders().any(|it| it.contains(&node)))
+}
+
+#[test]
+fn read_errors_that_pass_on_every_disk_at_once_lose_nothing() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2 + seed as usize % 4, |_| {});
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        scene.observe("a");
+        scene.world.run(sim, 7).unwrap();
+        scene.world.call(Request::Tag { sim, tag: "kept".into(), iteration: 7 }).unwrap();
+        scene.world.run(sim, 55).unwrap();
+        restart(&mut scene.world);
+
+        hosts.iter().for_each(|&host| scene.world.fail_disk(host, Some(Failure::Reads)));
+        ask_to_read(&mut scene.world, hosts[0], sim, 7);
+        scene.world.pass([3, 30][seed as usize / 4 % 2] * SECOND);
+        scene.world.heal();
+        scene.world.read(sim, 7).unwrap();
+        scene.world.run(sim, 60).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_disk_that_fails_every_read_counts_for_no_copy_and_takes_no_work() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        scene.observe("early");
+        scene.world.fail_disk(host, Some(Failure::Reads));
+        scene.world.pass(25 * SECOND);
+        for number in 0..10 {
+            scene.observe(&number.to_string());
+            assert_eq!(scene.member(host).health, NodeHealth::Degraded(Cause::Disk));
+            scene.world.pass(SECOND);
+        }
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.await_repair();
+        assert!(!is_listed(&scene, host));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_bad_sector_is_repaired_where_no_other_machine_can_take_the_copy() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        let host = scene.follower();
+        scene.world.pass(5 * SECOND);
+        // The first page that holds a record.
+        scene.world.fail_disk(host, Some(Failure::BadPages(3, 4)));
+        let before = scene.member(host).incarnation;
+        let node = scene.member(host).id;
+        scene.world.until("it is found", |it| it.ledger().member(node).incarnation != before);
+        scene.world.until("it is copied", |it| it.ledger().lacking_copies() == 0);
+        scene.world.run(scene.sim, 3).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn hung_reads_on_a_node_that_still_writes_stop_neither_a_run_nor_a_reader() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, other) = (scene.sim, scene.world.create(scene.world.definition(scene.sim)));
+        scene.world.run(sim, 3).unwrap();
+        restart(&mut scene.world);
+        let (hung, leader) = (scene.follower(), scene.world.leader().unwrap());
+        scene.world.set_reads_hung(hung, true);
+        scene.world.call_and_forget(leader, Request::Run { sim, until: 6 }, SECOND);
+        for number in 0..60 {
+            let (id, rows) = (number.to_string(), scene.rows(1).into());
+            let batch = Request::Observe { sim: other, id, rows, sender: None };
+            scene.world.call_and_forget(leader, batch, SECOND);
+            scene.world.pass(SECOND);
+        }
+        assert_eq!(scene.simulation().committed, Some(6));
+        scene.world.read(sim, 6).unwrap();
+        scene.world.recover();
+    });
+}
