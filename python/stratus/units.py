@@ -8,16 +8,17 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from stratus.decoding import decoded, is_labelled
 from stratus.errors import InvalidError
 
 
 def split_units(values: Any) -> tuple[Any, str | None]:
     """The plain values, and their units if they have any."""
-    if hasattr(values, "magnitude") and hasattr(values, "units") and not hasattr(values, "dims"):
+    if hasattr(values, "magnitude") and hasattr(values, "units") and not is_labelled(values):
         return values.magnitude, f"{values.units:D}"
     if isinstance(values, np.ndarray) and hasattr(values, "unit"):
         return values.view(np.ndarray), str(values.unit)
-    if not hasattr(values, "dims"):
+    if not is_labelled(values):
         return values, getattr(values, "units", None) if hasattr(values, "dtype") else None
     # Use `_data`, because `data` would load a lazy array.
     inner = getattr(values, "variable", values)._data
@@ -30,10 +31,10 @@ def split_units(values: Any) -> tuple[Any, str | None]:
 def in_units(name: str, values: Any, wanted: str) -> NDArray[np.float64]:
     """Converts values to the units `wanted`.
 
-    Values without units are assumed to have those units already. Masked values become NaN.
+    Values without units are assumed to have those units already. Missing values become NaN.
     """
     values, units = split_units(values)
-    array = np.asanyarray(values)
+    array = decoded(name, values)
     if array.dtype.kind not in "iuf":
         raise InvalidError(f"`{name}` holds {array.dtype}, which is not numbers.")
     array = np.ma.filled(array.astype("f8", copy=False), np.nan)

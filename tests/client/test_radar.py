@@ -2,6 +2,7 @@
 
 import bz2
 
+import h5py
 import numpy as np
 import pyart
 import pytest
@@ -126,3 +127,52 @@ def test_what_cannot_be_read_or_placed_is_explained(tmp_path):
     }.items():
         with pytest.raises(stratus.InvalidError, match=advice):
             call()
+
+
+SEATTLE = Grid.around(48.2, -122.5, shape=(30, 101, 101), spacing=1e4)
+
+
+def nexrad():
+    path = pyart.testing.NEXRAD_ARCHIVE_MSG31_COMPRESSED_FILE
+    return xradar.io.open_nexradlevel2_datatree(path, incomplete_sweep="pad").load()
+
+
+def test_unfolded_nexrad_keeps_its_inbound_velocities_and_drops_no_echo():
+    volume = nexrad()
+    dbz = volume["sweep_0/DBZH"]
+    # The velocity has a code wherever the reflectivity is below 0.
+    wind = (
+        np.rint(20 * np.cos(np.radians(dbz.azimuth) * 12))
+        .broadcast_like(dbz)
+        .where(dbz >= 0, -64.5)
+    )
+    volume["sweep_0/VRADH"] = wind.drop_attrs()
+    volume["sweep_0/VRADH"].encoding = dbz.encoding | {"add_offset": -64.5}
+    expected = radar.read(volume, SEATTLE)
+    assert columns(expected)["vr"].min() == -20
+    volume["sweep_0/VRADDH"] = (wind * 1).drop_attrs()
+    assert radar.read(volume, SEATTLE).table == expected.table
+    volume["sweep_0/VRADH"] = wind.where(dbz >= 0).drop_attrs()
+    del volume["sweep_0"]["VRADDH"]
+    assert radar.read(volume, SEATTLE).table == expected.table
+
+
+@pytest.mark.parametrize("in_place", [False, True])
+def test_nexrad_whose_codes_were_changed_is_refused_unless_they_were_masked(in_place):
+    volume = nexrad()
+    dbz, expected = volume["sweep_0/DBZH"], len(radar.read(volume, SEATTLE).table)
+    volume["sweep_0/DBZH"] = dbz.copy(data=dbz.data + 2) if in_place else dbz + 0.25
+    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
+        radar.read(volume, SEATTLE)
+    volume["sweep_0/DBZH"] = dbz.where(dbz > -32.5) + 0.25
+    assert len(radar.read(volume, SEATTLE).table) == expected
+
+
+def test_undetect_in_an_odim_file_of_floats_is_no_echo(tmp_path):
+    volume = xradar.io.open_cfradial1_datatree(pyart.testing.CFRADIAL_PPI_FILE)
+    volume["sweep_0"] = volume["sweep_0"].to_dataset().rename(reflectivity_horizontal="DBZH")
+    xradar.io.to_odim(volume, tmp_path / "odim.h5", source="NOD:usxsa", optional_how=True)
+    with h5py.File(tmp_path / "odim.h5", "r+") as file:
+        file["dataset1/data1/what"].attrs["undetect"] = -8888.0
+        file["dataset1/data1/data"][:20] = -8888.0
+    assert columns(radar.read(tmp_path / "odim.h5", OKLAHOMA))["dbz"].min() > -100

@@ -7,7 +7,7 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.cases import Case, assert_same_bits, nudging
+from cluster.cases import Case, assert_same_bits, eventually, nudging
 from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
@@ -130,3 +130,45 @@ def test_resuming_compares_coordinates_as_well_as_values(cluster, name):
     assert cluster.simulation(name, nudging(), {"t": field[:, ::-1]}).id == first.id
     with pytest.raises(stratus.InvalidError, match="but the grid has it at"):
         cluster.simulation(name, nudging(), {"t": field.assign_coords(x=field.x + 5)})
+
+
+def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch):
+    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    cells = CASE.initial["t"]
+    moved = cells.copy()
+    moved[-1, 7, 9] += 1
+
+    def load(state, is_cut_short=False):
+        def initial(*box):
+            if is_cut_short and state[box].size > 64 and box[2].stop == CASE.shape[2]:
+                path = f"/v1/simulations/{name}/pieces"
+                eventually(lambda: cluster._transport.json("GET", path)["pieces"][0]["loaded"])
+                raise ZeroDivisionError
+            return {"t": state[box]}
+
+        return cluster.simulation(name, nudging(), initial, shape=CASE.shape)
+
+    with pytest.raises(ZeroDivisionError):
+        load(cells, is_cut_short=True)
+    with pytest.raises(stratus.ConflictError, match="first sent with other values"):
+        load(moved)
+    assert cluster.open(name).committed == -1
+    assert_same_bits(load(cells).read(0), CASE.initial)
+
+
+def test_a_script_can_run_again_with_its_attributes_retention_and_tags(cluster, name):
+    places = {"lat": [35.0, 35.5, 36.0], "lon": [-98.0, -97.5, -97.0]}
+    background = xr.Dataset({"t": (("z", "lat", "lon"), np.zeros((1, 3, 3)))}, places)
+
+    def script():
+        options = {"attributes": {"title": "Analysis"}, "retention": 50}
+        simulation = cluster.simulation(name, nudging(), background, **options)
+        simulation.run(2)
+        assert simulation.tag("spun-up") == 2
+        simulation.run(4)
+        return simulation
+
+    script().set_retention(10)
+    assert script().retention == 10
+    with pytest.raises(stratus.ConflictError, match="untag it first"):
+        script().tag("spun-up")

@@ -94,7 +94,12 @@ def test_a_folder_is_streamed_in_batches_and_sending_it_again_changes_nothing(si
     pq.write_table(pa.table(small), tmp_path / "a.parquet")
     pq.write_table(pa.table(large), tmp_path / "b.parquet", row_group_size=700)
     acks = simulation.ingest(tmp_path, batch_rows=1000, progress=True)
-    assert [ack.id for ack in acks] == ["a.parquet", *(f"b.parquet#{n}" for n in (0, 1000, 2000))]
+    assert [ack.id for ack in acks] == [
+        "a.parquet",
+        "b.parquet",
+        "b.parquet#1000",
+        "b.parquet#2000",
+    ]
     simulation.run(2, progress=True)
     assert simulation.ingest(tmp_path, batch_rows=1000) == acks
     expected = stratus.reference(nudging(), CASE.initial, [(1, small), (1, large)], until=2)

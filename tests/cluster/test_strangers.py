@@ -82,8 +82,9 @@ def test_another_cluster_at_an_old_address_fails_no_call(wounded):
 
     with stratus.LocalCluster(2, configure=take_the_port, threads=1):
         client = stratus.connect(wounded.dir, discover=False)
-        for _ in range(20):
-            assert client.simulations() == []
+        # These calls are never hedged, so a refusal by the other cluster would end one.
+        for number in range(8):
+            client.create_token(f"user-{number}")
 
 
 def test_a_wrong_or_revoked_token_is_still_an_access_error(cluster, name):

@@ -37,6 +37,6 @@ class Export(_Output):
     """A Zarr folder, which may replace an earlier export."""
 
     def complaint(self, path: Path) -> str | None:
-        from stratus.client.state import export_obstacle
+        from stratus.client.exports import obstacle
 
-        return export_obstacle(path)
+        return obstacle(path)

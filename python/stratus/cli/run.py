@@ -16,13 +16,17 @@ from stratus.cli import login
 from stratus.cli.login import DEFAULT_FOLDER
 from stratus.cli.paths import Export, Picture
 from stratus.client.cluster import Cluster
-from stratus.errors import InvalidError
+from stratus.errors import ConflictError, InvalidError
+from stratus.progress import bar
 
 if TYPE_CHECKING:
     from stratus.client.history import Ack
     from stratus.client.simulation import Simulation
     from stratus.grid import Grid
     from stratus.model import Model
+
+#: How many files are sent at once, and how many batches of each.
+FILE_THREADS, PART_THREADS = 4, 4
 
 
 @dataclass(frozen=True)
@@ -93,6 +97,8 @@ def run(
     MODEL_FILE is Python that defines `model`, and may define `grid` and `initial`; or the name of
     a stock model, such as `storm`. Each file is a batch named after it, so on a cluster that
     stays up, the same command again sends only what is new and carries on from the last commit.
+    A simulation that has already run goes on without a file that is refused. The command names
+    each such file, and its exit status is 1.
     """
     job = Job.load(model_file)
     if until is None and (not observations or job.model.lifetime is None):
@@ -102,7 +108,7 @@ def run(
         simulation = cluster.simulation(
             name or job.name, job.model, initial or job.initial, grid=job.grid, priority=priority
         )
-        acks = _ingest(simulation, paths)
+        acks, refusals = _ingest(simulation, paths)
         if until is None:
             until = max(ack.first_iteration for ack in acks) + (job.model.lifetime or 0) - 1
         simulation.run(until)
@@ -115,6 +121,8 @@ def run(
 
             slice(state).figure.savefig(plot, dpi=150)  # type: ignore[union-attr]
             click.echo(f"Wrote {plot}.")
+    if refusals:
+        raise InvalidError("The run went on without these files:\n" + "\n".join(refusals))
 
 
 @contextlib.contextmanager
@@ -131,41 +139,65 @@ def _cluster(
         yield cluster
 
 
-def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> list["Ack"]:
+def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"], list[str]]:
+    """Sends the files. Returns their acknowledgments, and the reason for each that is refused."""
     from stratus.client.batches import SUFFIXES
+    from stratus.client.bounded_map import bounded_map
 
+    is_ordered = simulation._description["model"]["ordered"]
+    # One bad file must not stop a forecast for good. Before the first run it can still be mended.
+    goes_on = simulation.committed > 0 and not is_ordered
     tables = [path for path in paths if path.suffix in SUFFIXES]
     scans = [path for path in paths if path.suffix not in SUFFIXES]
     dropped: Counter[str] = Counter()
-    acks = simulation.ingest(tables) if tables else []
-    if scans:
-        acks += simulation.ingest(_gates(scans, simulation.grid, dropped))
+    acks: list[Ack] = []
+    refusals: list[str] = []
+
+    def send(path: Path) -> list["Ack"]:
+        try:
+            if path.suffix in SUFFIXES:
+                return simulation.ingest(path, threads=PART_THREADS, progress=False)
+            return [_send_scan(simulation, path, dropped)]
+        except (InvalidError, ConflictError) as refusal:
+            if not goes_on:
+                raise
+            refusals.append(str(refusal))
+            return []
+
+    with bar(None, "ingest", len(paths), " files") as shown:
+        for group, threads in (tables, 1 if is_ordered else FILE_THREADS), (scans, 1):
+            for sent in bounded_map(send, group, threads):
+                acks += sent
+                shown.update()
+    if refusals and not acks:
+        raise InvalidError("\n".join(sorted(refusals)))
     if paths:
         rows = sum(ack.rows for ack in acks)
         batches = "1 batch" if len(acks) == 1 else f"{len(acks)} batches"
         click.echo(f"{simulation.name}: {rows:,} observations in {batches}.")
     for reason, count in dropped.most_common():
         click.echo(f"  dropped {count:,} gates: {reason}")
-    return acks
+    return acks, sorted(refusals)
 
 
 def _files(source: Path) -> list[Path]:
+    from stratus.client.batches import visible
+
     if not source.is_dir():
         return [source]
-    found = sorted(p for p in source.iterdir() if p.is_file() and p.name[0] not in "._")
+    found = [path for path in visible(source) if path.is_file()]
     if not found:
         raise InvalidError(f"There are no files in {source}.")
     return found
 
 
-def _gates(scans: Sequence[Path], grid: "Grid", dropped: Counter[str]) -> Iterator[tuple[str, Any]]:
+def _send_scan(simulation: "Simulation", path: Path, dropped: Counter[str]) -> "Ack":
     from stratus import radar
 
-    for path in scans:
-        try:
-            gates = radar.read(path, grid)
-        except InvalidError as error:
-            lead = f"{path} does not end in .parquet, so it was taken for a radar volume."
-            raise InvalidError(f"{lead} {error}") from error
-        dropped.update(gates.dropped)
-        yield path.name, gates.table
+    try:
+        gates = radar.read(path, simulation.grid)
+    except InvalidError as error:
+        lead = f"{path} does not end in .parquet, so it was taken for a radar volume."
+        raise InvalidError(f"{lead} {error}") from error
+    dropped.update(gates.dropped)
+    return simulation._sender().send_again(path.name, gates.table)

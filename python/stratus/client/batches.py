@@ -3,22 +3,25 @@
 Values are checked by the node that takes a batch, so every client gets the same refusals.
 """
 
+import contextlib
 import hashlib
 import io
 import itertools
-import mmap
 import os
+import re
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 
+from stratus.client import coordinates
+from stratus.decoding import coding_of, decoded, is_labelled
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
-from stratus.units import conversion, split_units
+from stratus.units import conversion, in_units, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
@@ -45,16 +48,22 @@ class _Collector(io.RawIOBase):
         return len(self.pieces[-1])
 
 
-def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
-    """Encodes one batch's body, without copying the columns or a Parquet file."""
+def encode(observations: Any, fields: Collection[str], grid: Grid) -> Pieces:
+    """Encodes one batch's body, without copying the columns. `fields` may map names to types."""
     if isinstance(observations, str | os.PathLike):
-        file = _open(Path(observations))
-        _check_size(file.metadata.num_rows, Path(observations).stat().st_size)
+        path = Path(observations)
+        _check_size(_open(path).metadata.num_rows, path.stat().st_size)
+        # The file is read once, so that the batch stays the same if the file changes.
+        content = path.read_bytes()
+        file = _open(path, content)
         if "x" in file.schema_arrow.names:
-            with Path(observations).open("rb") as raw:
-                return (memoryview(mmap.mmap(raw.fileno(), 0, access=mmap.ACCESS_READ)),)
-        observations = file.read()
-    table = _table(observations, fields, grid)
+            return (memoryview(content),)
+        with _reading(path):
+            observations = file.read()
+    return _serialized(_table(observations, fields, grid))
+
+
+def _serialized(table: pa.Table) -> Pieces:
     _check_size(table.num_rows, table.nbytes)
     is_large = table.nbytes >= MIN_UNCOPIED_BYTES * len(table.to_batches())
     sink: Any = _Collector() if is_large else pa.BufferOutputStream()
@@ -63,8 +72,63 @@ def encode(observations: Any, fields: Sequence[str], grid: Grid) -> Pieces:
     return tuple(sink.pieces) if is_large else (memoryview(sink.getvalue()).cast("B"),)
 
 
+def rereadable(observations: Any) -> Any:
+    """The same table, in a form that can be read twice, as a stream cannot."""
+    is_stream = hasattr(observations, "__arrow_c_stream__") and not hasattr(observations, "items")
+    if is_stream and not isinstance(observations, pa.Table | pa.RecordBatch):
+        return pa.table(observations)
+    return observations
+
+
+def all_columns(observations: Any, body: Pieces) -> dict[str, Any]:
+    """Everything that can tell a table from another: all its columns, and its labels."""
+    if isinstance(observations, str | os.PathLike):
+        path = Path(observations)
+        with _reading(path):
+            observations = _open(path, body[0] if body[0][:4] == b"PAR1" else None).read()
+    if hasattr(observations, "coords"):
+        variables = _dataset(observations).variables
+        pairs = [(str(name), variable) for name, variable in variables.items()]
+    else:
+        pairs = _pairs(observations)
+    if hasattr(index := getattr(observations, "index", None), "get_level_values"):
+        for level, name in enumerate(index.names):  # type: ignore[union-attr]
+            label = f"__index_level_{level}__" if name is None else str(name)
+            if name is None or label not in observations:
+                pairs.append((label, index.get_level_values(level)))  # type: ignore[union-attr]
+    columns: dict[str, Any] = {}
+    for name, column in pairs:
+        # An index of integers that has no name only numbers the rows.
+        kind = str(getattr(column, "type", getattr(column, "dtype", "")))
+        if name.startswith("__index_level_") and "int" in kind:
+            continue
+        if name in PLACE and split_units(column)[1]:
+            with contextlib.suppress(InvalidError):
+                column = in_units(name, column, "m" if name == "height" else "degrees")
+        while name in columns:
+            name += "'"
+        columns[name] = column
+    return columns
+
+
+def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces | None:
+    """The body that 0.2.0 sent, if that differs: it did not unpack the arrays of a dict."""
+    if not isinstance(observations, dict) or not any(map(coding_of, observations.values())):
+        return None
+    raw = {
+        name: column.drop_attrs().assign_attrs(units=column.attrs.get("units"))
+        if hasattr(column, "coords")
+        else column
+        for name, column in observations.items()
+    }
+    try:
+        return encode(raw, fields, grid)
+    except InvalidError:
+        return None
+
+
 def content_id(body: Pieces) -> str:
-    """The default id of a batch: a hash of its body."""
+    """The default id that 0.2.0 gave a batch: a hash of its body."""
     digest = hashlib.sha256()
     for piece in body:
         digest.update(piece)
@@ -94,11 +158,16 @@ def files(source: Any) -> list[Path] | None:
         return None
     found: list[Path] = []
     for path in map(Path, paths):
-        inside = sorted(p for p in path.iterdir() if p.suffix in SUFFIXES) if path.is_dir() else []
+        inside = [p for p in visible(path) if p.suffix in SUFFIXES] if path.is_dir() else []
         if path.is_dir() and not inside:
             raise InvalidError(f"There are no Parquet files in {path}.")
         found += inside or [path]
     return found
+
+
+def visible(folder: Path) -> list[Path]:
+    """A folder's entries, but for those that a writer hides until they are complete."""
+    return sorted(path for path in folder.iterdir() if path.name[0] not in "._")
 
 
 def count_rows(paths: Iterable[Path]) -> int:
@@ -106,17 +175,16 @@ def count_rows(paths: Iterable[Path]) -> int:
     return sum(_open(path).metadata.num_rows for path in paths)
 
 
-def divide(paths: Iterable[Path], batch_rows: int) -> Iterator[tuple[str, Any]]:
-    """Files as batches with ids. A large file is read a batch at a time."""
-    for path in paths:
-        file = _open(path)
-        if file.metadata.num_rows <= batch_rows and path.stat().st_size <= MAX_BYTES:
-            yield path.name, path
-            continue
-        first = 0
+def divide(path: Path, batch_rows: int) -> Iterator[tuple[int, Any]]:
+    """A file as batches, each with its first row's number. It is read a batch at a time."""
+    file = _open(path)
+    if file.metadata.num_rows <= batch_rows and path.stat().st_size <= MAX_BYTES:
+        yield 0, path
+        return
+    first = 0
+    with _reading(path):
         for rows in file.iter_batches(batch_rows):
-            # The id contains the first row's number, so repeating the call sends the same batches.
-            yield f"{path.name}#{first}", rows
+            yield first, rows
             first += rows.num_rows
 
 
@@ -132,12 +200,19 @@ def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
     return refusal
 
 
-def _open(path: Path) -> Any:
+def _open(path: Path, content: Any = None) -> Any:
     import pyarrow.parquet as pq
 
+    with _reading(path):
+        source = path if content is None else pa.BufferReader(content)
+        return pq.ParquetFile(source, page_checksum_verification=True)
+
+
+@contextlib.contextmanager
+def _reading(path: Path) -> Iterator[None]:
     try:
-        return pq.ParquetFile(path)
-    except (OSError, pa.ArrowException) as error:
+        yield
+    except (OSError, UnicodeError, pa.ArrowException) as error:
         advice = " Use `sim.ingest` for a folder." if path.is_dir() else ""
         raise InvalidError(f"{path} is not a readable Parquet file: {error}{advice}") from error
 
@@ -150,13 +225,15 @@ def _check_size(rows: int, size_bytes: int) -> None:
         )
 
 
-def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
-    columns = _columns(observations, fields)
+def _table(observations: Any, fields: Collection[str], grid: Grid) -> pa.Table:
+    columns = _columns(observations, fields, grid)
     for name in columns.keys() & fields:
-        _check_units(name, columns[name])
+        _check_units(name, columns[name], grid)
     if "x" not in columns and "longitude" in columns:
         if "latitude" not in columns:
             raise InvalidError("The batch has a column `longitude` but no `latitude`.")
+        if "z" in grid.axes and coordinates.points_down(columns.get("height")):
+            raise InvalidError("Column `height` is a depth. Give metres above sea level.")
         if "z" in columns and "height" not in columns and grid.vertical:
             columns |= grid.horizontal_cells(columns["latitude"], columns["longitude"])
         else:
@@ -167,19 +244,23 @@ def _table(observations: Any, fields: Sequence[str], grid: Grid) -> pa.Table:
         if name not in columns and name not in AXES[: -len(grid.shape)]:
             other = " Or give `latitude` and `longitude`." if name in AXES else ""
             raise InvalidError(f"The batch has no column `{name}`. It has {list(columns)}.{other}")
-    arrays = {name: _array(name, columns[name]) for name in fields if name in columns}
+    arrays = {n: _array(n, columns[n], _is_integer(n, fields)) for n in fields if n in columns}
     if len({len(array) for array in arrays.values()}) > 1:
         lengths = ", ".join(f"{name} has {len(array)}" for name, array in arrays.items())
         raise InvalidError(f"A batch's columns must be equally long, but {lengths}.")
     return pa.Table.from_arrays(list(arrays.values()), list(arrays))
 
 
-def _check_units(name: str, column: Any) -> None:
+def _is_integer(name: str, fields: Collection[str]) -> bool:
+    return isinstance(fields, Mapping) and str(fields.get(name)).startswith("i")
+
+
+def _check_units(name: str, column: Any, grid: Grid) -> None:
     """Refuses a column that would need converting: a model declares no units to convert to."""
     plain, units = split_units(column)
-    if name in AXES and units and conversion(units, "m"):
+    if name in AXES and (meaning := _physical_meaning(name, column, units, grid)):
         raise InvalidError(
-            f"Column `{name}` is in {units}, but positions count in cells. Convert it, or give "
+            f"Column `{name}` is {meaning}, but positions count in cells. Convert it, or give "
             "`latitude`, `longitude` and `height` instead."
         )
     if plain is not column:
@@ -189,55 +270,86 @@ def _check_units(name: str, column: Any) -> None:
         )
 
 
-def _columns(observations: Any, fields: Sequence[str]) -> dict[str, Any]:
-    if isinstance(observations, pa.Table | pa.RecordBatch):
-        pairs = list(zip(observations.schema.names, observations.columns, strict=True))
-    elif isinstance(observations, np.ndarray) and observations.dtype.names:
-        pairs = [(name, observations[name]) for name in observations.dtype.names]
-    elif hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
-        pairs = _flattened(observations, fields)
-    elif hasattr(observations, "items"):
-        pairs = [(str(name), column) for name, column in observations.items()]
-    elif hasattr(observations, "__arrow_c_stream__"):
-        return _columns(pa.table(observations), fields)
-    else:
-        raise InvalidError(
-            f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
-            "a dict of columns, a structured array or the path of a Parquet file."
-        )
+def _physical_meaning(axis: str, column: Any, units: str | None, grid: Grid) -> str | None:
+    """What a position's labels say that it is, unless it may be a number of cells."""
+    if units and (
+        re.match(r"(?i)\s*(deg|rad|°)", str(units))
+        or any(conversion(units, kind) for kind in ("m", "Pa", "K"))
+    ):
+        return f"in {units}"
+    attributes = column.attrs if is_labelled(column) else {}
+    if coordinates.names_a_place(name := attributes.get("standard_name")):
+        return f"a {name}"
+    at = AXES.index(axis) - 3
+    if "spacing" in attributes and axis in grid.axes:
+        is_in_cells = (grid.origin[at], grid.spacing[at], attributes["spacing"]) == (0, 1, 1)
+        return None if is_in_cells else "a grid's coordinate"
+    return None
+
+
+def _columns(observations: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
+    if hasattr(observations, "to_dataframe") and hasattr(observations, "coords"):
+        return _flattened(_dataset(observations), fields, grid)
+    pairs = _pairs(observations)
     for name, count in Counter(name for name, _ in pairs).items():
         if count > 1 and name in (*fields, *PLACE):
             raise InvalidError(f"The batch has two columns named `{name}`.")
     return dict(pairs)
 
 
-def _flattened(labelled: Any, fields: Sequence[str]) -> list[tuple[str, Any]]:
-    """A Dataset's variables as columns, with their units.
+def _pairs(observations: Any) -> list[tuple[str, Any]]:
+    if isinstance(observations, pa.Table | pa.RecordBatch):
+        return list(zip(observations.schema.names, observations.columns, strict=True))
+    if isinstance(observations, np.ndarray) and observations.dtype.names:
+        return [(name, observations[name]) for name in observations.dtype.names]
+    if hasattr(observations, "items"):
+        return [(str(name), column) for name, column in observations.items()]
+    if hasattr(observations, "__arrow_c_stream__"):
+        return _pairs(pa.table(observations))
+    raise InvalidError(
+        f"A {type(observations).__name__} is not a batch. Give an Arrow table, a DataFrame, "
+        "a dict of columns, a structured array or the path of a Parquet file."
+    )
+
+
+def _dataset(labelled: Any) -> Any:
+    return labelled if hasattr(labelled, "data_vars") else labelled.to_dataset()
+
+
+def _flattened(dataset: Any, fields: Collection[str], grid: Grid) -> dict[str, Any]:
+    """A Dataset's variables as columns, with their labels.
 
     Only the variables that the model uses are broadcast. An extra dimension of an unused variable
     would otherwise repeat every observation.
     """
     import xarray as xr
 
-    dataset = labelled if isinstance(labelled, xr.Dataset) else labelled.to_dataset()
-    dataset = xr.decode_cf(dataset, decode_times=False, decode_timedelta=False)
     # A dimension without coordinates gives positions in cells, unless there are longitudes.
     placed = "x" not in dataset.variables and "longitude" in dataset.variables
     known = {*dataset.variables, *(() if placed else dataset.dims)}
+    for axis in known.intersection(grid.axes).difference(dataset.variables) if grid.crs else ():
+        if other := coordinates.placing_variable(dataset, axis, fields):
+            raise InvalidError(
+                f"The batch's `{axis}` only numbers its rows, and `{other}` says where they are. "
+                f"Name its places `latitude`, `longitude` and `height`, or give `{axis}` in cells."
+            )
     wanted = [*fields, *(PLACE if placed else ())]
     used = {name: dataset[name].variable for name in wanted if name in known}
     sizes = {d: n for d, n in dataset.sizes.items() if any(d in v.dims for v in used.values())}
     columns = {str(name): variable for name, variable in dataset.variables.items()}
     for name, variable in used.items():
-        columns[name] = xr.Variable("row", variable.set_dims(sizes).data.ravel(), variable.attrs)
-    return list(columns.items())
+        # Broadcasting would drop the mask of a lazy array. Loading turns it into NaN.
+        loaded = variable.copy(data=variable.data.compute()) if variable.chunks else variable
+        values = loaded.set_dims(sizes).data.ravel()
+        columns[name] = xr.Variable("row", values, variable.attrs, variable.encoding)
+    return columns
 
 
-def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
+def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArray:
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     try:
-        values = np.asanyarray(column)
+        values = decoded(name, column, exact=is_integer)
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
@@ -246,5 +358,7 @@ def _array(name: str, column: Any) -> pa.Array | pa.ChunkedArray:
         # Avoid `pa.array`: it imports pandas, which delays the first batch by a second.
         buffer = pa.py_buffer(np.ascontiguousarray(values))
         return pa.Array.from_buffers(pa.from_numpy_dtype(values.dtype), len(values), [None, buffer])
+    except InvalidError:
+        raise
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error

@@ -151,7 +151,15 @@ class Cluster:
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
                 does not wait for the others; `sim.wait(0)` does.
         """
-        from stratus.client.definition import checked, created, define, fingerprinted, stated_shape
+        from stratus.client.definition import (
+            checked,
+            created,
+            define,
+            fingerprinted,
+            is_fully_hashed,
+            retained,
+            stated_shape,
+        )
         from stratus.client.initial import Initial
         from stratus.client.simulation import Simulation
 
@@ -173,13 +181,13 @@ class Cluster:
         options = {"priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
-        if retention is not ...:
-            definition["retention"] = retention
+        definition = retained(definition, existing, retention)
         definition = fingerprinted(definition, existing, None if part else source)
         description = created(self._transport, "PUT", path, definition, model, shape)
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
-            simulation._load(source, part, progress)
+            is_compared = part is None and is_fully_hashed(definition, source)
+            simulation._load(source, part, is_compared, progress)
         simulation._check_before_running(model)
         return simulation
 

@@ -1,6 +1,6 @@
 """Reads the coordinates of labelled arrays, and aligns the arrays with a grid."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -44,7 +44,7 @@ def described_grid(fields: Mapping[str, Any], shape: Sequence[int], crs: Any) ->
     vertical = _vertical(found.get("z")) if len(shape) == 3 and crs is not None else None
     units = Grid(shape, projection=crs, vertical=vertical).units
     centres = [_centres(found[a], units[a]) if a in found else np.arange(2.0) for a in axes]
-    steps = [(c[-1] - c[0]) / (len(c) - 1) if len(c) > 1 else 1.0 for c in centres]
+    steps = [_step(found.get(a), centre) for a, centre in zip(axes, centres, strict=True)]
     for axis, centre, step in zip(axes, centres, steps, strict=True):
         if not _close(centre, centre[0] + step * np.arange(len(centre)), step):
             raise InvalidError(
@@ -61,6 +61,8 @@ def fitted(name: str, field: Any, grid: Grid, box: Sequence[slice], crs: Any) ->
     for axis, step in zip(grid.axes, grid.spacing, strict=True):
         if not _has(field, axis):
             continue
+        if axis == "z":
+            _check_direction(name, field[axis], grid)
         own, wanted = _centres(field[axis], grid.units[axis]), centres[axis]
         period = 360 if axis == "x" and grid.units[axis] == "degrees_east" else None
         if _close(own, wanted, step, period):
@@ -89,6 +91,63 @@ def projection(holders: Sequence[Any]) -> Any:
                 except (pyproj.exceptions.CRSError, KeyError) as error:
                     raise InvalidError(f"Cannot read the grid mapping: {error}") from error
     return None
+
+
+def periodic_label(shape: Sequence[int], periodic: Sequence[bool]) -> dict[str, str]:
+    """The attribute that names a state's periodic axes, with their lengths, if it has any."""
+    axes = zip(AXES[-len(shape) :], shape, periodic, strict=True)
+    label = " ".join(f"{axis}={length}" for axis, length, wraps in axes if wraps)
+    return {"stratus_periodic": label} if label else {}
+
+
+def periodic_axes(source: Any, shape: Sequence[int]) -> list[bool]:
+    """The axes that a Dataset's label says are periodic. One that has been cut no longer is."""
+    label = str(getattr(source, "attrs", {}).get("stratus_periodic", "")).split()
+    return [f"{axis}={n}" in label for axis, n in zip(AXES[-len(shape) :], shape, strict=True)]
+
+
+def points_down(variable: Any) -> bool:
+    """Whether a variable's labels say that it is a depth."""
+    if not hasattr(variable, "attrs"):
+        return False
+    is_depth = any(label.startswith("depth") for label in _labels(variable))
+    return str(variable.attrs.get("positive", "down" if is_depth else "")).lower() == "down"
+
+
+def names_a_place(standard_name: Any) -> bool:
+    """Whether a CF standard name is that of a position in space."""
+    return any(standard_name in labels - {*AXES, "level"} for labels in _LABELS.values())
+
+
+def placing_variable(dataset: Any, axis: str, fields: Collection[str]) -> str | None:
+    """A variable whose labels say where a Dataset's values lie along an axis of the grid."""
+    places = {"z": _HEIGHTS | {"depth"}, "y": _LATITUDES, "x": _LONGITUDES}[axis]
+    found = (name for name in dataset.variables if _labels(dataset[name]) & places)
+    return next((name for name in found if name not in fields and dataset[name].ndim), None)
+
+
+def _step(coordinate: Any, centres: np.ndarray) -> float:
+    """An axis's spacing. That which Stratus recorded is exact, and is known for one cell too."""
+    stated: Any = getattr(coordinate, "attrs", {}).get("spacing")
+    is_number = isinstance(stated, float | int | np.number)
+    if is_number and np.array_equal(centres, centres[0] + stated * np.arange(len(centres))):
+        return float(stated) or 1.0
+    return (centres[-1] - centres[0]) / (len(centres) - 1) if len(centres) > 1 else 1.0
+
+
+def _check_direction(name: str, z: Any, grid: Grid) -> None:
+    """Equal values are different levels if some are depths and the others are heights."""
+    import xarray as xr
+
+    meaning = grid.vertical or ({"positive": "up"} if grid.crs else {})
+    theirs = xr.Variable((), 0, meaning | {"original_name": meaning.get("long_name")})
+    for one, other, words in (z, theirs, "depths"), (theirs, z, "heights"):
+        is_height = other.attrs.get("positive") == "up" or _labels(other) & _HEIGHTS - {"z"}
+        if points_down(one) and is_height and not points_down(other):
+            raise InvalidError(
+                f"Initial `{name}` has {words} for z, unlike the grid. Convert them, or leave out "
+                "`grid=` to use its own."
+            )
 
 
 def _renamed(name: str, field: Any, known: dict[Any, str]) -> Any:
@@ -126,7 +185,7 @@ def _axis(field: Any, dim: Any) -> str | None:
 
 
 def _labels(coordinate: Any) -> set[str]:
-    attributes = {"original_name": coordinate.name} | coordinate.attrs
+    attributes = {"original_name": getattr(coordinate, "name", None)} | coordinate.attrs
     keys = "original_name", "standard_name", "units"
     return {str(attributes[key]).lower() for key in keys if key in attributes}
 
@@ -143,6 +202,12 @@ def _vertical(z: Any) -> dict[str, str] | None:
     is_length = conversion(units, "m") if units else _labels(z) & _HEIGHTS
     if is_length and z.attrs.get("positive") != "down" and "depth" not in _labels(z):
         return None
+    if "spacing" in z.attrs and z.attrs.get("axis") == "Z":
+        # Stratus wrote these.
+        own = {
+            k: str(v) for k, v in z.attrs.items() if k not in ("axis", "spacing", "original_name")
+        }
+        return own or {"long_name": "level"}
     kept = "standard_name", "long_name", "units", "positive"
     return {"long_name": str(z.original_name)} | {k: str(z.attrs[k]) for k in kept if k in z.attrs}
 

@@ -10,9 +10,10 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from stratus.client import coordinates
+from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
+from stratus.decoding import PACKING, coding_of, decoded, is_labelled
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, split_units
@@ -28,7 +29,6 @@ MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 THREADS = 4
-_PACKING = {"scale_factor", "add_offset", "_FillValue", "missing_value"}
 
 
 class Initial:
@@ -49,7 +49,7 @@ class Initial:
         resumed: dict[str, Any] | None = None,
         is_shared: bool = False,
     ) -> None:
-        opened = _open(source) if isinstance(source, str | os.PathLike) else source
+        opened = _opened(source, model, is_shared)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 "`initial` is a dict of fields, an xarray Dataset, the path of a Zarr or NetCDF "
@@ -60,7 +60,10 @@ class Initial:
         self._function = None if isinstance(opened, Mapping) else opened
         given = opened
         if isinstance(opened, Mapping) and not is_shared:
-            given = {name: unchunked(opened[name]) for name in _names(self._dtype, opened)}
+            given = {
+                name: unchunked(_supported(name, opened[name]))
+                for name in _names(self._dtype, opened)
+            }
         self._fields = {} if self._function else self._prepared(given)
         shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
         if shape is None:
@@ -77,11 +80,20 @@ class Initial:
         #: The grid, if the caller or the source's coordinates give one.
         self.grid = grid or coordinates.described_grid(self._fields, self.shape, self._crs)
         self._fields = self._fitted(self._fields, self.whole)
+        #: The axes that wrap round, by the caller's grid or else by the source's label.
+        self.periodic = tuple(
+            grid.periodic if grid else coordinates.periodic_axes(opened, self.shape)
+        )
 
     @property
     def whole(self) -> Box:
         """The box of all the cells."""
         return tuple(slice(0, length) for length in self.shape)
+
+    @property
+    def is_sampled(self) -> bool:
+        """Whether the fingerprint covers only a sample of the cells."""
+        return self._function is not None and self.size_bytes > MAX_HASHED_FUNCTION_BYTES
 
     def attributes(self, field: str) -> dict[str, Any]:
         """A field's attributes in the source Dataset, such as its units."""
@@ -94,12 +106,12 @@ class Initial:
             self.cells(tuple(slice(0, 1) for _ in self.shape))
         for name, given in self._fields.items():
             if isinstance(given, np.ndarray) or np.ndim(given) == 0:
-                _check_values(name, np.asanyarray(given), self._dtype[name])
+                _check_values(name, decoded(name, given, exact=True), self._dtype[name])
 
     def fingerprint(self) -> str:
         """Hashes of the state, as "SAMPLE-ALL". For a large state from a function, only SAMPLE."""
         sample = self._hash(_samples(self.shape))
-        if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES:
+        if self.is_sampled:
             return sample
         return f"{sample}-{self._hash(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))}"
 
@@ -114,16 +126,16 @@ class Initial:
             window = tuple(slice(0, length) for length in extent)
         cells = np.zeros(extent, self._dtype)
         for name, field in fields.items():
-            values = _read(field, shape, window)
+            values = _read(name, field, shape, window, self._dtype[name])
             _check_values(name, values, self._dtype[name])
             cells[name] = values
         return cells
 
     def _prepared(self, source: Any) -> dict[str, Any]:
-        """The model's fields, unpacked, in the model's units and with the grid's axes."""
+        """The model's fields, in the model's units and with the grid's axes."""
         fields = {}
         for name in _names(self._dtype, source):
-            fields[name], units = split_units(_unpacked(source[name]))
+            fields[name], units = split_units(_supported(name, source[name]))
             wanted = self._model.attributes.get(name, {}).get("units")
             if units and wanted and conversion(units, wanted) != 1:
                 raise InvalidError(
@@ -190,15 +202,19 @@ def _names(dtype: np.dtype, source: Any) -> Sequence[str]:
     return names
 
 
-def _unpacked(field: Any) -> Any:
-    """Applies the CF scale, offset and fill value to a DataArray that was opened undecoded."""
-    if not hasattr(field, "dims"):
-        return field
-    import xarray as xr
+def _supported(name: str, field: Any) -> Any:
+    """The field, as a DataArray if it has named dimensions."""
+    if is_labelled(field):
+        import xarray as xr
 
-    field = field if hasattr(field, "coords") else xr.DataArray(field)
-    if _PACKING & set(field.attrs):
-        return xr.decode_cf(field.to_dataset(name="packed"), decode_times=False)["packed"]
+        if not hasattr(field, "coords"):
+            field, encoding = xr.DataArray(field), field.encoding
+            field.encoding = encoding
+    elif hasattr(field, "dims") or hasattr(field, "ncattrs"):
+        raise InvalidError(
+            f"Initial `{name}` is a variable of an open file, which several threads cannot read. "
+            "Give the file's path, or open it with xarray."
+        )
     return field
 
 
@@ -216,16 +232,18 @@ def _check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
             raise InvalidError(f"Initial `{name}` has shape {own}, which does not fit {lengths}.")
 
 
-def _read(field: Any, shape: Sequence[int], box: Box) -> np.ndarray:
-    """Reads the part of a field that broadcasts to a box. Masks are kept."""
-    axes = AXES[-len(shape) :]
-    if hasattr(field, "dims"):
-        variable = field.variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")
-        return variable.compute().set_dims(axes).to_numpy()
-    field = field if hasattr(field, "shape") else np.ma.asarray(field)
+def _read(name: str, field: Any, shape: Sequence[int], box: Box, dtype: np.dtype) -> np.ndarray:
+    """Reads and decodes the part of a field that broadcasts to a box."""
+    axes, exact = AXES[-len(shape) :], dtype.kind == "i"
+    if is_labelled(field):
+        part = field.variable.isel(dict(zip(axes, box, strict=True)), missing_dims="ignore")
+        order = [part.dims.index(axis) for axis in axes if axis in part.dims]
+        values = decoded(name, part, exact=exact).transpose(order)
+        return values.reshape([part.sizes.get(axis, 1) for axis in axes])
+    field = field if hasattr(field, "shape") else decoded(name, field)
     sides = zip(field.shape, box[len(box) - len(field.shape) :], strict=True)
-    values = field[tuple(slice(None) if length == 1 else side for length, side in sides)]
-    return np.asanyarray(values.compute() if hasattr(values, "compute") else values)
+    window = tuple(slice(None) if length == 1 else side for length, side in sides)
+    return decoded(name, field, window, exact=exact)
 
 
 def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
@@ -244,15 +262,49 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")
 
 
-def _open(path: str | os.PathLike[str]) -> Mapping[Any, Any]:
+def _opened(source: Any, model: "Model", is_shared: bool) -> Any:
+    """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
+    is_path = isinstance(source, str | os.PathLike)
+    where: Any = source if is_path else getattr(source, "encoding", {}).get("source")
+    is_export = bool(where) and exports.is_export(Path(where))
+    if is_export:
+        exports.check(Path(where), list(model.state), read=is_path and not is_shared)
+    opened: Any = _open(source, list(model.state)) if is_path else source
+    if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
+        return opened
+    opened = opened.copy()
+    for name in opened.data_vars.keys() & model.state.keys():
+        field, declared = opened.variables[name], model.attributes.get(name, {})
+        if any(key in declared and field.encoding.get(key) == declared[key] for key in PACKING):
+            raise InvalidError(
+                f"xarray has scaled `{name}` by the model's attributes, though its cells were not "
+                "packed. Give the path, or open it with `mask_and_scale=False`."
+            )
+        # A model's attributes describe its cells, and do not say how they are stored.
+        coding, is_unchanged = coding_of(field), field.dtype == model.state[name]
+        for key in coding:
+            is_declared = key in declared and np.array_equal(coding[key], declared[key])
+            if (is_export and is_path) or (is_declared and is_unchanged):
+                del field.attrs[key]
+    return opened
+
+
+def _open(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, Any]:
     import xarray as xr
 
     try:
         if Path(path).suffix == ".npz":
             return dict(np.load(path))
         is_zarr = Path(path).is_dir() or "://" in str(path)
-        dataset = xr.open_dataset(path, engine="zarr" if is_zarr else None, cache=False)
-    except (OSError, ValueError) as error:
+        dataset = xr.open_dataset(
+            path,
+            engine="zarr" if is_zarr else None,
+            cache=False,
+            mask_and_scale=dict.fromkeys(fields, False),
+            decode_times=False,
+            decode_timedelta=False,
+        )
+    except (OSError, TypeError, ValueError) as error:
         raise InvalidError(
             f"Cannot open the initial state {path}: {error} (NetCDF needs `pip install netcdf4`.)"
         ) from error

@@ -15,6 +15,8 @@ from typing import Any
 
 import numpy as np
 
+from stratus.decoding import coding_of, is_labelled
+
 #: The approximate number of cells in one piece of an initial state.
 PIECE_CELLS = 1 << 18
 #: Make a copy if loading the pieces would read each chunk more often than this.
@@ -26,6 +28,9 @@ def unchunked(field: Any) -> Any:
     chunk = _chunk_shape(field)
     if not chunk or _reads_per_chunk(chunk, field.shape) <= MAX_READS_PER_CHUNK:
         return field
+    if coding_of(field) and not is_labelled(field):
+        # A copy would not have the attributes.
+        return field
     size_bytes = math.prod(field.shape) * field.dtype.itemsize
     if field.dtype.kind not in "biuf" or (copy := _mapped(size_bytes)) is None:
         return field
@@ -36,13 +41,17 @@ def unchunked(field: Any) -> Any:
         for length, step in zip(field.shape, _grouped(chunk, field.shape), strict=True)
     ]
     for box in itertools.product(*sides):
-        copy[box] = np.asarray(source[box])
-    return field.copy(data=copy) if hasattr(field, "dims") else copy
+        values = source[box].data if is_labelled(source) else source[box]
+        values = values.compute() if hasattr(values, "compute") else values
+        if np.ma.is_masked(values):
+            return field
+        copy[box] = values
+    return field.copy(data=copy) if is_labelled(field) else copy
 
 
 def _chunk_shape(field: Any) -> Sequence[int] | None:
     """The chunk shape of a lazy DataArray, or of a Zarr, HDF5 or Dask array."""
-    if hasattr(field, "dims") and getattr(field, "variable", field)._in_memory:
+    if is_labelled(field) and getattr(field, "variable", field)._in_memory:
         return None
     chunks = getattr(field, "chunks", None)
     if not chunks and (stored := getattr(field, "encoding", {}).get("preferred_chunks")):

@@ -45,7 +45,7 @@ class Problem:
     ) -> "Problem":
         source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
-        grid = grid if periodic is None else grid.replace(periodic=periodic)
+        grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
         cells = source.cells(source.whole)
         packed: list[tuple[int, np.ndarray]] = []
         for sequence, batch in enumerate(batches):
@@ -70,11 +70,15 @@ class Problem:
 
 
 def _rows(model: Model, grid: Grid, sequence: int, observations: Any) -> np.ndarray:
-    body = tables.joined(tables.encode(observations, list(model.observation), grid))
+    body = tables.joined(tables.encode(observations, model.observation, grid))
     is_parquet = body[:4] == b"PAR1"
-    table = (
-        pq.read_table(pa.BufferReader(body)) if is_parquet else pa.ipc.open_stream(body).read_all()
-    )
+    try:
+        if is_parquet:
+            table = pq.read_table(pa.BufferReader(body), page_checksum_verification=True)
+        else:
+            table = pa.ipc.open_stream(body).read_all()
+    except (OSError, pa.ArrowException) as error:
+        raise InvalidError(f"Batch {sequence} is damaged: {error}") from error
     rows = np.zeros(table.num_rows, record_dtype({"_origin": "u8"} | model.observation))
     rows["_origin"] = (sequence << ROW_BITS) + np.arange(len(rows))
 

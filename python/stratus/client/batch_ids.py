@@ -1,0 +1,100 @@
+"""The default id of a batch: a hash of the values in all its columns.
+
+It does not depend on the kind of table, the order of its columns, their types or their chunks.
+The ids are stored, so this hash must never change.
+"""
+
+import hashlib
+import json
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+import pyarrow as pa
+
+from stratus.decoding import decoded
+from stratus.errors import InvalidError
+from stratus.units import split_units
+
+#: It tells these ids from those of 0.2.0, which hashed a batch's body.
+PREFIX = "rows-"
+_PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+
+
+def default_id(columns: Mapping[str, Any]) -> str:
+    """The id of the table with these columns."""
+    whole = hashlib.sha256()
+    for name in sorted(columns):
+        column = hashlib.sha256()
+        for part in _canonical(name, columns[name]):
+            column.update(part)
+        whole.update(json.dumps(name).encode() + column.digest())
+    return PREFIX + whole.hexdigest()[:32]
+
+
+def _canonical(name: str, column: Any) -> Iterator[Any]:
+    """Runs of bytes that depend only on a column's values."""
+    if isinstance(column, pa.Array | pa.ChunkedArray):
+        return _of_arrow(name, column)
+    values = decoded(name, split_units(column)[0], exact=True).ravel()
+    if values.dtype.kind in "biuf":
+        return _of_numbers(np.asarray(values), np.ma.getmaskarray(values))
+    if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] not in _PER_SECOND:
+        values = values.astype(f"{values.dtype.kind}8[s]")
+    try:
+        native = values.astype(values.dtype.newbyteorder("="), copy=False)
+        return _of_arrow(name, pa.array(native, from_pandas=True))
+    except (TypeError, ValueError, OverflowError, pa.ArrowException):
+        return _of_objects(name, values.tolist())
+
+
+def _of_arrow(name: str, column: Any) -> Iterator[Any]:
+    kind, types = column.type, pa.types
+    if types.is_dictionary(kind):
+        return _of_arrow(name, column.cast(kind.value_type))
+    missing = np.asarray(column.is_null()) if column.null_count else np.zeros(len(column), bool)
+    if missing.all():
+        return _of_numbers(np.zeros(len(column)), missing)
+    if types.is_date(kind):
+        return _of_arrow(name, column.cast(pa.timestamp("ms")))
+    if types.is_timestamp(kind) or types.is_duration(kind):
+        ticks = _filled(column.cast(pa.int64()))
+        seconds, rest = np.divmod(ticks, _PER_SECOND[kind.unit])
+        nanoseconds = rest * (10**9 // _PER_SECOND[kind.unit])
+        return iter([b"times", *_of_numbers(seconds, missing), *_of_numbers(nanoseconds, missing)])
+    if types.is_integer(kind) or types.is_floating(kind) or types.is_boolean(kind):
+        plain = column if types.is_integer(kind) else column.cast(pa.float64())
+        return _of_numbers(_filled(plain), missing)
+    return _of_objects(name, column.to_pylist())
+
+
+def _filled(column: Any) -> np.ndarray:
+    return np.asarray(column.fill_null(0) if column.null_count else column)
+
+
+def _of_numbers(values: np.ndarray, missing: np.ndarray) -> Iterator[Any]:
+    """Numbers as float64, with one NaN for all that are missing. Large integers keep their bits."""
+    floats = values.astype("<f8")
+    floats[missing | np.isnan(floats)] = np.nan
+    yield b"numbers %d" % len(floats)
+    yield floats.data
+    if values.dtype.kind in "iu":
+        yield values[abs(floats) >= 2.0**53].astype("<u8").data
+
+
+def _of_objects(name: str, values: list[Any]) -> Iterator[Any]:
+    def text(value: Any) -> Any:
+        if isinstance(value, bytes):
+            return value.decode("utf-8", "surrogateescape")
+        if isinstance(value, set | frozenset):
+            return sorted(map(str, value))
+        if hasattr(value, "tolist"):
+            return value.tolist()
+        if " at 0x" in (shown := str(value)):
+            raise TypeError(f"a {type(value).__name__} has no value to hash")
+        return shown
+
+    try:
+        yield json.dumps(values, default=text).encode()
+    except (TypeError, ValueError) as error:
+        raise InvalidError(f"Give the batch an `id`, or drop column `{name}`: {error}.") from error

@@ -1,0 +1,207 @@
+"""Sends batches so that each row counts once, however often and in whatever parts it is sent."""
+
+import json
+import subprocess
+import warnings
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import Future
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from stratus import binary, errors
+from stratus.client import batches
+from stratus.client.batch_ids import default_id
+from stratus.client.bounded_map import bounded_map
+from stratus.client.history import Ack
+from stratus.client.transport import Request, Transport, segment
+from stratus.grid import Grid, for_kernel
+
+#: Sends one batch.
+Job = Callable[[], Ack]
+
+#: For each connection: which table each default id of 0.2.0 was taken to stand for.
+_claims: "weakref.WeakKeyDictionary[Transport, dict[tuple[str, str], str]]" = (
+    weakref.WeakKeyDictionary()
+)
+
+
+@dataclass(frozen=True)
+class Batch:
+    """A batch that is ready to be sent."""
+
+    id: str
+    body: batches.Pieces
+    #: If the id is the default, the one that 0.2.0 gave the same table.
+    old_id: str | None = None
+    #: Whether the table has columns that the old id did not cover.
+    has_more: bool = False
+
+    def copied(self) -> "Batch":
+        """The same batch, in memory that its caller cannot change."""
+        return replace(self, body=(memoryview(b"".join(self.body)),))
+
+
+@dataclass(frozen=True)
+class Known:
+    """A batch that the simulation has."""
+
+    ack: Ack
+    fingerprint: str
+
+
+class Sender:
+    """Sends batches to one simulation. `sent` is told of each that is acknowledged."""
+
+    def __init__(
+        self,
+        transport: Transport,
+        description: dict[str, Any],
+        grid: Grid,
+        sent: Callable[[Ack, batches.Pieces], None],
+    ) -> None:
+        self._transport, self._grid, self._sent = transport, grid, sent
+        self._path = f"/v1/simulations/~{description['id']}"
+        self._schema = description["model"]["observation"]
+        self._fields = {field["name"]: field["dtype"] for field in self._schema}
+
+    def prepare(self, observations: Any, id: str | None) -> Batch:
+        """Encodes a table. The body may refer to the table's memory."""
+        if id is not None:
+            return Batch(id, batches.encode(observations, self._fields, self._grid))
+        observations = batches.rereadable(observations)
+        body = batches.encode(observations, self._fields, self._grid)
+        columns = batches.all_columns(observations, body)
+        old_body = batches.undecoded(observations, self._fields, self._grid) or body
+        has_more = not columns.keys() <= {*self._fields, *batches.PLACE}
+        return Batch(default_id(columns), body, batches.content_id(old_body), has_more)
+
+    def send(self, batch: Batch, known: Known | None = None) -> Ack:
+        """Uploads a batch, unless it has the values of the one that is `known` under its id."""
+        if known and known.fingerprint == self._fingerprint(batch.body):
+            ack = known.ack
+        else:
+            ack = self._sent_by_old_release(batch) or self._upload(batch)
+        self._sent(ack, batch.body)
+        return ack
+
+    def send_again(self, id: str, table: Any) -> Ack:
+        """Sends a table that the simulation may have already."""
+        return _naming(id, partial(self._send_table, id, table, self.find(id)))
+
+    def find(self, id: str) -> Known | None:
+        """The batch with this id, if the simulation has it."""
+        path = f"{self._path}/acknowledgments/{segment(id)}"
+        try:
+            answer = self._transport.json("GET", path, kind="acknowledgment")
+        except errors.NotFoundError:
+            return None
+        return Known(Ack.from_json(answer), answer["fingerprint"])
+
+    def jobs_of_pairs(self, pairs: Iterable[Any], *, copy: bool) -> Iterator[Job]:
+        """With `copy`, each table is read before the next is asked for, which may change it."""
+        for pair in pairs:
+            if not isinstance(pair, tuple) or len(pair) != 2:
+                raise errors.InvalidError("`ingest` takes paths, or (id, observations) pairs.")
+            id, table = pair
+            if copy:
+                batch = _naming(id, partial(self.prepare, table, id)).copied()
+                yield partial(_naming, id, partial(self.send, batch))
+            else:
+                yield partial(_naming, id, partial(self._send_table, id, table))
+
+    def jobs_of_files(self, paths: Iterable[Path], batch_rows: int, threads: int) -> Iterator[Job]:
+        """A file's first batch has its name, and each later one has `name#first_row`.
+
+        The later ones wait for the first. So the first batch fixes how a file is divided, and a
+        client that would divide it in another way gets a conflict before it adds any row.
+        """
+        divisions = bounded_map(partial(self._division, batch_rows=batch_rows), paths, threads)
+        for path, known, rows in divisions:
+            first: Future[Ack] = Future()
+            for start, table in batches.divide(path, rows):
+                if start == 0:
+                    id = known.ack.id if known else path.name
+                    send = partial(_naming, id, partial(self._send_table, id, table, known))
+                    yield partial(_resolving, first, send)
+                else:
+                    id = f"{path.name}#{start}"
+                    yield partial(self._send_after, first, id, table, known is not None)
+
+    def _division(self, path: Path, batch_rows: int) -> tuple[Path, Known | None, int]:
+        """A file's first batch, if it was sent before, and the number of rows in each batch."""
+        # 0.2.0 called the first of several batches `name#0`.
+        known = self.find(f"{path.name}#0") or self.find(path.name)
+        if known and (rows := known.ack.rows) not in (0, batch_rows):
+            is_divided = known.ack.id != path.name or self.find(f"{path.name}#{rows}")
+            if is_divided or rows == batches.count_rows([path]):
+                return path, known, rows
+        return path, known, batch_rows
+
+    def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
+        return self.send(self.prepare(table, id), known)
+
+    def _send_after(self, first: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
+        first.result()
+        if may_be_known:
+            return self.send_again(id, table)
+        return _naming(id, partial(self._send_table, id, table))
+
+    def _upload(self, batch: Batch) -> Ack:
+        path = f"{self._path}/batches/{segment(batch.id)}"
+        try:
+            _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
+        except errors.InvalidError as refusal:
+            raise batches.explained(refusal, self._grid) from None
+        return Ack.from_json(json.loads(answer))
+
+    def _sent_by_old_release(self, batch: Batch) -> Ack | None:
+        """The acknowledgment that 0.2.0 got for this table, if it sent it with the default id.
+
+        That id covered only the model's columns. It stands for the first table that matches it.
+        """
+        if batch.old_id is None or not (old := self.find(batch.old_id)) or self.find(batch.id):
+            return None
+        claims = _claims.setdefault(self._transport, {})
+        if claims.setdefault((self._path, batch.old_id), batch.id) != batch.id:
+            return None
+        if batch.has_more:
+            warnings.warn(
+                f"This table is taken for the batch {batch.old_id} that Stratus 0.2.0 sent, which "
+                "has the same values in the model's columns. If it is a new one, give it an `id`.",
+                stacklevel=4,
+            )
+        return old.ack
+
+    def _fingerprint(self, body: batches.Pieces) -> str | None:
+        """The hash that a node would make of a table's rows, or `None` if it would refuse them."""
+        dimensions = len(self._grid.shape)
+        target = {"grid": for_kernel(self._grid), "dimensions": dimensions, "schema": self._schema}
+        given = b"".join([json.dumps(target).encode(), b"\n", *body])
+        try:
+            done = subprocess.run([binary.path(), "fingerprint"], input=given, capture_output=True)
+        except (errors.LaunchError, OSError):
+            return None
+        return None if done.returncode else done.stdout.decode().strip()
+
+
+def _resolving(first: "Future[Ack]", job: Job) -> Ack:
+    try:
+        first.set_result(job())
+    except BaseException as error:
+        first.set_exception(error)
+    return first.result()
+
+
+def _naming(id: str | None, work: Callable[[], Any]) -> Any:
+    """Does the work, and says in a refusal which of many batches it was for."""
+    try:
+        return work()
+    except errors.InvalidError as refusal:
+        if id is None:
+            raise
+        named = errors.InvalidError(f"{id}: {refusal}")
+        named.reasons = refusal.reasons
+        raise named from refusal.__cause__

@@ -1,0 +1,190 @@
+"""Each row counts once, however it is encoded or divided, and other tables count too."""
+
+import subprocess
+import sys
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import xarray as xr
+
+import stratus
+from cluster.cases import counting
+from stratus.client import batches
+from stratus.client.connections import Attempt
+
+SHAPE = (2, 4, 4)
+JOB = f"""
+import stratus
+from cluster.cases import counting
+model, grid, initial = counting(reach=0, lifetime=1), stratus.Grid({SHAPE}), {{"count": 0}}
+"""
+
+
+@pytest.fixture
+def simulation(cluster, name):
+    return cluster.simulation(name, counting(reach=0, lifetime=1), {"count": 0}, shape=SHAPE)
+
+
+def rows(count, t=0):
+    ones = np.ones(count, "f4")
+    return pa.table({"z": ones, "y": ones, "x": ones, "t": np.arange(count, dtype="f4") + t})
+
+
+def report(time):
+    return pd.DataFrame({"time": [pd.Timestamp(time)], "z": 1.0, "y": 1.0, "x": 1.0, "t": 0.25})
+
+
+def counted(simulation):
+    return sum(ack.rows for ack in simulation.batches())
+
+
+def as_0_2_0(simulation, table):
+    """Sends a table with the default id of 0.2.0."""
+    body = batches.encode(table, list("zyxt"), simulation.grid)
+    return simulation.observe(table, id=batches.content_id(body))
+
+
+def test_the_same_rows_get_one_default_id_in_any_form(simulation, tmp_path):
+    times = pd.date_range("2026-05-01", periods=1001, freq="s", unit="s")
+    frame = rows(1001).to_pandas().assign(site="KTLX", time=times)
+    table = pa.Table.from_pandas(frame)
+    frame.to_parquet(tmp_path / "table.parquet")
+    forms = [
+        frame,
+        frame.astype({"site": "category", "t": "i8", "x": "f8", "time": "M8[ns]"}).iloc[:, ::-1],
+        frame.set_index("time"),
+        frame.set_axis(np.arange(1001) * 2),
+        pa.concat_tables([table.slice(0, 500), table.slice(500)]),
+        pa.concat_tables([table, table]).combine_chunks().slice(0, 1001),
+        table.to_reader(max_chunksize=7),
+        {name: column.tolist() for name, column in frame.items()},
+        xr.Dataset({name: ("row", column.to_numpy()) for name, column in frame.items()}),
+        tmp_path / "table.parquet",
+    ]
+    assert {simulation.observe(form).sequence for form in forms} == {0}
+
+
+def test_the_default_id_never_changes(simulation):
+    assert (
+        simulation.observe(report("2026-05-01").assign(site="a")).id
+        == "rows-ad63ff64f8fb47f23badc82b83f63504"
+    )
+
+
+def test_tables_that_differ_only_where_the_model_does_not_look_all_count(simulation):
+    plain = report("2026-05-01").drop(columns="time")
+    dataset = xr.Dataset({name: ("row", column.to_numpy()) for name, column in plain.items()})
+    tables = [
+        *(report(time) for time in ("2026-05-02", "2026-05-03")),
+        *(report(time).set_index("time") for time in ("2026-05-04", "2026-05-05")),
+        *(dataset.assign_coords(time=np.datetime64(t)) for t in ("2026-05-06", "2026-05-07")),
+        *(plain.assign(serial=2**60 + n) for n in range(2)),
+        *(dict(plain) | {"site": site} for site in ("a", "b")),
+    ]
+    assert [simulation.observe(table).sequence for table in tables] == list(range(len(tables)))
+    with pytest.raises(stratus.InvalidError, match="Give the batch an `id`"):
+        simulation.observe(dict(plain) | {"source": [object()]})
+
+
+def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(cluster, simulation):
+    table, first, second = rows(1001).slice(0, 11), report("2026-05-01"), report("2026-05-02")
+    acks = [as_0_2_0(simulation, it) for it in (table, first)]
+    for _ in range(2):
+        again = stratus.connect(cluster.dir).open(simulation.name)
+        assert again.observe(table) == acks[0]
+        with pytest.warns(UserWarning, match="give it an `id`"):
+            assert again.observe(first) == acks[1]
+        assert again.observe(second).sequence == 2
+    assert counted(simulation) == 13
+
+
+def test_a_file_that_0_2_0_divided_is_not_counted_again(simulation, tmp_path):
+    table = rows(1000)
+    pq.write_table(table, tmp_path / "a.parquet")
+    for first in 0, 800:
+        simulation.observe(table.slice(first, 400), id=f"a.parquet#{first}")
+    for batch_rows in 400, 300, 5000:
+        simulation.ingest(tmp_path, batch_rows=batch_rows)
+        assert counted(simulation) == 1000
+
+
+@pytest.mark.parametrize("order", [(5000, 400), (400, 5000), (400, 300)])
+def test_a_file_is_divided_as_it_was_the_first_time(simulation, tmp_path, order):
+    pq.write_table(rows(1000), tmp_path / "a.parquet")
+    first, second = (simulation.ingest(tmp_path, batch_rows=batch_rows) for batch_rows in order)
+    assert first == second
+    assert counted(simulation) == 1000
+
+
+def test_a_file_that_has_grown_or_changed_is_a_conflict(simulation, tmp_path):
+    pq.write_table(rows(300), tmp_path / "a.parquet")
+    simulation.ingest(tmp_path, batch_rows=400)
+    for table in rows(900), rows(300, t=1):
+        pq.write_table(table, tmp_path / "a.parquet")
+        with pytest.raises(stratus.ConflictError, match=r"a\.parquet"):
+            simulation.ingest(tmp_path, batch_rows=400)
+    assert counted(simulation) == 300
+
+
+def test_a_writers_hidden_draft_is_left_out(simulation, tmp_path):
+    for file in "a.parquet", ".b.parquet":
+        pq.write_table(rows(10), tmp_path / file)
+    assert [ack.id for ack in simulation.ingest(tmp_path)] == ["a.parquet"]
+
+
+def test_a_generator_may_reuse_its_table_and_its_memory(simulation):
+    def hourly():
+        table = {name: np.ones(100_000, "f4") for name in "zyxt"}
+        for hour in range(12):
+            table["t"][:] = hour
+            yield f"hour-{hour}", table
+
+    assert simulation.ingest(hourly()) == simulation.ingest(hourly(), threads=1)
+
+
+def test_a_batch_stays_the_same_if_its_file_changes(tmp_path):
+    pq.write_table(rows(10), path := tmp_path / "a.parquet")
+    content, body = path.read_bytes(), batches.encode(path, list("zyxt"), stratus.Grid(SHAPE))
+    with path.open("r+b") as file:
+        file.write(bytes(len(content)))
+    assert b"".join(body) == content
+
+
+def test_files_that_the_simulation_has_are_not_uploaded_again(simulation, tmp_path, monkeypatch):
+    for file, count in ("a.parquet", 10), ("b.parquet", 1000):
+        pq.write_table(rows(count), tmp_path / file)
+    acks, methods, send = simulation.ingest(tmp_path, batch_rows=400), set(), Attempt.send
+
+    def record(self, method, path, *arguments, **options):
+        methods.update([method] if "/batches/" in path else [])
+        return send(self, method, path, *arguments, **options)
+
+    monkeypatch.setattr(Attempt, "send", record)
+    assert simulation.ingest(tmp_path, batch_rows=400) == acks
+    assert not methods
+
+
+def test_a_bad_file_is_named_and_does_not_stop_later_cycles(cluster, name, tmp_path):
+    (tmp_path / "job.py").write_text(f"import sys; sys.path += {sys.path!r}\n{JOB}")
+    (drop := tmp_path / "drop").mkdir()
+
+    def cycle(file, t):
+        pq.write_table(rows(10, t), drop / file)
+        words = ["run", tmp_path / "job.py", drop, "--name", name, "--cluster", cluster.dir]
+        done = subprocess.run([sys.executable, "-m", "stratus", *words], capture_output=True)
+        return done.returncode, b"bad.parquet" in done.stderr, cluster.open(name).committed
+
+    assert cycle("a.parquet", 0) == (0, False, 1)
+    assert cycle("bad.parquet", np.nan) == (1, True, 1)
+    assert cycle("c.parquet", 0) == (1, True, 2)
+
+
+def test_every_node_finds_a_batch_as_soon_as_it_is_acknowledged(cluster, simulation):
+    clients = [stratus.connect(node.url, cluster.token, discover=False) for node in cluster.nodes]
+    finders = [client.open(simulation.name)._sender() for client in clients]
+    for number, finder in enumerate(finders * 5):
+        ack = simulation.observe(rows(1), id=f"{number}")
+        assert finder.find(ack.id).ack == ack
