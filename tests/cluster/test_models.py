@@ -90,30 +90,42 @@ def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
     random = np.random.default_rng(3)
     initial = {field: random.integers(0, 9, shape) for field in model.state}
 
+    def batch_at(place):
+        columns = dict(zip("zyx", place.clip(0, shape - [1, 0, 0]).T, strict=True))
+        return columns | {"value": random.normal(0, 1, len(place)), "kind": np.arange(len(place))}
+
     def crowd(rows):
         """A dense batch across the periodic corner, at a different position each time."""
-        place = (random.uniform(-4, 4, 3) + random.normal(0, 3, (rows, 3))) % shape
-        columns = dict(zip("zyx", place.clip(0, shape - [1, 0, 0]).T, strict=True))
-        return columns | {"value": random.normal(0, 1, rows), "kind": np.arange(rows)}
+        return batch_at((random.uniform(-4, 4, 3) + random.normal(0, 3, (rows, 3))) % shape)
 
-    sent, layouts = [], set()
+    def cycle(batch, victim, iterations=5):
+        start = 5 * len(sent)
+        sent.append((simulation.observe(batch, id=f"batch-{len(sent)}").first_iteration, batch))
+        simulation.run(start + iterations, wait=False)
+        if victim is not None:
+            eventually(lambda: simulation.committed > start)
+            victim.kill()
+        simulation.run(start + iterations)
+        blocks = [np.array([block["low"], block["high"]]) for block in simulation.blocks()]
+        if victim is not None:
+            victim.start()
+            victim.wait()
+        return blocks
+
+    sent = []
     with stratus.LocalCluster(nodes=5) as cluster:
         simulation = cluster.simulation("folds", model, initial, periodic=periodic)
-        for number, victim in enumerate([None, *cluster.nodes[:3]]):
-            batch = crowd(100 if victim is None else 20_000)
-            sent.append((simulation.observe(batch, id=f"batch-{number}").first_iteration, batch))
-            simulation.run(5 * number + 5, wait=False)
-            if victim is not None:
-                eventually(lambda number=number: simulation.committed > 5 * number)
-                victim.kill()
-            simulation.run(5 * number + 5)
-            layouts.add(frozenset(tuple(block["low"]) for block in simulation.blocks()))
-            if victim is not None:
-                victim.start()
-                victim.wait()
-        expected = stratus.reference(model, initial, sent, until=20, periodic=periodic)
-        assert_same_bits(simulation.read(20), expected)
-    assert len(layouts) > 1, "the crowd must make the plan split some blocks"
+        for victim in [None, *cluster.nodes[:3]]:
+            blocks = cycle(crowd(100 if victim is None else 20_000), victim)
+        # Those crowds add so little work that measured speeds decide whether a block is split.
+        # This batch gives one block two thirds of all the work, which is several nodes' share.
+        low, high = max(blocks, key=lambda block: np.prod(block[1] - block[0]))
+        pile = batch_at(random.uniform(low, high - 1, (200_000, 3)))
+        blocks = cycle(pile, cluster.nodes[3], iterations=3)
+        expected = stratus.reference(model, initial, sent, until=23, periodic=periodic)
+        assert_same_bits(simulation.read(23), expected)
+    parts = [block for block in blocks if (block[0] < high).all() and (low < block[1]).all()]
+    assert len(parts) > 1, "the crowd must make the plan split some blocks"
 
 
 @pytest.mark.parametrize("specimen", ["ordered", "mixed"])
