@@ -15,7 +15,7 @@ from .client import Client
 from .record import Event, brief
 
 # A wait longer than this is reported as a hang. It is not a performance target.
-PROGRESS_TIMEOUT_S = 180
+PROGRESS_TIMEOUT_S = 120
 
 
 class StuckError(Exception):
