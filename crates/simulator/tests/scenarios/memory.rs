@@ -70,3 +70,34 @@ fn an_idle_simulation_drops_its_rows_and_fetches_them_again_when_it_runs() {
         scene.world.run(scene.sim, 4).unwrap();
     });
 }
+
+#[test]
+fn a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.priority = 1);
+        scene.world.set_budgets(Scene::STATE_BYTES * 18, 1 << 30);
+        for host in scene.world.hosts() {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        let definition = Definition { priority: 0, ..scene.world.definition(scene.sim) };
+        let (sim, rows) = (scene.world.create(definition), scene.rows(2000));
+        scene.world.run(sim, 1).unwrap();
+        scene.world.observe(sim, "large", rows).unwrap();
+        scene.world.run(sim, 8).unwrap();
+
+        scene.world.set_times(SECOND / 10, SECOND / 100_000);
+        scene.start_running(1_000_000);
+        scene.world.capture_trace();
+        let tag = Request::Tag { sim, tag: "old".into(), iteration: 5 };
+        scene.world.call_once(scene.follower(), tag, 10 * SECOND);
+        scene.world.pass(10 * SECOND);
+        let trace = scene.world.captured_trace();
+        let restarts = trace.iter().filter(|it| it.contains("log: ") && it.contains("Restart"));
+        assert_eq!(restarts.count(), 0);
+
+        scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
+        scene.world.read(sim, 5).unwrap();
+    });
+}
