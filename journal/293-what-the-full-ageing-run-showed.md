@@ -1,6 +1,6 @@
 # 293. What the full ageing run showed
 
-Status: current
+Status: current; its account of the time of a restart is corrected by 328
 
 `PYTHONPATH=tests python -m ageing` on an idle virtual machine with 8 cores takes 20 minutes. An earlier run at half
 the scale, on busy cores, had shown memory growing by 29% ([222](222-verifying-archives-after-joining.md) has its times).

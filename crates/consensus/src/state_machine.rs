@@ -16,8 +16,9 @@ use crate::types::{Vote, VoterId, lock};
 
 /// The replicated state machine. It is held in memory, and must be deterministic.
 pub trait StateMachine: Default + Send + 'static {
-    /// The log is compacted when it is larger than both this size and the last snapshot.
-    const LOG_BYTES: usize = 8 << 20;
+    /// The log is compacted when it is larger than both this size and the last snapshot. A restart
+    /// replays the log at about 10 MB/s.
+    const LOG_BYTES: usize = 256 << 10;
 
     /// Applies one committed command. Indexes increase, but are not consecutive.
     fn apply(&mut self, index: u64, command: &[u8]);

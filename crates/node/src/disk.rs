@@ -24,6 +24,10 @@ const CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Every record is verified within about this many steps: ten minutes.
 const SCRUB_STEPS: u64 = 60;
+/// A scan that is larger than this slows flushes noticeably. It waits for `SCAN_DELAY`, so that after
+/// a restart of the whole cluster the joins and the first iterations go first.
+const MAX_PROMPT_SCAN_BYTES: u64 = 16 << 20;
+const SCAN_DELAY: Duration = Duration::from_secs(1);
 const MIN_SCRUB_BYTES: u64 = 256 << 10;
 
 enum Change {
@@ -105,6 +109,9 @@ impl Disk {
     pub fn verify_deferred(&self) {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         self.readers.run([task(Reading::Deferred, move || {
+            if store.unverified_bytes() > MAX_PROMPT_SCAN_BYTES {
+                std::thread::sleep(SCAN_DELAY);
+            }
             let records = loop {
                 match store.verify_deferred() {
                     Ok(entries) => break Vec::from_iter(entries.into_iter().map(found)),

@@ -15,7 +15,6 @@ use crate::{Disk, Entry, Error, PAGE_BYTES};
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
-const MAX_THREADS: u64 = 8;
 /// This many unreadable pages in one read are not bad sectors, but a part of the disk that is away,
 /// such as one stripe of a parallel file system.
 const OUTAGE_PAGES: usize = 256;
@@ -37,7 +36,12 @@ struct Writing {
 
 /// Finds the records that lie wholly within `extents`, no two of which touch. The caller will reuse
 /// all other pages, so this fails if the disk cannot be read, but for some bad sectors.
-pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Result<Recovered, Error> {
+pub fn recover(
+    disk: &dyn Disk,
+    secret: u128,
+    extents: &[Extent],
+    max_threads: u64,
+) -> Result<Recovered, Error> {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |fragment: Fragment, extent| {
         let mut writings = writings.lock().expect("no thread panics");
@@ -51,7 +55,7 @@ pub fn recover(disk: &dyn Disk, secret: u128, extents: &[Extent]) -> Result<Reco
     };
     // Each fragment is handled by the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
-    let threads = (pages / MIN_THREAD_PAGES).clamp(1, MAX_THREADS);
+    let threads = (pages / MIN_THREAD_PAGES).clamp(1, max_threads);
     let scan = |thread: u64| {
         let (cuts, mut before) = ([thread, thread + 1].map(|cut| pages * cut / threads), 0);
         let mut buffer = Buffer::default();

@@ -20,6 +20,8 @@ use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Rec
 /// Free pages that are never worth returning to the file system.
 const KEPT_PAGES: u64 = 4096;
 
+const MAX_OPENING_THREADS: u64 = 8;
+
 type LabelTest = fn(&[u8]) -> bool;
 
 /// Named, immutable records. Calls block; only writers ever wait for another thread's I/O.
@@ -128,7 +130,7 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
-        let recovered = recover(&*disk, superblock.secret, &extents)?;
+        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS)?;
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -159,9 +161,15 @@ impl Store {
         Ok(std::mem::take(&mut self.read_the_rest()?.found))
     }
 
+    /// How much [`Store::verify_deferred`] has yet to read.
+    pub fn unverified_bytes(&self) -> u64 {
+        lock(&self.deferred).unread.iter().map(|extent| extent.pages * PAGE_BYTES as u64).sum()
+    }
+
     fn read_the_rest(&self) -> Result<MutexGuard<'_, Deferred>, Error> {
         let mut deferred = lock(&self.deferred);
-        let recovered = recover(&*self.disk, self.superblock.secret, &deferred.unread)?;
+        // The node is at work by now, and a deep queue of reads would delay its flushes.
+        let recovered = recover(&*self.disk, self.superblock.secret, &deferred.unread, 1)?;
         let unread = std::mem::take(&mut deferred.unread);
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
