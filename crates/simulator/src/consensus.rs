@@ -110,6 +110,11 @@ impl Consensus {
         self.voters.contains_key(&host)
     }
 
+    /// Whether a configured voter has the disk of `host`, or has lost it and is still at `address`.
+    pub fn has_voter_on(&self, host: HostId, address: SocketAddr) -> bool {
+        self.voters.get(&host).is_some_and(|it| it.has_disk || it.address == address)
+    }
+
     pub fn voters_with_disks(&self) -> impl Iterator<Item = HostId> {
         self.voters.iter().filter(|(_, voter)| voter.has_disk).map(|(&host, _)| host)
     }

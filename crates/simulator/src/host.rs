@@ -78,6 +78,8 @@ pub(crate) struct Process {
     pub seeds: usize,
     /// When the process is next advanced.
     alarm: Option<Duration>,
+    /// The index of its replica when its last advance began.
+    advanced_from: stratus_protocol::Index,
 }
 
 impl Slowness {
@@ -232,6 +234,7 @@ impl World {
             index_at_start: self.ledger().index,
             seeds: self.hosts.len(),
             alarm: None,
+            advanced_from: <_>::default(),
         });
         self.wake(id, Duration::ZERO);
         self.scrub_later(id);
@@ -317,6 +320,7 @@ impl World {
         let now = self.now;
         let Some(process) = self.process(id) else { return };
         process.has_unseen_damage = false;
+        process.advanced_from = process.node.ledger().index;
         let effects = process.node.advance(process.clock.reading(now));
         if let Some(delay) = process.node.wake_at().map(|time| process.clock.until(time, now)) {
             self.wake(id, delay);
@@ -380,7 +384,12 @@ impl World {
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);
             let is_gone =
                 process.node.id().is_some_and(|me| ledger.member(me).health == NodeHealth::Gone);
-            Promise::Progress.require(!can_go && !is_gone, format_args!("{id} gave up draining"));
+            // The node may have applied more entries since it decided, in the same advance.
+            let held = process.advanced_from..=ledger.index;
+            let was_stranded =
+                process.node.id().is_some_and(|me| self.oracle.drains.was_stranded(me, held));
+            let is_right = !can_go && !is_gone || was_stranded;
+            Promise::Progress.require(is_right, format_args!("{id} gave up draining"));
         }
         let disk = self[id.host].disk_id();
         self.kill(id.host);
@@ -391,7 +400,7 @@ impl World {
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
-        let is_spared = !self.consensus.counts(id.host);
+        let is_spared = !self.consensus.has_voter_on(id.host, self[id.host].address);
         Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;

@@ -4,10 +4,11 @@
 //! the drain began must never be counted.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Holders, Member};
-use stratus_protocol::{Ledger, Name, NodeId};
+use stratus_protocol::ledger::{Holders, Member, NodeHealth};
+use stratus_protocol::{Index, Ledger, Name, NodeId};
 
 use super::Promise;
 use crate::World;
@@ -20,6 +21,15 @@ pub(crate) struct Drains {
     began: BTreeMap<NodeId, Duration>,
     /// The holders of each parcel and file as of the entry before, while any node is draining.
     holders: BTreeMap<Name, Holders>,
+    /// The draining nodes after each entry that left fewer than two machines to drain to.
+    stranded: BTreeMap<Index, Vec<NodeId>>,
+}
+
+impl Drains {
+    /// Whether `node` had nowhere to drain to after one of `entries`.
+    pub fn was_stranded(&self, node: NodeId, entries: RangeInclusive<Index>) -> bool {
+        self.stranded.iter().any(|(index, nodes)| entries.contains(index) && nodes.contains(&node))
+    }
 }
 
 impl World {
@@ -42,6 +52,13 @@ impl World {
                 let how = format_args!("{node} left {name:?} on {} disks", real.len());
                 Promise::Durable.require(real.len() >= 2 || !ledger.keeps(name), how);
             }
+        }
+        // A restored cluster uses indexes again.
+        drains.stranded.split_off(&ledger.index);
+        if !ledger.has_machines(2, |it| it.is_alive() && !it.draining) {
+            let draining =
+                ledger.members.iter().filter(|it| it.draining && it.health != NodeHealth::Gone);
+            drains.stranded.insert(ledger.index, draining.map(|it| it.id).collect());
         }
         drains.began.retain(|&node, _| ledger.members.get(node).is_some_and(|it| it.draining));
         for member in ledger.members.iter().filter(|member| member.draining) {
