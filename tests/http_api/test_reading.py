@@ -28,7 +28,7 @@ def test_a_store_and_a_window_hold_the_cells_that_were_loaded(admin, shape):
     assert answer.body == window["seen"].tobytes()
 
 
-def test_a_store_shows_its_names_coordinates_and_attributes(admin):
+def test_a_store_shows_its_names_coordinates_and_attributes(admin, cluster):
     metadata = {
         "dimensions": ["north", "east"],
         "attributes": {"title": "Surface"},
@@ -47,6 +47,7 @@ def test_a_store_shows_its_names_coordinates_and_attributes(admin):
     )
     assert store.east.values.tolist() == [0.1, 0.2, 0.3]
     assert store.t.height.values.tolist() == [[0, 1, 2], [3, 4, 5]]
+    assert cluster.open("named").read().height.values.tolist() == [[0, 1, 2], [3, 4, 5]]
 
 
 def test_a_valid_chunk_never_answers_404(admin):

@@ -13,6 +13,7 @@ import pytest
 import stratus
 from stratus import Sum, nearby
 from stratus.crosscheck import CrossCheck
+from stratus.crosscheck.deadline import OutOfTime, time_limit
 from stratus.crosscheck.trial import Trial
 
 pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")
@@ -294,3 +295,16 @@ def test_weights_that_fall_to_nothing_harmlessly_give_no_warning(seed):
     batch = {name: random.uniform(0, 19, 3) for name in model.observation}
     with warnings.catch_warnings(action="error", category=stratus.RoundingWarning):
         stratus.reference(model, dict.fromkeys(model.state, 0), [(1, batch)], shape=(20, 20, 20))
+
+
+@pytest.mark.filterwarnings("error::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("offset", range(6))
+def test_the_time_limit_is_not_lost_in_a_generator_that_is_being_closed(offset):
+    def work():
+        for _ in range(offset):
+            pass
+        for _ in range(1000):
+            any(it for it in (1, 2))
+
+    with pytest.raises(OutOfTime):
+        time_limit(stratus.Model(state={"t": "f4"}), -1)(work)

@@ -33,19 +33,24 @@ def time_limit(model: Model, limit_s: float) -> Callable[..., Any]:
     own = {function.__code__.co_filename for function in functions}
     events = 0
 
-    def tick(*_: Any) -> Any:
+    def tick() -> None:
         nonlocal events
         events += 1
         if events % 256 == 0 and time.thread_time() > end:
             raise OutOfTime
-        return tick
+
+    def on_event(_: FrameType, event: str, __: Any) -> Any:
+        # Closing a generator causes other events, and Python would ignore an exception there.
+        if event == "line":
+            tick()
+        return on_event
 
     def on_call(frame: FrameType, *_: Any) -> Any:
         file = frame.f_code.co_filename
         # One line of the user's can emit many transitions, as `emit.spread` does.
         if frame.f_code.co_name == "receive" and file.startswith(_HERE):
             tick()
-        return None if file.startswith(LIBRARIES) and file not in own else tick
+        return None if file.startswith(LIBRARIES) and file not in own else on_event
 
     def limited(work: Callable[..., Any], *arguments: Any) -> Any:
         previous = sys.gettrace()

@@ -65,7 +65,8 @@ class Problem:
             name: [float(row[column]) * float(fold.quantum) for row in statistics]
             for column, (name, fold) in enumerate(model.statistics.items())
         }
-        coordinates = as_coordinates(self.grid.to_metadata()) if self.placed else {}
+        sizes = dict(zip(axes, cells.shape, strict=True))
+        coordinates = as_coordinates(self.grid.to_metadata(), sizes) if self.placed else {}
         return xr.Dataset(fields, coordinates, {"iteration": iteration, "statistics": totals})
 
 
