@@ -148,10 +148,11 @@ hooks: dependencies
 ## Install the package in place, with a release build of the node if any Rust has changed.
 setup: dependencies .venv/built
 
+# Where Python may not write bytecode, every process would otherwise spend seconds compiling pandas.
 dependencies: $(BIN)/uv
 	@echo "Checking the Python packages in .venv."
 	@$(BIN)/uv pip install --quiet --python $(BIN)/python --constraints constraints.txt \
-		-r pyproject.toml $(PACKAGES)
+		--compile-bytecode -r pyproject.toml $(PACKAGES)
 
 # uv's cache would keep every build of the node, so only the dependencies go through it.
 .venv/built: pyproject.toml Cargo.toml Cargo.lock $(shell find crates python/stratus.data) | dependencies

@@ -12,6 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
+import psutil
 import pytest
 
 import stratus
@@ -47,6 +48,20 @@ def running_steps(node) -> list[int]:
             if stat.read_text().split()[1:3] == ["(step)", "R"]:
                 found.append(int(stat.parent.name))
     return found
+
+
+def thread_in_a_long_step(node) -> int:
+    """A runnable thread may still be waiting for a core, before its job. This one has computed."""
+    process, first_seen_s = psutil.Process(node.pid), {}
+
+    def has_computed(thread):
+        return thread.user_time > first_seen_s.setdefault(thread.id, thread.user_time) + 0.1
+
+    def found():
+        running = running_steps(node)
+        return [it.id for it in process.threads() if it.id in running and has_computed(it)]
+
+    return until(found)[0]
 
 
 def compilers(node) -> list[str]:
@@ -159,9 +174,14 @@ def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, 
 def test_a_simulation_that_keeps_crashing_nodes_fails_until_it_is_cleared(cluster, name):
     slow = start_slow(cluster, user(cluster, name), name)
     crashes = [signal.SIGABRT, signal.SIGSEGV, signal.SIGBUS]
-    steps = [until(lambda node=node: running_steps(node))[0] for node in cluster.nodes]
+    steps = [thread_in_a_long_step(node) for node in cluster.nodes]
+    # The nodes crash together, or the first crash could cancel the steps of the others.
+    for node in cluster.nodes:
+        os.kill(node.pid, signal.SIGSTOP)
     for node, step, crash in zip(cluster.nodes, steps, crashes, strict=True):
         ctypes.CDLL(None).tgkill(node.pid, step, crash)
+    for node in cluster.nodes:
+        os.kill(node.pid, signal.SIGCONT)
     restart(cluster, cluster.nodes)
     with pytest.raises(stratus.ModelError, match="crashed nodes 3 times"):
         slow.wait(1)

@@ -6,7 +6,8 @@ from http_api.client import Client
 
 @pytest.fixture(scope="module")
 def cluster():
-    with stratus.LocalCluster(nodes=3) as cluster:
+    # The limit on uploads follows the memory, which must not depend on the machine.
+    with stratus.LocalCluster(nodes=3, memory="8GiB") as cluster:
         yield cluster
         assert all(node.running for node in cluster.nodes)
 

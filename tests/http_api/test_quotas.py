@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
+import psutil
 import pyarrow as pa
 import pytest
 
@@ -207,10 +208,58 @@ def test_slow_bodies_hold_only_their_users_share_until_the_token_is_revoked(
     uploads[count][0].close()
 
 
-def test_the_forecasts_batches_pass_its_owners_limits(admin, user):
-    ada = user(disk_bytes=0)
-    path = admin.simulation("forecast", priority=1, owner=name_of(ada))
-    ada.ok("POST", f"{path}/batches/a", arrow(table()))
+def test_descriptions_count_as_responses(admin, user):
+    # Eight copies of the state leave 9 kB of a user's 128 MiB for responses.
+    metadata, eve = {"attributes": {"a": "a" * 200_000}}, user("read")
+    path = admin.simulation("long", shape=[1000, 1398], readers=["*"], metadata=metadata)
+    routes = path, f"{path}/iterations/0/state.zarr/zarr.json"
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            unread = stack.enter_context(contextlib.closing(eve.connect()))
+            headers = {"Authorization": f"Bearer {eve.token}"}
+            unread.request("GET", f"{path}/iterations/0/cells", headers=headers)
+            assert stack.enter_context(unread.getresponse()).status == 200
+        assert eve.send("GET", "/v1/simulations").status == 200
+        for route in routes:
+            assert_busy(eve.send("GET", route), "bytes of responses")
+            user("read").ok("GET", route)
+
+
+def test_the_forecasts_batches_pass_its_owners_limits_on_disk_and_uploads(cluster, admin, user):
+    ada = user()
+    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
+    cluster.set_limits(name_of(ada), disk_bytes=0)
+    with contextlib.ExitStack() as stack:
+        for _ in range(8):
+            stack.enter_context(ada.announce(f"{own}/release", 16 << 20)[0])
+        assert_busy(ada.send("POST", f"{own}/batches/a", arrow(table())), "bytes of uploads")
+        ada.ok("POST", f"{forecast}/batches/a", arrow(table()))
+
+
+def test_the_forecasts_batches_pass_its_owners_limit_on_decoders(cluster, admin, user):
+    ada = user()
+    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
+    node = next(psutil.Process(it.pid) for it in cluster.nodes if it.url == ada.url)
+    large, stopped = arrow(table(500_000)), set()
+    with ThreadPoolExecutor(2) as pool, contextlib.ExitStack() as stack:
+        # Stop the user's two decoders in the middle of their tables.
+        sending = []
+        while len(stopped) < 2:
+            sending = [it for it in sending if not it.done()]
+            if len(sending) < 2:
+                sending.append(pool.submit(ada.send, "POST", f"{own}/batches/a", large))
+            with contextlib.suppress(psutil.NoSuchProcess):
+                for child in set(node.children()) - stopped:
+                    if child.name() == "exe" and child.memory_info().data > len(large):
+                        child.suspend()
+                        stack.callback(resume, child)
+                        stopped.add(child)
+        ada.ok("POST", f"{forecast}/batches/a", arrow(table()))
+
+
+def resume(process):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process.resume()
 
 
 def test_uploads_wait_while_a_forecast_runs_and_not_afterwards(admin, user):

@@ -65,3 +65,11 @@ fn every_target_survives_a_little_noise() {
         }
     }
 }
+
+#[test]
+fn a_voter_starts_although_its_file_has_a_page_number_that_is_out_of_range() {
+    voter::file(
+        b"\x00-\x16\x17\x10-\x00t\x16\x02\x9a\x17;\x1f&'(\xfc\xff\xff\xff\xff\xff)?.\x0b;80.\xff?rrrr\
+          \x0e\x00\x00\x00",
+    );
+}

@@ -251,6 +251,10 @@ fn copy_folder(from: &Path, to: &Path) {
 }
 
 async fn crash_all(nodes: Vec<Node>) -> Vec<Config> {
+    // A node that has not joined yet never would, once the others have crashed.
+    for node in &nodes {
+        node.address().await;
+    }
     let mut configs = Vec::new();
     for node in nodes {
         configs.push(node.crash().await);

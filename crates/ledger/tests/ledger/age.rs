@@ -191,16 +191,19 @@ fn definition(module_bytes: usize) -> Definition {
     definition
 }
 
-/// Allows a few percent of growth, because larger numbers are encoded in more bytes.
+/// Not one value may be added. The bytes still grow, because larger numbers need more of them.
 fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
     let mut forecast = Forecast::new(1);
-    let (first, last) = (forecast.run_for(1, batches), forecast.run_for(29, batches));
+    let mut age = |days| (forecast.run_for(days, batches), forecast.cluster.encoded_values());
+    let ((first, first_values), (last, last_values)) = (age(1), age(29));
     let rewrites = forecast.merged as f64 / forecast.sealed as f64;
     println!(
         "{first} B after a day, {last} B after 30; each record was rewritten {rewrites:.1} times"
     );
     assert_eq!(forecast.simulation().next_sequence, 30 * CYCLES_IN_A_DAY * batches);
-    assert!(last < first * 11 / 10, "{first} B grew to {last} B");
+    assert_eq!(last_values, first_values);
+    // Three numbers gain a byte for each of two cycles' batches, and a few others do.
+    assert!(last < first + 6 * batches as usize + 500, "{first} B grew to {last} B");
     assert!(rewrites < 30.0, "merges write each record {rewrites} times");
 }
 

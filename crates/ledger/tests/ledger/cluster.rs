@@ -32,6 +32,11 @@ impl Cluster {
         postcard::to_stdvec(self.ledger()).unwrap().len()
     }
 
+    /// The ledger's size if every integer took one byte. Only an integer's last byte is below 128.
+    pub fn encoded_values(&self) -> usize {
+        postcard::to_stdvec(self.ledger()).unwrap().iter().filter(|&&byte| byte < 128).count()
+    }
+
     pub fn entry(&self, decisions: Vec<Decision>, commands: Vec<Command>) -> Entry {
         let commands = commands.into_iter().map(Into::into).collect();
         Entry { mark: (Term(1), 0), basis: self.ledger().index, decisions, commands }

@@ -8,13 +8,17 @@ use crate::scene::{SECOND, Scene, each_seed};
 
 const RELAYS: RelayConfig = RelayConfig { group_size: 20, min_members: 0 };
 
-/// A cluster whose iterations take a few tenths of a second, with a run under way.
-fn running(seed: u64, machines: usize, relays: RelayConfig) -> Scene {
+fn idle(seed: u64, machines: usize, relays: RelayConfig) -> Scene {
     let mut world = World::new(seed);
     world.relays = relays;
     world.set_budgets(1 << 30, 1 << 30);
     world.set_message_time(SECOND / 2000);
-    let mut scene = Scene::in_world(world, seed, machines, |_| {});
+    Scene::in_world(world, seed, machines, |_| {})
+}
+
+/// A cluster whose iterations take a few tenths of a second, with a run under way.
+fn running(seed: u64, machines: usize, relays: RelayConfig) -> Scene {
+    let mut scene = idle(seed, machines, relays);
     scene.world.set_times(SECOND / 1000, SECOND / 200);
     scene.start_running(1_000_000);
     scene.world.pass(3 * SECOND);
@@ -130,10 +134,11 @@ fn a_report_that_a_relay_still_holds_does_not_revive_a_killed_node() {
 
 #[test]
 fn a_failed_relay_does_not_use_up_the_time_by_which_a_report_may_be_late() {
-    each_seed(|seed| {
+    // The fault must begin just before a report is due, so it is tried at every phase.
+    let scenario = |seed, phase| {
         let mut scene = running(seed, 12, RELAYS);
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
-        scene.world.pass(2 * SECOND + SECOND / 23 * (seed % 6) as u32);
+        scene.world.pass(2 * SECOND + SECOND / 23 * phase);
         let ((relay, users), leader) = (group(&scene), scene.world.leader().unwrap());
         let before = times_late(&scene, &users);
         scene.world.set_paused(relay, true);
@@ -142,5 +147,31 @@ fn a_failed_relay_does_not_use_up_the_time_by_which_a_report_may_be_late() {
         scene.world.mend(&users, &[leader]);
         scene.world.pass(2 * SECOND);
         assert_eq!(times_late(&scene, &users), before);
+    };
+    each_seed(|seed| (0..6).for_each(|phase| scenario(seed, phase)));
+}
+
+#[test]
+fn a_relays_delay_is_allowed_for_even_at_the_shortest_timeout() {
+    let is_late = |seed, phase, relays| {
+        let mut scene = idle(seed, 12, relays);
+        // The timeout is at least three iterations, so these are quick.
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        scene.world.run(scene.sim, 20).unwrap();
+        scene.world.pass(2 * SECOND + SECOND / 11 * phase);
+        let ((relay, users), leader) = (group(&scene), scene.world.leader().unwrap());
+        let before = times_late(&scene, &users);
+        scene.world.set_paused(relay, true);
+        scene.world.cut(&users, &[leader]);
+        // A held message needs up to 100 ms more. The timeout is 300 ms, and the allowance 200.
+        scene.world.pass(SECOND * 3 / 8);
+        scene.world.mend(&users, &[leader]);
+        scene.world.pass(2 * SECOND);
+        times_late(&scene, &users) != before
+    };
+    each_seed(|seed| {
+        assert!(!(0..3).any(|phase| is_late(seed, phase, RELAYS)));
+        let is_noticed = (0..3).any(|phase| is_late(seed, phase, RelayConfig::default()));
+        assert!(is_noticed, "the cut is too short to show anything: it is forgiven without relays");
     });
 }
