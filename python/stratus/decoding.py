@@ -34,7 +34,8 @@ _DEFAULT_FILLS = {
 def is_labelled(values: Any) -> bool:
     """Whether this is a DataArray or a Variable of xarray."""
     xr = sys.modules.get("xarray")
-    return xr is not None and isinstance(values, xr.DataArray | xr.Variable)
+    # The classes are also missing while another thread is importing xarray.
+    return any(isinstance(values, getattr(xr, name, ())) for name in ("DataArray", "Variable"))
 
 
 def coding_of(values: Any) -> dict[str, Any]:

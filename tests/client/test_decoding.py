@@ -1,5 +1,8 @@
 """Missing and packed values mean the same on every route, and labels are never misread."""
 
+import sys
+import types
+
 import dask.array as da
 import h5py
 import netCDF4
@@ -8,6 +11,7 @@ import pytest
 import xarray as xr
 
 import stratus
+from stratus.decoding import is_labelled
 
 STATE = stratus.Model({"t": "f4"}, {"t": "f4"})
 MASKED = np.ma.masked_equal([280.0, -999, 290], -999)
@@ -134,3 +138,8 @@ def test_depths_are_not_taken_for_heights():
     depth = xr.DataArray([1000.0], attrs={"positive": "down"})
     with pytest.raises(stratus.InvalidError, match="is a depth"):
         batch({"latitude": [35], "longitude": [-97], "height": depth, "t": [1]}, air)
+
+
+def test_an_array_is_examined_while_another_thread_is_still_importing_xarray(monkeypatch):
+    monkeypatch.setitem(sys.modules, "xarray", types.ModuleType("xarray"))
+    assert not is_labelled(np.zeros(3))
