@@ -1,5 +1,6 @@
 """No user can take more than a share of anything, and a reserve is always left."""
 
+import base64
 import contextlib
 import itertools
 import resource
@@ -18,6 +19,7 @@ from http_api.client import SHAPE, Client, arrow, definition, model, table
 
 CELL_BYTES = 12
 STATE_BYTES = SHAPE[0] * SHAPE[1] * CELL_BYTES
+PAGE_BYTES = 4096
 _numbers = itertools.count()
 
 
@@ -104,25 +106,29 @@ def test_empty_simulations_leave_room_for_other_users_and_for_the_forecast(admin
     assert take(user(priority=1), 0.15, priority=1).status == 200
 
 
-def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, user):
-    module = 3 * len(model.compile(len(SHAPE)).module)
+def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, user):
+    empty = admin.ok("PUT", "/v1/simulations/empty", definition(owner=name_of(other := user())))
+    blocks = len(admin.ok("GET", f"/v1/simulations/~{empty['id']}/pieces")["pieces"])
+    state = STATE_BYTES + blocks * PAGE_BYTES
+    module = used(other, "disk_bytes") - 11 * state
+    assert 0 < module - 3 * (len(model.compile(len(SHAPE)).module) + PAGE_BYTES) < STATE_BYTES
     # The records of 300 expired commits take less than two states.
-    ada = user(disk_bytes=19 * STATE_BYTES + module)
+    ada = user(disk_bytes=19 * state + module)
     path = ada.simulation("growing", retention=None)
-    assert used(ada, "disk_bytes") == 11 * STATE_BYTES + module
+    assert used(ada, "disk_bytes") == 11 * state + module
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
     ada.ok("PUT", f"{path}/retention", {"retention": 50})
     ada.run(path, 150)
     ada.ok("PUT", f"{path}/tags/a", {"iteration": 150})
     assert_refused(ada.send("PUT", f"{path}/tags/b", {"iteration": 150}), "disk_bytes")
-    cluster.set_limits(name_of(ada), disk_bytes=17 * STATE_BYTES + module)
+    cluster.set_limits(name_of(ada), disk_bytes=17 * state + module)
     assert_refused(ada.send("POST", f"{path}/batches/a", arrow(table())), "disk_bytes")
     ada.ok("DELETE", f"{path}/tags/a")
     ada.ok("POST", f"{path}/batches/a", arrow(table()))
-    records = used(ada, "disk_bytes") - (14 * STATE_BYTES + module + 3 * (100 * 24 + 4096))
+    records = used(ada, "disk_bytes") - (14 * state + module + 3 * (100 * 24 + 4096))
     assert 0 <= records < STATE_BYTES
     ada.run(path, 300)
-    while used(ada, "disk_bytes") > 16 * STATE_BYTES + module:
+    while used(ada, "disk_bytes") > 16 * state + module:
         time.sleep(0.05)
     ada.ok("POST", f"{path}/run", {"until": 50_000})
     assert_refused(ada.send("PUT", f"{path}/retention", {"retention": None}), "disk_bytes")
@@ -187,6 +193,44 @@ def test_old_batch_ids_count_against_the_disk(user):
     while used(ada, "disk_bytes") > empty + 4_000_000:
         time.sleep(0.05)
     assert used(ada, "disk_bytes") > empty + 3 * 200 * 1000
+
+
+def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster, user):
+    limit = 3_000_000
+    ada = user(disk_bytes=limit)
+    path, rows = ada.simulation("stream", retention=0, shape=[2, 2]), arrow(table(0))
+    ada.ok("POST", f"{path}/run", {"until": 10**9})
+
+    def send_until_refused(sender):
+        for n in itertools.count():
+            if ada.send("POST", f"{path}/batches/{sender}-{n:0250}", rows).status == 507:
+                return
+
+    with ThreadPoolExecutor(16) as pool:
+        while ada.ok("GET", path)["status"] == "running":
+            list(pool.map(send_until_refused, itertools.islice(_numbers, 16)))
+            # Only the last records of commits that were sealed can be beyond the limit.
+            assert used(ada, "disk_bytes") < 1.25 * limit
+    for node in cluster.nodes:
+        assert used(replace(ada, url=node.url), "disk_bytes") < 1.25 * limit
+
+
+def test_a_refusal_that_the_ledger_keeps_is_short(user):
+    def sized(data):
+        length = len(data)
+        return bytes([length & 127 | 128, length >> 7 & 127 | 128, length >> 14]) + data
+
+    imports = b"\1" + sized(b"env") + sized(b"a" * 90_000) + b"\0\0"
+    version = sized(b"stratus") + model.compile(len(SHAPE)).module[-4:]
+    module = b"\0asm\1\0\0\0\1" + sized(b"\1\x60\0\0") + b"\2" + sized(imports)
+    body = definition()
+    body["model"]["module"] = base64.b64encode(module + b"\0" + sized(version)).decode()
+    ada, call = user(), {"Stratus-Call": "caller 1 0"}
+    first = ada.send("PUT", "/v1/simulations/none", body, **call)
+    kept = ada.send("PUT", "/v1/simulations/none", definition(), **call)
+    assert first.error == kept.error == (400, "invalid")
+    assert b"it calls aaaa" in kept.body
+    assert len(kept.body) < 6000
 
 
 @pytest.mark.parametrize(

@@ -59,6 +59,7 @@ impl From<ProtocolError> for Error {
             ProtocolError::TooLarge(_) => Kind::NoRoom,
             ProtocolError::Busy(_) => Kind::Busy,
             ProtocolError::Unavailable(_) => Kind::Unavailable,
+            ProtocolError::Revoked => Kind::Unauthenticated,
             ProtocolError::StaleCall(index) => {
                 return Error {
                     index: Some(index),

@@ -226,6 +226,9 @@ impl Ledger {
                     sim.lsm[Table::Batches].all.push(batches.0);
                     sim.lsm.batches_end = sequences.end;
                     sim.recent_batches.retain(|_, ack| ack.sequence >= sequences.end);
+                    if sim.is_counted_in_full() {
+                        sim.recount();
+                    }
                 }
             }
             LsmChange::SealCommits { iterations, commits } => {
@@ -235,6 +238,9 @@ impl Ledger {
                     sim.lsm[Table::Commits].all.push(commits.0);
                     sim.lsm.commits_end = iterations.end;
                     sim.drop_sealed_commits();
+                    if self.check_quota_for_records(self.simulation(id)?).is_err() {
+                        self.cancel(id)?;
+                    }
                 }
             }
             LsmChange::Merge { table, inputs, output } => {

@@ -35,11 +35,15 @@ pub struct Call {
 pub struct Proposal {
     pub call: Option<Call>,
     pub command: Command,
+    /// The hash of the named token that asked for it. A request is checked as it arrives, and its
+    /// client can then hold it back, so the token is checked again when the command is applied.
+    #[serde(with = "crate::since_format_7")]
+    pub token: Option<[u8; 32]>,
 }
 
 impl From<Command> for Proposal {
     fn from(command: Command) -> Proposal {
-        Proposal { call: None, command }
+        Proposal { call: None, command, token: None }
     }
 }
 
@@ -77,6 +81,13 @@ impl Sessions {
         }
     }
 
+    /// Release 0.2.0 kept each refusal whole.
+    pub fn shorten_refusals(&mut self) {
+        for session in self.by_caller.values_mut() {
+            session.outcome = session.outcome.take().map(|it| it.map_err(Error::shortened));
+        }
+    }
+
     fn record(&mut self, call: Call, applied_at: Index, outcome: &CommandResult) {
         let is_final = !outcome.as_ref().is_err_and(Error::is_transient);
         let outcome = is_final.then(|| outcome.clone());
@@ -93,7 +104,10 @@ impl Sessions {
 
 impl Ledger {
     /// Executes a proposal's command, unless its call is a duplicate, out of order or stale.
-    pub(crate) fn apply_proposal(&mut self, Proposal { call, command }: Proposal) -> CommandResult {
+    pub(crate) fn apply_proposal(&mut self, proposal: Proposal) -> CommandResult {
+        let Proposal { call, command, token } = proposal;
+        let is_revoked = token.is_some_and(|hash| self.tokens.values().all(|it| it.hash != hash));
+        let command = if is_revoked { Command::Refuse(Error::Revoked) } else { command };
         let Some(call) = call else { return self.apply_command(command) };
         if let Some(outcome) = self.sessions.recorded_result(call, self.index) {
             return outcome;

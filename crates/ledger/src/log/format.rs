@@ -94,6 +94,8 @@ impl Ledger {
     pub(crate) fn upgrade(&mut self) {
         let copy = Format::V6.scope(|| postcard::from_bytes(&postcard::to_stdvec(self)?));
         *self = Ledger { format: Format::V7, ..copy.expect("a ledger can be encoded") };
+        self.sessions.shorten_refusals();
+        self.recount_in_full();
     }
 }
 

@@ -2,7 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::users::quota::FAILURE_BYTES;
 use crate::{Ack, Index, Iteration, SimId};
+
+/// It leaves room for a simulation's failure, and for the advice that follows it.
+const MAX_MESSAGE_BYTES: usize = FAILURE_BYTES as usize + 1024;
 
 /// A command's result, or the reason why it was refused.
 pub type CommandResult = Result<Applied, Error>;
@@ -51,9 +55,27 @@ pub enum Error {
     /// The ledger cannot tell whether the call is a duplicate, and has not executed this attempt.
     #[error("the call's index is out of date; send it again with the next sequence and index {0}")]
     StaleCall(Index),
+    /// The token that asked for this has been revoked since it was checked.
+    #[error("the token is unknown or revoked; ask an administrator for a new one")]
+    Revoked,
 }
 
 impl Error {
+    /// The same error, with a message that is short enough for the ledger to keep as a call's
+    /// outcome. A message can quote any amount of a request.
+    pub fn shortened(mut self) -> Error {
+        use Error::*;
+        match &mut self {
+            Invalid(message) | NotFound(message) | Conflict(message) | Expired(message)
+            | Failed(message) | TooLarge(message) | Busy(message) | Unavailable(message) => {
+                message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
+                message.shrink_to_fit();
+            }
+            StaleCall(_) | Revoked => {}
+        }
+        self
+    }
+
     /// Whether the client is to try again.
     pub fn is_transient(&self) -> bool {
         matches!(self, Error::Busy(_) | Error::Unavailable(_) | Error::StaleCall(_))

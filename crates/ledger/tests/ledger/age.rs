@@ -66,7 +66,7 @@ impl Forecast {
         NewFile { id: FileId(self.upload_id()), pages: 1, bytes: 1, acked_by: self.acked_by() }
     }
 
-    fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
+    pub fn segment(&mut self, keys: Range<u64>, bytes: u64) -> NewSegment {
         let file = self.file();
         (Segment::new(file.id, 1, 1, keys.start..=keys.end - 1, bytes), vec![file])
     }

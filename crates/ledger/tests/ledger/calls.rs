@@ -11,7 +11,7 @@ fn call(caller: u64, sequence: u64) -> Call {
 
 fn send(cluster: &mut Cluster, call: Call, command: Command) -> CommandResult {
     let mut entry = cluster.entry(Vec::new(), Vec::new());
-    entry.commands.push(Proposal { call: Some(call), command });
+    entry.commands.push(Proposal { call: Some(call), command, token: None });
     cluster.append(&entry).remove(0)
 }
 

@@ -9,3 +9,4 @@ mod cluster;
 mod feeds;
 mod forks;
 mod members;
+mod quotas;

@@ -6,27 +6,39 @@ use super::{Gateway, check_name, create, fork, read, with_leader_timeout};
 use crate::ledger::{Call, CallerId, Command, Proposal};
 use crate::peers::propose;
 use crate::request::ClientResult;
-use crate::{Error, Request};
+use crate::{Error, Request, Requester};
+
+/// One attempt of a call, by the holder of a token.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    call: Call,
+    token: Option<[u8; 32]>,
+}
 
 /// Handles a request for which [`Request::is_change`] is true.
 pub(super) async fn respond(
     cx: &Rc<Gateway>,
-    call: Option<Call>,
+    Requester { call, token, .. }: Requester,
     request: Request,
 ) -> ClientResult {
     let tagged = match request {
         Request::Tag { sim, iteration, .. } => Some((sim, iteration)),
         _ => None,
     };
-    let response = match call {
-        Some(call) => decide(cx, call, request).await?,
-        // With no call there is no other attempt, so a refusal need not be logged. Logging it could
-        // fail too: the ledger may have forgotten the call's index during a long compilation.
-        None => attempt(cx, new_call(cx), request).await.map_err(|error| match error {
-            Error::StaleCall(_) => Error::Unavailable("this node was behind; try again".into()),
-            error => error,
-        })?,
-    };
+    let response =
+        match call {
+            Some(call) => decide(cx, Attempt { call, token }, request).await?,
+            // With no call there is no other attempt, so a refusal need not be logged. Logging it could
+            // fail too: the ledger may have forgotten the call's index during a long compilation.
+            None => attempt(cx, Attempt { call: new_call(cx), token }, request).await.map_err(
+                |error| match error {
+                    Error::StaleCall(_) => {
+                        Error::Unavailable("this node was behind; try again".into())
+                    }
+                    error => error,
+                },
+            )?,
+        };
     if let Some((sim, iteration)) = tagged {
         read::await_copies(cx, sim, iteration).await?;
     }
@@ -44,14 +56,16 @@ fn new_call(cx: &Gateway) -> Call {
 /// Returns the call's only outcome. This node can refuse a request without proposing it, so a
 /// refusal is logged too: otherwise another attempt could succeed after the client was told of a
 /// failure.
-async fn decide(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult {
+async fn decide(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResult {
     match attempt(cx, call, request).await {
-        Err(error) if !error.is_transient() => log_call(cx, call, Command::Refuse(error)).await,
+        Err(error) if !error.is_transient() => {
+            log_call(cx, call, Command::Refuse(error.shortened())).await
+        }
         outcome => outcome,
     }
 }
 
-async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult {
+async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResult {
     let command = match request {
         Request::Create { name, definition } => {
             return create::create(cx, call, name, definition).await;
@@ -78,6 +92,11 @@ async fn attempt(cx: &Rc<Gateway>, call: Call, request: Request) -> ClientResult
     log_call(cx, call, command).await
 }
 
-pub(super) async fn log_call(cx: &Rc<Gateway>, call: Call, command: Command) -> ClientResult {
-    with_leader_timeout(cx, propose(&cx.peers, Proposal { call: Some(call), command })).await?
+pub(super) async fn log_call(
+    cx: &Rc<Gateway>,
+    Attempt { call, token }: Attempt,
+    command: Command,
+) -> ClientResult {
+    with_leader_timeout(cx, propose(&cx.peers, Proposal { call: Some(call), command, token }))
+        .await?
 }

@@ -171,6 +171,8 @@ impl World {
         match error {
             Error::Busy(_) | Error::Unavailable(_) | Error::TooLarge(_) => true,
             Error::Invalid(_) | Error::Conflict(_) | Error::StaleCall(_) => false,
+            // The workload's requests name no token.
+            Error::Revoked => false,
             Error::Failed(why) if self.oracle.wrong_bits.explains(sim.id, why) => true,
             Error::Failed(_) => {
                 sim.failure.is_some() && iteration.is_none_or(|k| Some(k) > then.committed)

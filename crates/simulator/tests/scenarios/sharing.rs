@@ -143,14 +143,19 @@ fn a_readers_cones_do_not_outrank_other_users() {
 #[test]
 fn a_replay_has_the_forecasts_priority_only_for_an_exempt_reader() {
     each_seed(|seed| {
-        for (user, expected) in [(None, 1), (Some("bob".to_owned()), 0)] {
+        let (admin, bob) = (None, Some("bob"));
+        for (users, expected) in
+            [([admin; 2], 1), ([bob; 2], 0), ([admin, bob], 1), ([bob, admin], 1)]
+        {
+            let [user, reader] = users.map(|it| it.map(String::from));
             let mut scene = Scene::new(seed, 3, |it| (it.priority, it.retention) = (1, 50));
             let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
             scene.world.run(sim, 40).unwrap();
             let lease = Request::TakeLease { sim, iteration: Some(30), reader: None, user };
             scene.world.call(lease).unwrap();
             let read = Request::Read { sim, iteration: 30, region, field: None, if_stored: false };
-            scene.world.call_and_forget(scene.follower(), read, 30 * SECOND);
+            let requester = Requester { user: reader, ..Requester::default() };
+            scene.world.send_as(scene.follower(), requester, read);
             scene.world.until("a replay starts", |world| {
                 let ledger = world.ledger();
                 let replay = ledger.runs_of(sim).find(|(_, run)| run.replay_to.is_some());

@@ -1,0 +1,66 @@
+//! Forks that wait for their first commit to be copied.
+//!
+//! Those copies reserve disk. So such a fork is charged to its owner as if it had been made, until
+//! it is made or refused, or until the lease on its commit ends.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::users::usage::Holding;
+use crate::{Fork, Iteration, Ledger, Resource, SimId, Simulation};
+
+/// A commit of the parent.
+type Start = (SimId, Iteration);
+
+/// The forks that wait, by their first commit and their name.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct PendingForks(BTreeMap<(Start, String), PendingFork>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct PendingFork {
+    owner: String,
+    has_priority: bool,
+    holdings: [(Resource, u64); 3],
+}
+
+impl PendingForks {
+    /// Charges for `child`, which will continue from a commit of `parent`.
+    pub fn add(&mut self, parent: SimId, child: Simulation) {
+        let (owner, has_priority) = (child.definition.owner.clone(), child.definition.priority > 0);
+        let pending = PendingFork { owner, has_priority, holdings: child.holdings() };
+        self.0.insert(((parent, child.base.iteration), child.name), pending);
+    }
+
+    pub fn holdings(&self, resource: Resource) -> impl Iterator<Item = Holding<'_>> {
+        self.0.values().flat_map(move |PendingFork { owner, has_priority, holdings }| {
+            let held = holdings.iter().filter(move |it| it.0 == resource);
+            held.map(|&(_, amount)| Holding { owner, has_priority: *has_priority, amount })
+        })
+    }
+}
+
+impl Ledger {
+    /// Ends the charge for an earlier attempt at `fork`. Returns its commit, if there was one.
+    pub(crate) fn take_pending_fork(&mut self, fork: &Fork) -> Option<Start> {
+        let start = (fork.parent, fork.iteration);
+        self.pending_forks.0.remove(&(start, fork.name.clone())).map(|_| start)
+    }
+
+    /// Stops keeping a commit for forks, unless one still waits for it.
+    pub(crate) fn end_unwanted_forking(&mut self, start @ (parent, iteration): Start) {
+        let next = self.pending_forks.0.range((start, String::new())..).next();
+        if next.is_none_or(|((other, _), _)| *other != start)
+            && let Some(parent) = self.simulations.get_mut(&parent)
+        {
+            parent.forking.remove(&iteration);
+        }
+    }
+
+    /// Ends the charges for the forks whose commits are no longer kept for them.
+    pub(crate) fn drop_ended_pending_forks(&mut self) {
+        self.pending_forks.0.retain(|((parent, iteration), _), _| {
+            self.simulations.get(parent).is_some_and(|it| it.forking.contains(iteration))
+        });
+    }
+}

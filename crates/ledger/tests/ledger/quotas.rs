@@ -1,0 +1,131 @@
+//! All that a user's commands make the cluster hold counts against that user's quotas.
+
+use stratus_ledger::{
+    Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, NewFile,
+    Proposal, Resource, Role, Token,
+};
+
+use crate::age::Forecast;
+
+/// A forecast at 50 whose `sim` is Ada's fork of it.
+fn adas() -> Forecast {
+    let mut forecast = Forecast::new(1);
+    forecast.cycle(1);
+    let Ok(Applied::Simulation(sim)) = fork(&mut forecast, "hers", 50, None) else { panic!() };
+    forecast.sim = sim;
+    forecast
+}
+
+fn fork(it: &mut Forecast, name: &str, iteration: u64, module: Option<NewFile>) -> CommandResult {
+    let parent = Definition::clone(&it.simulation().definition);
+    let definition = Definition { owner: "ada".into(), priority: 0, ..parent };
+    let (name, without) = (name.into(), Vec::new());
+    let fork = Fork { parent: it.sim, iteration, name, without, later_batches: true, definition };
+    it.cluster.command(Command::Fork(Box::new(fork), Vec::new(), module))
+}
+
+fn used(it: &Forecast, resource: Resource) -> u64 {
+    it.cluster.ledger().usage("ada", resource)
+}
+
+fn limit_disk(it: &mut Forecast, bytes: u64) {
+    let changes = [(Resource::DiskBytes, Some(bytes))].into();
+    it.cluster.command(Command::SetLimits("ada".into(), changes)).unwrap();
+}
+
+fn send_long_ids(it: &mut Forecast, count: u64) {
+    for number in 0..count {
+        let record = it.record(format!("{number:0250}"), 1);
+        it.cluster.command(record).unwrap();
+    }
+}
+
+#[test]
+fn the_batch_ids_that_forks_copy_are_counted() {
+    let mut it = adas();
+    let before = it.cluster.encoded_bytes() as u64;
+    send_long_ids(&mut it, 500);
+    for number in 0..10 {
+        fork(&mut it, &format!("fork-{number}"), 50, None).unwrap();
+    }
+    assert!(used(&it, Resource::LedgerBytes) > it.cluster.encoded_bytes() as u64 - before);
+}
+
+#[test]
+fn sealing_batch_ids_takes_no_more_disk_than_they_were_charged() {
+    let mut it = adas();
+    send_long_ids(&mut it, 500);
+    let before = [Resource::DiskBytes, Resource::LedgerBytes].map(|resource| used(&it, resource));
+    let (ids, batches) = (it.segment(0..u64::MAX, 501 * 22), it.segment(0..501, 501 * 300));
+    let change = LsmChange::SealBatches { sequences: 0..501, ids, batches };
+    it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
+    assert!(used(&it, Resource::DiskBytes) <= before[0]);
+    assert!(used(&it, Resource::LedgerBytes) < before[1] - 500 * 250);
+}
+
+#[test]
+fn an_endless_run_stops_when_its_expired_commits_fill_the_quota() {
+    for (record_bytes, is_stopped) in [(1, false), (1 << 20, true)] {
+        let mut it = adas();
+        let run = Command::Run { sim: it.sim, until: u64::MAX };
+        it.cluster.command(run.clone()).unwrap();
+        let limit = used(&it, Resource::DiskBytes);
+        limit_disk(&mut it, limit);
+        let commits = it.segment(50..51, record_bytes);
+        let change = LsmChange::SealCommits { iterations: 50..50, commits };
+        it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
+        assert_eq!(it.simulation().until == 50, is_stopped);
+        assert_eq!(matches!(it.cluster.command(run), Err(Error::TooLarge(_))), is_stopped);
+    }
+}
+
+#[test]
+fn a_user_is_charged_all_the_disk_that_tags_and_source_lines_reserve() {
+    let mut it = adas();
+    let before = it.cluster.ledger().durable_bytes();
+    let module = NewFile { bytes: 1 << 20, ..it.file() };
+    fork(&mut it, "long-lines", 50, Some(module)).unwrap();
+    assert!(used(&it, Resource::DiskBytes) >= it.cluster.ledger().durable_bytes() - before);
+
+    let before = (used(&it, Resource::DiskBytes), it.cluster.ledger().durable_bytes());
+    it.cluster.command(Command::Tag { sim: it.sim, tag: "a".into(), iteration: 50 }).unwrap();
+    let reserved = it.cluster.ledger().durable_bytes() - before.1;
+    assert_eq!(used(&it, Resource::DiskBytes) - before.0, reserved);
+}
+
+#[test]
+fn forks_that_wait_for_copies_are_charged_to_their_maker_until_they_end() {
+    let mut it = Forecast::new(1);
+    it.cycle(1);
+    let is_waiting = |outcome| matches!(outcome, Err(Error::Unavailable(_)));
+    assert!(is_waiting(fork(&mut it, "from-1", 1, None)));
+    let each = used(&it, Resource::DiskBytes);
+    limit_disk(&mut it, 2 * each);
+    for iteration in (1..40).chain([1, 2]) {
+        let outcome = fork(&mut it, &format!("from-{iteration}"), iteration, None);
+        assert_eq!(is_waiting(outcome), iteration <= 2);
+    }
+    assert_eq!(it.simulation().forking, [1, 2].into());
+
+    it.cluster.apply_decision(Decision::EndLease(it.sim, 1));
+    assert_eq!(used(&it, Resource::DiskBytes), each);
+    limit_disk(&mut it, 0);
+    assert!(matches!(fork(&mut it, "from-2", 2, None), Err(Error::TooLarge(_))));
+    assert!(it.simulation().forking.is_empty());
+    assert_eq!(used(&it, Resource::DiskBytes), 0);
+}
+
+#[test]
+fn a_command_of_a_token_is_refused_once_the_token_is_revoked() {
+    let mut it = adas();
+    let token = Token { role: Role::Write, hash: [7; 32] };
+    it.cluster.command(Command::Grant { name: "ada".into(), token }).unwrap();
+    let run = |until| {
+        let command = Command::Run { sim: it.sim, until };
+        Proposal { call: None, command, token: Some([7; 32]) }
+    };
+    let mut entry = it.cluster.entry(Vec::new(), Vec::new());
+    entry.commands = vec![run(60), Command::Revoke("ada".into()).into(), run(70)];
+    assert!(matches!(it.cluster.append(&entry)[..], [Ok(_), Ok(_), Err(Error::Revoked)]));
+    assert_eq!(it.simulation().until, 50);
+}
