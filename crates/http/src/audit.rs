@@ -4,8 +4,7 @@
 //! handler runs as a task of its own, which outlives a client that hangs up after the change has
 //! been submitted. So the outcome in the log is the true one.
 
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use axum::extract::Request;
@@ -13,6 +12,7 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tokio::task::AbortHandle;
 
+use crate::caller::Submission;
 use crate::connections::Connection;
 use crate::error::Kind;
 
@@ -30,10 +30,6 @@ pub(crate) struct Record {
     method: Method,
     path: String,
 }
-
-/// Whether a request's change has been passed to the node, after which it may take effect.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Submission(Arc<AtomicBool>);
 
 /// Limits the lines about requests that are refused before their user's rate applies.
 #[derive(Default)]
@@ -93,12 +89,6 @@ impl Record {
     }
 }
 
-impl Submission {
-    pub fn mark(&self) {
-        self.0.store(true, Ordering::SeqCst);
-    }
-}
-
 impl RefusalBudget {
     /// Logs a refusal. Beyond the budget of a period, one line says that the rest are left out.
     pub fn log(&self, record: &Record, status: StatusCode) {
@@ -116,7 +106,7 @@ impl RefusalBudget {
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        if !self.1.0.load(Ordering::SeqCst) {
+        if !self.1.is_marked() {
             self.0.abort();
         }
     }

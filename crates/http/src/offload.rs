@@ -5,13 +5,13 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use serde_json::Value;
+use stratus_protocol::ledger::Definition;
 
 use crate::Server;
 use crate::caller::Caller;
 use crate::error::{Kind, Result};
 use crate::limiter::Permit;
 use crate::metadata::Metadata;
-use crate::path_simulation::PathSimulation;
 
 /// Smaller responses need no permit, because the connection limit already bounds their memory.
 const MIN_COUNTED_BYTES: usize = 64 << 10;
@@ -36,14 +36,14 @@ pub(crate) async fn json_task<T: Send + 'static>(
     offload(move || work().inspect(|_| drop(turn))).await
 }
 
-/// Reserves the memory for parsing the metadata of `sim`, unless it is small. The work that parses
+/// Reserves the memory for parsing the metadata of `definition`, unless it is small. The work that parses
 /// it must hold the permit, because that work goes on if its client hangs up.
 pub(crate) async fn metadata_permit(
     server: &Server,
     caller: &Caller,
-    sim: &PathSimulation,
+    definition: &Definition,
 ) -> Result<Option<Permit>> {
-    let bytes = Metadata::response_bytes(&sim.definition.attributes);
+    let bytes = Metadata::response_bytes(&definition.attributes);
     if bytes < MIN_COUNTED_METADATA_BYTES {
         return Ok(None);
     }

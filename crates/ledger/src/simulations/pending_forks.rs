@@ -1,6 +1,6 @@
 //! Forks that wait for their first commit to be copied.
 //!
-//! Those copies reserve disk. So such a fork is charged to its owner as if it had been made, until
+//! Those copies reserve disk. So its owner is charged the bytes that the fork will hold, until
 //! it is made or refused, or until the lease on its commit ends.
 
 use std::collections::BTreeMap;
@@ -21,14 +21,15 @@ pub(crate) struct PendingForks(BTreeMap<(Start, String), PendingFork>);
 struct PendingFork {
     owner: String,
     has_priority: bool,
-    holdings: [(Resource, u64); 3],
+    holdings: [(Resource, u64); 2],
 }
 
 impl PendingForks {
     /// Charges for `child`, which will continue from a commit of `parent`.
     pub fn add(&mut self, parent: SimId, child: Simulation) {
         let (owner, has_priority) = (child.definition.owner.clone(), child.definition.priority > 0);
-        let pending = PendingFork { owner, has_priority, holdings: child.holdings() };
+        let holdings = [Resource::LedgerBytes, Resource::DiskBytes].map(|it| (it, child.holds(it)));
+        let pending = PendingFork { owner, has_priority, holdings };
         self.0.insert(((parent, child.base.iteration), child.name), pending);
     }
 
