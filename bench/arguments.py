@@ -48,7 +48,9 @@ def _describe_job(add) -> None:
     add("--scenario", choices=SCENARIOS, default="calm")
     add("--cycles", type=int, help="default: the scenario's own")
     add("--seed", type=int, default=secrets.randbelow(10**9), help="default: a new one")
-    add("--retention", type=int, help="iterations that stay readable; default: Stratus's own")
+    # The client takes `...` as the default retention, and `None` as for ever.
+    kept = "iterations that stay readable; default: Stratus's own"
+    add("--retention", type=int, default=..., help=kept)
 
 
 def _describe_measuring(add) -> None:

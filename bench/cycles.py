@@ -94,7 +94,7 @@ class Day:
                 stratus.models.storm,
                 initial=self._storm.initial,
                 shape=self._storm.shape,
-                retention=... if self._args.retention is None else self._args.retention,
+                retention=self._args.retention,
                 priority=1,
                 part=(part, loaders),
             )

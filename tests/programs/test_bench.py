@@ -1,5 +1,6 @@
 """The benchmark runs, at a tiny size, and its check notices a wrong answer."""
 
+import inspect
 import json
 import subprocess
 import sys
@@ -11,7 +12,7 @@ import numpy as np
 import pytest
 
 import stratus
-from bench import baselines, check, cone, job, users
+from bench import arguments, baselines, check, cone, job, users
 from bench.job import Box
 from bench.ranks import Ranks
 from stratus.folder import ClusterFolder
@@ -42,6 +43,12 @@ def test_a_calm_run_is_right_and_reports_its_limit(tmp_path):
     assert spent.keys() >= {"halo_wait", "copy_wait", "flush_wait", "commit_wait"}
     assert min(spent["trigger"], spent["aggregate"]) > 0
     assert spent["trigger"] + spent["aggregate"] < spent["step"]
+
+
+def test_the_benchmark_has_the_default_retention_unless_it_is_given_one():
+    default = inspect.signature(stratus.Cluster.simulation).parameters["retention"].default
+    assert arguments.parse([]).retention is default
+    assert arguments.parse(["--retention", "7"]).retention == 7
 
 
 def test_a_forecast_day_is_right_and_fails_no_read(tmp_path):

@@ -26,8 +26,8 @@ pub(crate) struct Clients {
     retrying: usize,
     /// Whether the random workload goes on.
     pub active: bool,
-    /// A host that clients have learned to avoid.
-    pub shunned: Option<HostId>,
+    /// The hosts that clients have learned to avoid.
+    pub shunned: Vec<HostId>,
     /// Whether an operator enlarges the disks as soon as work is refused for lack of space.
     pub has_operator: bool,
     /// The last number used in the name of a simulation, batch or tag.
@@ -148,7 +148,7 @@ impl World {
         then: Then,
     ) {
         let mut hosts = self.hosts();
-        hosts.retain(|&host| Some(host) != self.clients.shunned);
+        hosts.retain(|host| !self.clients.shunned.contains(host));
         let host = hosts[turn % hosts.len()];
         let timeout = self.between(if attempts < 10 { 100..25_600 } else { 30_000..60_000 });
         let retry = request.clone();

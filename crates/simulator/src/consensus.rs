@@ -176,13 +176,17 @@ impl World {
         }
     }
 
-    pub(crate) fn hand_over(&mut self, from: ProcessId) {
+    pub(crate) fn hand_over(&mut self, from: ProcessId, preferred: &[SocketAddr]) {
         if self.confirmed_leader() == Some(from) {
             let wanted = &self.consensus.wanted;
             let is_wanted =
                 |host: &HostId| wanted.iter().any(|it| it.address == self[*host].address);
             let others = self.consensus.voters_with_disks().filter(|&voter| voter != from.host);
-            let ready: Vec<_> = others.filter(|&voter| self.linked(from.host, voter)).collect();
+            let mut ready: Vec<_> = others.filter(|&voter| self.linked(from.host, voter)).collect();
+            let is_preferred = |host: &HostId| preferred.contains(&self[*host].address);
+            if ready.iter().any(is_preferred) {
+                ready.retain(is_preferred);
+            }
             let staying: Vec<_> = ready.iter().copied().filter(is_wanted).collect();
             self.elect_among(if staying.is_empty() { ready } else { staying });
         }
@@ -340,7 +344,7 @@ impl World {
                 .into_iter()
                 .for_each(|host| self.consensus.add_voter(host, self.hosts[host.0].address));
             if is_leader_unwanted {
-                self.hand_over(leader);
+                self.hand_over(leader, &[]);
             }
         }
     }

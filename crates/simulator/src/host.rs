@@ -358,7 +358,7 @@ impl World {
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),
-            Effect::TransferLeadership => self.hand_over(id),
+            Effect::TransferLeadership(preferred) => self.hand_over(id, &preferred),
             Effect::LeaderIsGone(address) => self.suspect_leader(self.host_at(address)),
             Effect::SaveSeeds(_) | Effect::Claimed => {}
             Effect::Ready => self.mark_ready(id),

@@ -4,6 +4,7 @@
 //! promised to survive, counting from the last time that it had repaired everything. Only a
 //! reckless nemesis passes that limit, and no progress is required after it.
 
+mod links;
 mod shrink;
 
 use std::collections::BTreeSet;
@@ -16,6 +17,8 @@ use strum::{EnumIter, IntoEnumIterator};
 use crate::World;
 use crate::host::Slowness;
 use crate::ids::{CLUSTER, HostId, ProcessId};
+
+pub(crate) use links::afflict_network;
 
 pub(crate) const MAX_HOSTS: usize = 24;
 
@@ -55,6 +58,8 @@ enum Fault {
     ForkRace,
     LateRequests,
     SwapAddresses,
+    PartialPartition,
+    TakenMemory,
 }
 
 pub(crate) struct Nemesis {
@@ -134,6 +139,11 @@ impl Nemesis {
         match fault {
             Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
+            PartialPartition => links::strike(world, host),
+            TakenMemory => {
+                world.set_memory_taken(host, true);
+                later(world, move |world| world.set_memory_taken(host, false));
+            }
             WrongBits => world.recompute_wrongly(host),
             Reset => world.reset_connections(host),
             Exodus => exodus(world, host),

@@ -10,7 +10,7 @@ use stratus_protocol::{DiskId, Error, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
-use crate::nemesis::{Nemesis, afflict, staying_machines};
+use crate::nemesis::{Nemesis, afflict, afflict_network, staying_machines};
 
 /// An idle period that is longer than any time for which a node caches data.
 const QUIET: Duration = Duration::from_secs(70);
@@ -124,12 +124,15 @@ impl World {
         if staying_machines(self, &[]) >= 3 {
             let victims = [self.pick(self.hosts()), self.leader()];
             let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);
-            self.clients.shunned = Some(victim);
+            self.clients.shunned = vec![victim];
             afflict(self, victim);
             self.exercise_all();
-            self.clients.shunned = None;
+            self.clients.shunned.clear();
             self.heal();
             self.hear_from_every_node();
+            if self.rng.bool() {
+                self.work_through_a_partial_partition();
+            }
         }
         loop {
             self.simulations().into_iter().for_each(|sim| drop(self.call(Request::Delete { sim })));
@@ -139,6 +142,18 @@ impl World {
                 return self.check_nothing_is_left();
             }
         }
+    }
+
+    /// Requires batches, commits and reads while a fault of the network lasts.
+    fn work_through_a_partial_partition(&mut self) {
+        self.await_repair();
+        self.until("the voters are in place", |world| world.has_all_its_voters());
+        self.clients.shunned = afflict_network(self);
+        self.exercise_all();
+        self.marks.insert("work went on during a partial partition");
+        self.clients.shunned.clear();
+        self.heal();
+        self.hear_from_every_node();
     }
 
     /// A host that has both a new disk and a new address looks like a second node of its machine,

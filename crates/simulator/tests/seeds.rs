@@ -48,6 +48,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "scrubbing found rot",
         "the newest commit was recomputed",
         "two machines were damaged",
+        "work went on during a partial partition",
     ];
     for mark in rare {
         assert!(sweep.marks.contains_key(mark), "there was no run in which {mark}");

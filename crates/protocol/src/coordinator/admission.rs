@@ -300,7 +300,7 @@ impl<'a> Claim<'a> {
 }
 
 /// Whether every holder of some input of a run's next iteration is down.
-fn lacks_inputs(ledger: &Ledger, run: &Run) -> bool {
+pub(super) fn lacks_inputs(ledger: &Ledger, run: &Run) -> bool {
     let sim = &ledger.simulations[&run.sim];
     let is_held =
         |name| ledger.holders(name).iter().any(|&node| ledger.member(node).is_reachable());

@@ -2,11 +2,11 @@
 
 use std::rc::Rc;
 
-use super::{Gateway, check_name, create, fork, read, with_leader_timeout};
-use crate::ledger::{Call, CallerId, Command, Proposal};
+use super::{Gateway, check_name, create, fork, lookup_or_sync, read, with_leader_timeout};
+use crate::ledger::{Call, CallerId, Command, Member, Proposal};
 use crate::peers::propose;
 use crate::request::ClientResult;
-use crate::{Error, Request, Requester};
+use crate::{Error, Ledger, Request, Requester};
 
 /// One attempt of a call, by the holder of a token.
 #[derive(Clone, Copy)]
@@ -66,6 +66,16 @@ async fn decide(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResu
 }
 
 async fn attempt(cx: &Rc<Gateway>, call: Attempt, request: Request) -> ClientResult {
+    let adds_data = |ledger: &Ledger| match &request {
+        Request::Create { name, .. } => ledger.named(name).is_none(),
+        other => matches!(other, Request::Fork(_) | Request::Tag { .. }),
+    };
+    // One machine alone has no usable space, and a refusal for that would blame the disks.
+    let check_machines = |ledger: &Ledger| match ledger.has_machines(2, Member::is_staying) {
+        false if adds_data(ledger) => ledger.check_durability(),
+        _ => Ok(()),
+    };
+    lookup_or_sync(cx, check_machines).await?;
     let command = match request {
         Request::Create { name, definition } => {
             return create::create(cx, call, name, definition).await;

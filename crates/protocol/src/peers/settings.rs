@@ -27,6 +27,16 @@ pub const FEED_GAP: Duration = Duration::from_micros(100);
 /// A request for entries is answered after this long, even if there are none.
 pub const FOLLOW_TIMEOUT: Duration = Duration::from_secs(10);
 
+// Used by `links.rs`.
+
+/// The size of a probe and of its response, which is more than a jumbo frame holds.
+pub const LINK_PROBE_BYTES: usize = 12 << 10;
+/// The pause after a probe has failed.
+pub const LINK_PROBE_DELAY: Duration = Duration::from_secs(1);
+/// The leader is one in this many of the forwarders that are tried. It is not the first, because it
+/// should carry no data.
+pub const LEADER_DETOUR_PERIOD: usize = 3;
+
 // Used by `suspects.rs`.
 
 /// Other sources are preferred for this long after a node has failed to respond.
@@ -34,6 +44,5 @@ pub const SUSPICION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A node is reported as unreachable only after failing for this long, so that one reset connection
 /// is not reported.
 pub const MIN_UNREACHABLE_TIME: Duration = Duration::from_millis(500);
-/// A node is reported as unreachable only if it has failed this recently, since it may have
-/// recovered.
-pub const MAX_FAILURE_AGE: Duration = Duration::from_secs(2);
+/// A silent connection had already failed for at least this long when its error was reported.
+pub const SILENCE_BEFORE_ERROR: Duration = Duration::from_secs(2);

@@ -17,6 +17,7 @@ mod leases;
 mod loading;
 mod lsm;
 mod memory;
+mod partitions;
 mod prefetching;
 mod relays;
 mod restarts;

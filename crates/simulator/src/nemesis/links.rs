@@ -1,0 +1,82 @@
+//! Faults that leave the network half working: closed ports, lost large packets, and cuts between
+//! some nodes or groups and not others.
+
+use super::{later, on_machine_of, staying_machines};
+use crate::ids::HostId;
+use crate::{Loss, World};
+
+/// What is lost, from which hosts to which.
+type Cut = (Loss, Vec<HostId>, Vec<HostId>);
+
+/// Breaks links of `host` and perhaps of others, for a while.
+pub(super) fn strike(world: &mut World, host: HostId) {
+    let mut others = world.hosts();
+    world.rng.shuffle(&mut others);
+    let cuts = match world.one_in(3) {
+        true => between_groups(world, others.split_off(others.len() / 3)),
+        false => around(world, &[host]),
+    };
+    begin(world, &cuts);
+    later(world, move |world| {
+        cuts.iter().for_each(|(loss, from, to)| world.stop_losing(*loss, from, to));
+    });
+}
+
+/// Begins a fault that does not end by itself, and that spares a majority of the voters. Returns
+/// the hosts that it affects. It hides no more machines than may be lost, so some copy of every
+/// batch can still be fetched.
+pub(crate) fn afflict_network(world: &mut World) -> Vec<HostId> {
+    let mut hosts = world.hosts();
+    world.rng.shuffle(&mut hosts);
+    hosts.extend(world.leader().filter(|_| world.rng.bool()));
+    let is_between_groups = world.one_in(3);
+    let most = if staying_machines(world, &[]) >= 5 { world.rng.usize(1..=2) } else { 1 };
+    let (mut victims, mut machines) = (Vec::new(), 0);
+    for host in hosts.into_iter().rev() {
+        let more = [victims.clone(), on_machine_of(world, host)].concat();
+        let is_allowed = world.consensus.survives(&more) && (is_between_groups || machines < most);
+        if is_allowed && !victims.contains(&host) {
+            (victims, machines) = (more, machines + 1);
+        }
+    }
+    let cuts = match is_between_groups {
+        true => between_groups(world, victims.clone()),
+        false => around(world, &victims),
+    };
+    begin(world, &cuts);
+    victims
+}
+
+fn begin(world: &mut World, cuts: &[Cut]) {
+    for (loss, from, to) in cuts {
+        world.trace(format_args!("fault: {loss:?} from {from:?} to {to:?}"));
+        world.lose(*loss, from, to);
+    }
+}
+
+/// Divides `hosts` into two groups that cannot reach each other. Both reach all other hosts.
+fn between_groups(world: &mut World, mut hosts: Vec<HostId>) -> Vec<Cut> {
+    let (others, loss) = (hosts.split_off(hosts.len() / 2), any_loss(world));
+    vec![(loss, hosts.clone(), others.clone()), (loss, others, hosts)]
+}
+
+/// Breaks the links of `victims`: all that lead in or out or both, or a random third of them.
+fn around(world: &mut World, victims: &[HostId]) -> Vec<Cut> {
+    let (all, loss) = (world.hosts(), any_loss(world));
+    let (inward, outward) = ((loss, all.clone(), victims.to_vec()), (loss, victims.to_vec(), all));
+    match world.rng.u32(..5) {
+        0 => vec![inward],
+        1 => vec![outward],
+        2 => vec![inward, outward],
+        _ => {
+            let pairs = victims.iter().flat_map(|&a| inward.1.iter().map(move |&b| (a, b)));
+            let cut = |(from, to)| world.one_in(3).then(|| (any_loss(world), vec![from], vec![to]));
+            pairs.flat_map(|(a, b)| [(a, b), (b, a)]).filter_map(cut).collect()
+        }
+    }
+}
+
+fn any_loss(world: &mut World) -> Loss {
+    let large = Loss::Above(300 << world.rng.u32(..4));
+    [Loss::Everything, Loss::Calls, large][world.rng.usize(..3)]
+}

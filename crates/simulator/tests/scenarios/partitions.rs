@@ -1,0 +1,194 @@
+//! Networks that half work. Commits must go on while the fault lasts.
+
+use crate::scene::{SECOND, Scene, each_seed};
+use stratus_protocol::ledger::{Cause, Holders, NodeHealth};
+use stratus_protocol::{Error, Request};
+use stratus_simulator::{HostId, Loss, World};
+
+const PARTITIONED: NodeHealth = NodeHealth::Degraded(Cause::Partitioned);
+
+/// A cluster on quick hardware, so that only the network makes a node late.
+fn scene(seed: u64, machines: usize, batches: usize) -> Scene {
+    let mut world = World::new(seed);
+    world.set_budgets(1 << 30, 1 << 30);
+    world.set_times(SECOND / 200, SECOND / 100_000);
+    let mut scene = Scene::in_world(world, seed, machines, |_| {});
+    (0..batches).for_each(|batch| _ = scene.observe(&batch.to_string()));
+    scene.world.run(scene.sim, 2).unwrap();
+    scene
+}
+
+fn hosts_but(scene: &Scene, left_out: &[HostId]) -> Vec<HostId> {
+    scene.world.hosts().into_iter().filter(|host| !left_out.contains(host)).collect()
+}
+
+fn workers(scene: &Scene) -> Vec<HostId> {
+    let is_worker = |host: &HostId| !scene.world.ledger().voters.contains(&host.address());
+    let mut workers = Vec::from_iter(scene.world.hosts().into_iter().filter(is_worker));
+    workers.sort_by_key(|&host| scene.member(host).id);
+    workers
+}
+
+fn separate(scene: &mut Scene, some: &[HostId], others: &[HostId]) {
+    scene.world.cut(some, others);
+    scene.world.cut(others, some);
+}
+
+/// Asks the node on `host` for ten more commits, and waits for them.
+fn commit_more(scene: &mut Scene, host: HostId) {
+    let (sim, until) = (scene.sim, scene.simulation().until + 10);
+    scene.world.until("a run is accepted", |world| {
+        world.pass(SECOND / 10);
+        matches!(world.call_once(host, Request::Run { sim, until }, 5 * SECOND), Some(Ok(_)))
+    });
+    scene.world.until("it commits", |it| it.ledger().simulations[&sim].committed == Some(until));
+}
+
+#[test]
+fn a_leader_whose_port_is_closed_hands_over() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, [3, 5, 8][seed as usize % 3], 2);
+        let (leader, follower) = (scene.world.leader().unwrap(), scene.follower());
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[leader]);
+        commit_more(&mut scene, follower);
+    });
+}
+
+#[test]
+fn a_leader_that_reaches_only_the_voters_hands_over() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 11, 24);
+        let (leader, workers) = (scene.world.leader().unwrap(), workers(&scene));
+        separate(&mut scene, &[leader], &workers);
+        commit_more(&mut scene, workers[0]);
+    });
+}
+
+#[test]
+fn a_leader_that_only_its_own_rack_can_call_does_not_move_the_votes_there() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 9, 0);
+        let rack = [workers(&scene), vec![scene.world.leader().unwrap()]].concat();
+        let others = hosts_but(&scene, &rack);
+        scene.world.lose(Loss::Calls, &others, &rack);
+        scene.world.until("it hands over", |it| it.leader().is_some_and(|it| !rack.contains(&it)));
+    });
+}
+
+#[test]
+fn a_leader_that_one_voter_cannot_call_and_the_other_cannot_copy_from_hands_over() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 3, 2);
+        let leader = scene.world.leader().unwrap();
+        let followers = hosts_but(&scene, &[leader]);
+        scene.world.lose(Loss::Calls, &followers[..1], &[leader]);
+        scene.world.lose(Loss::Calls, &[leader], &followers[1..]);
+        commit_more(&mut scene, followers[1]);
+    });
+}
+
+#[test]
+fn leadership_stays_put_while_the_silent_machines_are_really_dead() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 11, 24);
+        let (sim, leader) = (scene.sim, scene.world.leader());
+        workers(&scene).into_iter().for_each(|host| scene.world.cut_power(host));
+        scene.world.call_once(leader.unwrap(), Request::Run { sim, until: 9 }, 60 * SECOND);
+        for _ in 0..120 {
+            scene.world.pass(SECOND);
+            assert_eq!(scene.world.leader(), leader);
+        }
+    });
+}
+
+#[test]
+fn a_cluster_that_has_too_few_machines_does_not_blame_its_disks() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 3, 0);
+        let leader = scene.world.leader().unwrap();
+        scene.world.lose(Loss::Calls, &hosts_but(&scene, &[leader]), &scene.world.hosts());
+        scene.world.until("they are down", |it| it.ledger().members.alive() == 1);
+        scene.world.pass(5 * SECOND);
+        let tag = Request::Tag { sim: scene.sim, tag: "kept".into(), iteration: 2 };
+        for request in [Request::Fork(scene.fork(2)), tag] {
+            let reply = scene.world.call_once(leader, request, 60 * SECOND);
+            let is_true =
+                matches!(&reply, Some(Err(Error::Unavailable(why))) if !why.contains("disk"));
+            assert!(is_true, "{reply:?}");
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_loses_large_packets_is_blamed_although_the_others_were_late_more_often() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 3, 2);
+        let (all, leader) = (scene.world.hosts(), scene.world.leader().unwrap());
+        let followers = hosts_but(&scene, &[leader]);
+        for &host in followers.iter().cycle().take(8) {
+            scene.world.set_paused(host, true);
+            scene.world.pass(2 * SECOND);
+            scene.world.set_paused(host, false);
+            scene.world.pass(12 * SECOND);
+        }
+        scene.world.set_paused(followers[0], true);
+        scene.world.lose(Loss::Above(600), &all, &[leader]);
+        scene.world.lose(Loss::Above(600), &[leader], &all);
+        scene.world.call_once(leader, Request::Run { sim: scene.sim, until: 4 }, SECOND);
+        scene.world.pass(6 * SECOND);
+        scene.world.set_paused(followers[0], false);
+        commit_more(&mut scene, followers[1]);
+        let node = scene.member(leader).id;
+        scene.world.until("it is blamed", |it| it.ledger().member(node).health != NodeHealth::Up);
+    });
+}
+
+#[test]
+fn two_racks_that_cannot_reach_each_other_stop_nothing_while_a_third_reaches_both() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 15, 24);
+        let (leader, workers) = (scene.world.leader().unwrap(), workers(&scene));
+        separate(&mut scene, &workers[..5], &workers[5..]);
+        commit_more(&mut scene, leader);
+        // A client in either rack reads cells that only the other rack holds.
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        for host in [workers[0], workers[5]] {
+            let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
+            scene.world.call_once(host, read, 120 * SECOND).unwrap().unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_node_stays_excluded_for_as_long_as_its_links_fail_and_no_longer() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 5, 2);
+        let (leader, victim) = (scene.world.leader().unwrap(), scene.follower());
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[victim]);
+        commit_more(&mut scene, leader);
+        let node = scene.member(victim).id;
+        scene.world.until("it is blamed", |it| it.ledger().member(node).health == PARTITIONED);
+        for _ in 0..60 {
+            scene.world.pass(SECOND);
+            assert_eq!(scene.member(victim).health, PARTITIONED);
+        }
+        scene.world.heal();
+        scene.world.until("it is back", |it| it.ledger().member(node).health == NodeHealth::Up);
+    });
+}
+
+#[test]
+fn a_new_anchor_whose_two_holders_cannot_be_called_is_computed_again() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        scene.start_running(50);
+        scene.world.until("50 commits", |it| it.ledger().simulations[&sim].committed == Some(50));
+        let anchor = &scene.world.ledger().checkpoints[&scene.simulation().state(50)];
+        let hosts = |holders: Holders| Vec::from_iter(holders.iter().map(|&it| scene.host_of(it)));
+        let pairs = Vec::from_iter(anchor.all_holders().map(hosts));
+        let pair = pairs.into_iter().find(|it| it.len() == 2 && !it.contains(&leader)).unwrap();
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &pair);
+        commit_more(&mut scene, leader);
+    });
+}
