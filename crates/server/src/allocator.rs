@@ -110,10 +110,10 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
-/// The resident memory, without the program's own file, which the system can read again.
+/// The resident memory, with the program's own code.
 fn resident_bytes() -> Option<u64> {
     let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:"))?;
+    let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }
 

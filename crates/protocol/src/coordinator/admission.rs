@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use stratus_planner::{NodeId, Plan};
 
-use super::footprint::{Excess, Footprint, Need, RowShares, rows};
+use super::footprint::{Excess, Footprint, Need, RowShares, rows, shared_bytes};
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
-use super::settings::{MAX_WINDOW, MEMORY_TURN};
-use crate::ledger::{Decision, Member, Run};
+use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
+use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, Time};
 
 #[derive(Default)]
@@ -132,10 +132,11 @@ impl Admission {
         if self.reviewed.replace(ledger.index) == Some(ledger.index) && !is_tick {
             return;
         }
-        self.capacity_bytes = ledger.pool_bytes(Member::is_schedulable);
         let nodes = ledger.members.iter().filter(|member| member.is_schedulable());
         let nodes = Vec::from_iter(nodes.map(|member| (member.id, member.memory_bytes)));
         if nodes != self.nodes {
+            let pools = nodes.iter().map(|&(_, memory_bytes)| shared_bytes(memory_bytes));
+            self.capacity_bytes = pools.fold(0, u64::saturating_add);
             (self.nodes, self.footprints) = (nodes, BTreeMap::new());
         }
         let mut claims = self.claims(ledger, row_shares, now);
@@ -148,6 +149,7 @@ impl Admission {
             self.sort(ledger, &mut claims, now);
             self.set_targets(ledger, throttle, &mut claims);
         }
+        self.shed(ledger, &mut claims);
         self.grant(ledger, &mut claims);
         self.end_turns(&claims, now);
     }
@@ -232,6 +234,23 @@ impl Admission {
                 let more = |window| claim.bytes(window) - claim.bytes(1);
                 let target = (2..=useful).rfind(|&window| more(window) <= left).unwrap_or(1);
                 (left, claim.target) = (left - more(target), target);
+            }
+        }
+    }
+
+    /// Restarts runs, from the back of the queue, while their open iterations do not fit. That
+    /// happens when a takeover gives the same iterations to fewer nodes.
+    fn shed(&mut self, ledger: &Ledger, claims: &mut [Claim]) {
+        let most = self.capacity_bytes.saturating_add(self.capacity_bytes / OVERRUN_DIVISOR);
+        let mut taken: u64 = claims.iter().map(|claim| claim.bytes(claim.held)).sum();
+        for claim in claims.iter_mut().rev().filter(|claim| !claim.run.open.is_empty()) {
+            // One iteration of one run fits, or the run would have been paused.
+            if taken > most.max(claim.bytes(1)) && claim.held > claim.target {
+                let sim = &ledger.simulations[&claim.run.sim].name;
+                tracing::info!(sim, "restarting a run whose iterations no longer fit in memory");
+                taken -= claim.bytes(claim.held);
+                (claim.held, claim.target) = (0, 0);
+                self.preempted.push(claim.id);
             }
         }
     }
