@@ -94,14 +94,21 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     let margin = (pool.limit_bytes() / RELEASE_MARGIN_DIVISOR).max(MIN_RELEASE_MARGIN_BYTES);
     let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
     let watch = move || {
+        let mut peak = pool.limit_bytes();
         while let Some(mut resident) = resident_bytes() {
-            let is_close = resident > threshold;
+            let (is_close, before_release) = (resident > threshold, resident);
             if is_close {
                 release_free_pages();
                 resident = resident_bytes().unwrap_or(resident);
             }
             pool.set_resident(resident, !is_close);
             pool.request_eviction();
+            if before_release > peak {
+                peak = before_release;
+                let uses = Vec::from_iter(pool.usage().by_use().map(|(name, it)| (name, it >> 20)));
+                let (resident_mib, after_mib) = (peak >> 20, resident >> 20);
+                tracing::warn!(resident_mib, after_mib, ?uses, "this node has passed its --memory");
+            }
             let room_s = threshold.saturating_sub(resident) as f64 / MAX_GROWTH_BYTES_PER_S;
             let period = Duration::from_secs_f64(room_s);
             std::thread::sleep(period.clamp(MIN_MONITOR_PERIOD, MAX_MONITOR_PERIOD));
