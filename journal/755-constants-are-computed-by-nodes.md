@@ -24,10 +24,14 @@ simulation of that name exists with another model.
 
 `tests/model/test_constants.py`, and `test_a_script_resumes_what_it_began_under_the_compiler_of_0_2`.
 
+Of 1,303 models that 0.2 compiled (the tests' own, random models and random expressions), 1,169 kept their module, and 132 more got it from
+`as_in_0_2`. The other two multiplied a list in place by an array, and took a percentile of booleans. None was refused.
+
 ## What it cost
 
 - New simulations of such models differ from 0.2's in the last bits, and so does the reference for a resumed one.
-- A constant such as `math.log(LIMIT)` is a call to the node each time that the line runs.
+- A constant such as `math.log(LIMIT)` is a call to the node each time that the line runs. In the reference, an aggregate that did little
+  but use three such constants took 26 ns a cell, against 5 ns, in one run on a busy machine.
 - What nodes cannot compute is refused, though 0.2 folded it: `np.logaddexp` or a Bessel function of constants, `np.exp` or `np.dot` of constant
   float32, and `np.exp` or a fractional power of a complex constant. Their bits depend on the client. Compute them outside the function.
 - Python itself still computes what is outside the functions, and a literal such as `2 ** 0.5`, before Stratus sees it.

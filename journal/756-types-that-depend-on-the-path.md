@@ -14,7 +14,7 @@ A boolean that met an integer became one with no trace. An array's type came fro
 
 Numbers and arrays have a mark for "may be boolean", and what NumPy does differently for booleans is refused on them. An array whose
 list has items of several types checks at run time that NumPy would choose the same type. Joining an array that was made from an
-empty list of integers is an error, since NumPy's holds floats.
+empty list of integers, or asking for its `dtype`, is an error, since NumPy's holds floats.
 
 ## The test
 

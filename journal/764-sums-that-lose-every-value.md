@@ -20,12 +20,12 @@ Each value is rounded to 2^-24, and the storm's bits depend on that. These were 
 
 ## The fix
 
-Before each run, the client runs the trigger in plain Python for some rows of each batch, among them each field's extremes, in up to 48 of
+Before each run, the client runs the trigger in plain Python for some rows of each batch, among them each field's extremes, in up to 512 of
 the run's iterations. If the user chose no quantum, every value is below 64 quanta, and rounding changes them by over 1%, it raises a
 `ModelError` that names a quantum. The same code runs for the reference, and it knows nothing of blocks.
 
 A sum is exempt if it has had a large value, will have one in a later iteration, has one when the state is 1, or doubles when the state
-is moved by 0.1%. So is one below 1e-13 of another sum, and any sum of a trigger that reads the state and has a large sum.
+is moved by 0.1%. So is one below 1e-13 of another sum, and one that depends on the state beside a large sum.
 
 ## The test
 
@@ -33,8 +33,8 @@ is moved by 0.1%. So is one below 1e-13 of another sum, and any sum of a trigger
 
 ## What it cost
 
-A model with large values costs one call of its trigger in Python. One whose sum stays zero costs up to 8,000 calls and transitions before
-each run. A script of 0.2 with such a source is refused until it says `Sum(quantum=2**-24)`, which is the same model.
+A model with large values costs one call of its trigger in Python: 6 ms for the storm. One whose sum stays zero costs up to 5,000 calls and transitions before
+each run: 0.1 s for the storm with level beams. A script of 0.2 with such a source is refused until it says `Sum(quantum=2**-24)`, which is the same model.
 
 **What is left.** It is a sample, taken by the client. It misses a source that is on only between the sampled iterations, the exempt cases,
 and observations that reach the cluster by another handle or by HTTP.

@@ -176,7 +176,7 @@ def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name)
         return model
 
     model, older = decaying(3), decaying(3)
-    older.compile = older._compile_as_in_0_2
+    older.compile, older.cross_check = older._compile_as_in_0_2, False
     assert older.compile(1).module != model.compile(1).module
     begun = cluster.simulation(name, older, {"t": np.ones(4)})
     begun.fork(f"{name}-fork", 0, model=older)

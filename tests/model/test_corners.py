@@ -193,6 +193,11 @@ def joins_an_array_of_an_empty_list(x, n):
 
 
 @stopped("Give `np.array` a `dtype`")
+def asks_for_the_dtype_of_an_empty_range(x, n):
+    return np.sort(np.abs(range(n))).dtype.kind == "f"
+
+
+@stopped("Give `np.array` a `dtype`")
 def makes_an_array_of_a_list_that_may_grow(x, n):
     values = [COVER[2]]
     if n > 2:
@@ -408,6 +413,8 @@ PRESSURES = np.array([1000.0, 850.0, 500.0])
 for source, saying in {
     "np.interp(x, PRESSURES, WEIGHTS)": "must increase",
     "np.searchsorted(PRESSURES * n, x)": "must increase",
+    "np.copysign(1.0, np.inf * n)": "sign of a NaN",
+    "x.clip(0)": "AttributeError",
     "np.sign(x > 0)": "TypeError",
     "round(FLOORS[n] > 0)": "TypeError",
     "np.quantile(FLOORS > x, 0.5)": "TypeError",

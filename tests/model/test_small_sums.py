@@ -43,6 +43,10 @@ def scaled_by_the_state(obs, state, emit):
         emit(int(obs.x), q=obs.rate * state[int(obs.x)].density)
 
 
+def once_beside_a_misfit(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * (state.iteration == 37), other=5 - state[int(obs.x)].density)
+
+
 INITIAL = {"q": np.zeros(9), "density": np.full(9, 1.2)}
 
 
@@ -52,7 +56,9 @@ def released(model, rates, initial=INITIAL, until=100, **options):
 
 
 @pytest.mark.parametrize("rate", [4e-8, 1e-8, -3e-12])
-@pytest.mark.parametrize("trigger", [steady, late, late_and_weighted, scaled_by_the_state])
+@pytest.mark.parametrize(
+    "trigger", [steady, late, late_and_weighted, scaled_by_the_state, once_beside_a_misfit]
+)
 def test_a_lost_source_is_refused_and_the_quantum_that_is_named_keeps_it(trigger, rate):
     with pytest.raises(ModelError, match="`q` are too small") as refusal:
         released(model_of(trigger, reach=2), [rate])
@@ -91,11 +97,17 @@ def due_north(obs, state, emit):
     emit(int(obs.x), q=obs.rate * math.cos(math.pi / 2), other=obs.rate)
 
 
+def along_a_beam(obs, state, emit):
+    miss = obs.rate - state.interpolate(obs).density
+    emit(int(obs.x), q=miss * 4e-8, other=miss)
+
+
 def test_small_values_beside_large_ones_are_legal():
     released(model_of(narrow_gaussian, reach=3), [1.0])
     released(model_of(steady), [1e-9] * 500 + [1.0] + [1e-9] * 500)
     released(model_of(pulse), [1.0], until=20)
     released(model_of(due_north), [1.0])
+    released(model_of(along_a_beam), [1.0])
 
 
 def test_the_misfit_of_a_converged_state_is_legal():

@@ -7,10 +7,10 @@ A sum that has once had a large value is not examined again, which for most mode
 """
 
 import contextlib
+import itertools
 import math
 import threading
-from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -35,12 +35,14 @@ NOISE = 1e-13
 #: How many batches are kept, and how many rows of each are drawn besides its extremes.
 MAX_BATCHES, DRAWN_ROWS = 64, 4
 #: How many of a run's iterations are tried, and how far ahead large values are looked for.
-ITERATIONS, HORIZON = 48, 1 << 20
+ITERATIONS, HORIZON = 512, 1 << 20
+#: The numbers below `ITERATIONS` with their bits reversed, which spreads them evenly.
+_SPREAD = np.array([int(f"{n:09b}"[::-1], 2) for n in range(ITERATIONS)])
 #: The calls of the trigger and the transitions that one pass may take. Unlike a limit on time,
 #: this gives the same verdict on every machine.
-MAX_WORK = 8_000
+MAX_WORK = 5_000
 #: A pass that takes more processor time than this gives no verdict.
-LIMIT_S = 2.0
+LIMIT_S = 5.0
 
 #: An observation, and an iteration in which it is live.
 Call = tuple[np.void, int]
@@ -87,35 +89,44 @@ class SmallSums:
     def run(self, committed: int, until: int, read: Reader) -> None:
         """Raises a `ModelError` if the iterations up to `until` would lose a sum's values."""
         with self._lock:
-            coming = list(self._calls(committed + 1, until, np.linspace))
-            if not self._open or (seen := self._try(coming, None)) is None:
+            coming = self._calls(committed + 1, until, np.linspace)
+            if not self._open or not coming or (seen := self._try(coming, None)) is None:
                 return
             if seen.has_read and (seen.lost(self._open) or not seen.transitions):
                 seen = self._try(coming, read)
             if seen is None or not (lost := seen.lost(self._open)):
                 return
             if seen.has_read:
-                # The misfit of a converged state is small too, but it grows if the state is moved.
-                moved = self._try(coming, read, scale=1 + 2**-10, closes=False)
-                lost = {it for it in lost if moved and 0.5 < moved.sizes[it] / seen.sizes[it] < 2}
+                lost = self._without_misfits(lost, seen, coming, read)
             later = self._calls(committed + 1, max(until, committed + HORIZON), np.geomspace)
-            self._try(list(later) if lost else [], read)
+            self._try(later if lost else [], read)
             if lost := lost & self._open:
                 raise ModelError(seen.explain(min(lost)))
 
-    def _calls(self, first: int, last: int, spacing: Callable[..., Any]) -> Iterator[Call]:
-        """The kept rows in some of their iterations. If the list is cut short, it is still spread
-        over the iterations, and the newest batches come first."""
-        lifetime = self.model.lifetime or math.inf
-        rounds: dict[int, list[Call]] = defaultdict(list)
+    def _without_misfits(
+        self, lost: set[str], seen: "_Emitted", calls: list[Call], read: Reader
+    ) -> set[str]:
+        """The misfit of a converged state is small too, but it grows if the state is moved."""
+        moved = self._try(calls, read, scale=1 + 2**-10, closes=False)
+        ratios = {it: moved.sizes[it] / seen.sizes[it] if moved else 0 for it in lost}
+        if self._open != _default_sums(self.model).keys():
+            # One part of a misfit may vanish beside the others, as a wind along one axis does.
+            self._open -= {it for it, ratio in ratios.items() if ratio != 1}
+        return {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
+
+    def _calls(self, first: int, last: int, spacing: Callable[..., Any]) -> list[Call]:
+        """The kept rows in some of their iterations, the newest batches first. Any beginning of the
+        list is spread over all the iterations."""
+        lifetime, batches = self.model.lifetime or math.inf, []
         for _, (start, rows) in sorted(self._batches.items(), reverse=True):
             low, high = max(first, start), int(min(last, start + lifetime - 1))
-            steps = spacing(1, high - low + 1, ITERATIONS).round() if low <= high else []
-            steps = [int(step) - 1 for step in np.unique(steps)][::-1]
-            # Reversing the bits of a count spreads its values evenly.
-            for turn, n in enumerate(sorted(range(len(steps)), key=lambda n: f"{n:08b}"[::-1])):
-                rounds[turn] += [(row, low + steps[n]) for row in rows]
-        return (call for turn in sorted(rounds) for call in rounds[turn])
+            if low <= high:
+                steps = np.unique(spacing(1, high - low + 1, ITERATIONS).round())[::-1]
+                order = _SPREAD[len(steps) > _SPREAD]
+                batches.append([(rows, low + int(step) - 1) for step in steps[order]])
+        turns = filter(None, itertools.chain(*itertools.zip_longest(*batches)))
+        calls = ((row, iteration) for rows, iteration in turns for row in rows)
+        return list(itertools.islice(calls, MAX_WORK))
 
     def _try(
         self, calls: list[Call], read: Reader | None, scale: float = 1, closes: bool = True
@@ -170,11 +181,7 @@ class _Emitted(plain.Step):
 
     def settled(self) -> set[str]:
         """The sums whose small values stand beside large ones."""
-        large = {
-            it for it, size in self._largest.items() if size >= LARGE_QUANTA * self._quanta[it]
-        }
-        # What is computed from the state is mostly a misfit, of which some parts may vanish.
-        return set(self._quanta) if large and self.has_read else large
+        return {it for it, size in self._largest.items() if size >= LARGE_QUANTA * self._quanta[it]}
 
     def lost(self, names: set[str]) -> set[str]:
         noise = NOISE * max(self._largest.values())

@@ -42,6 +42,7 @@ if TYPE_CHECKING:
 #: An array whose size in bytes might exceed this is refused by the arena, without overflow.
 MAX_BYTES = 2**31
 MISMATCH = "ValueError: the shapes of the arrays do not match"
+_DOUBTS = Mark.MAY_BE_BOOLEAN | Mark.FLOAT_IF_EMPTY
 UNKNOWN_DTYPE = "TypeError: the type of this array depends on its values. Give `np.array` a `dtype`"
 
 
@@ -111,7 +112,7 @@ def zeros_like(flow: Flow, like: Any, /, dtype: Any = None) -> Array:
     made = allocate(
         flow, like.shape, check_dtype(like.dtype if dtype is None else dtype), like.permuted
     )
-    return marked(flow, made, like.marks & Mark.MAY_BE_BOOLEAN) if dtype is None else made
+    return marked(flow, made, like.marks & _DOUBTS) if dtype is None else made
 
 
 def as_array(flow: Flow, value: Any) -> Array:
@@ -147,15 +148,41 @@ def array(flow: Flow, source: Any, /, dtype: Any = None) -> Any:
     else:
         _fill(flow, made, source, {})
     marks = Mark.MAY_BE_BOOLEAN if is_boolean else Mark.NONE
-    if is_inferred and dtype != np.float64 and _may_be_an_empty_list(source):
+    if is_inferred and dtype != np.float64 and may_be_an_empty_list(flow, source):
         marks |= Mark.FLOAT_IF_EMPTY
     return marked(flow, made, marks)
 
 
-def _may_be_an_empty_list(source: Any) -> bool:
+def may_be_an_empty_list(flow: Flow, source: Any) -> bool:
+    """Whether this may be or hold a sequence with no items, of which NumPy makes floats."""
     if isinstance(source, Array):
         return Mark.FLOAT_IF_EMPTY in source.marks
-    return isinstance(source, HeapList)
+    if python_type(source) is range:
+        return not (is_constant(source) and len(source))
+    if isinstance(source, Choice):
+        return any(may_be_an_empty_list(flow, it) for it in source.options)
+    items = () if is_constant(source) else lists.known_items(flow, source) or ()
+    is_nested = any(may_be_an_empty_list(flow, it) for it in items if not isinstance(it, Array))
+    return is_nested or isinstance(source, HeapList)
+
+
+def made_from_lists(flow: Flow, result: Any, arguments: Any) -> Any:
+    """The result of a function whose dtype follows its arguments', of which some may be empty."""
+    if isinstance(result, Choice):
+        return flow.cases(result, lambda option: made_from_lists(flow, option, arguments))
+    if not isinstance(result, Array) or result.dtype == np.float64 or flow.as_in_0_2:
+        return result
+    for given in arguments:
+        if isinstance(given, Choice) or not may_be_an_empty_list(flow, given):
+            continue
+        leaves = [it for _, it in _leaves(flow, merging.type_of(flow, given), 0) if it]
+        if result.dtype == np.bool_ and not all(it.may_be_boolean for it in leaves):
+            continue
+        size = math.prod(given.shape) if isinstance(given, Array) else flow.invoke(len, given)
+        is_empty = flow.compare("==", math.prod(result.shape), 0)
+        flow.require(flow.compare("!=", size, 0) | is_empty, UNKNOWN_DTYPE)
+        result = marked(flow, result, Mark.FLOAT_IF_EMPTY)
+    return result
 
 
 def _fill_and_check_dtype(flow: Flow, made: Array, source: Any, possible: list[np.dtype]) -> None:
@@ -385,6 +412,7 @@ def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
     if isinstance(of, Record):
         raise UserCodeError("a record's fields are read by name, as in `record.t`.")
     if not _is_basic(index):
+        check_dtype_is_known(flow, index)
         return flow.invoke(METHODS[np.ndarray].take_by_array, of, index)
     return load(flow, _select(flow, of, index))
 
@@ -509,7 +537,7 @@ def _diagonal(flow: Flow, matrix: Any) -> Array:
 
 def _typed_like(flow: Flow, made: Any, source: Any) -> Any:
     """A new array, with the doubts about the dtype of the array whose items it has."""
-    doubts = flow.stand_in(source).marks & (Mark.MAY_BE_BOOLEAN | Mark.FLOAT_IF_EMPTY)
+    doubts = flow.stand_in(source).marks & _DOUBTS
     # An array that is not empty may have no items that a mask selects.
     return marked(
         flow, made, doubts if made.shape == source.shape else doubts & Mark.MAY_BE_BOOLEAN
@@ -541,8 +569,8 @@ def _arrays_in(flow: Flow, type: Any) -> list[tuple[np.dtype, bool, Mark]]:
     return [kind for part in inner for kind in _arrays_in(flow, part)]
 
 
-def _require_known_dtype(flow: Flow, of: Any) -> None:
-    """For a function whose result has the dtype even of an empty argument."""
+def check_dtype_is_known(flow: Flow, of: Any) -> None:
+    """For a use that shows the dtype even of an empty array."""
     if isinstance(of, Array) and Mark.FLOAT_IF_EMPTY in of.marks:
         flow.require(flow.compare("!=", math.prod(of.shape), 0), UNKNOWN_DTYPE)
 
@@ -554,7 +582,7 @@ def make_dtype(flow: Flow, given: Any, /) -> np.dtype:
 
 # What `library` builds on.
 diagonal, joined_like = primitive(_diagonal), primitive(_joined_like)
-require_known_dtype, typed_like = primitive(_require_known_dtype), primitive(_typed_like)
+require_known_dtype, typed_like = primitive(check_dtype_is_known), primitive(_typed_like)
 may_be_boolean = primitive(lambda flow, of: Mark.MAY_BE_BOOLEAN in flow.stand_in(of).marks)
 positions = primitive(lambda flow, part, length: slice_bounds(flow, part, length))
 steps = primitive(count_steps)

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 import numpy as np
 
-from stratus.model.compiler import folding, lists, masked, objects, recursion, registry
+from stratus.model.compiler import arrays, folding, lists, masked, objects, recursion, registry
 from stratus.model.compiler.errors import Retry, UserCodeError
 from stratus.model.compiler.interpreter import Frame
 from stratus.model.compiler.ir import Value
@@ -51,6 +51,13 @@ RANDOM = (
 PRINT = "nodes cannot print. `stratus.reference(..., compiled=False)` can."
 #: Given numbers, these make an array of no dimensions.
 _MAKE_ARRAYS = (np.array, np.asarray, np.copy, np.where)
+#: The dtype of each function's result follows that of so many of its first arguments. Functions
+#: that work by element or join arrays follow theirs without help.
+_KEEP_DTYPES = {
+    **dict.fromkeys(["cumprod", "cumsum", "diag", "diff", "flip", "roll", "sort", "unique"], 1),
+    **dict.fromkeys(["dot", "inner", "matmul", "outer", "polyval"], 2),
+    **dict.fromkeys(["nansum", "prod", "sum"], 1),
+}
 
 
 class _ArgumentError(Exception):
@@ -99,6 +106,8 @@ def call(
     if isinstance(function, functools._lru_cache_wrapper):
         return _read_only(flow, result)
     is_users = not registry.is_library(flow.frame.code, flow.frame.globals)
+    if is_users and is_numpys and function.__name__ in _KEEP_DTYPES and "dtype" not in keywords:
+        result = arrays.made_from_lists(flow, result, arguments[: _KEEP_DTYPES[function.__name__]])
     if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
         result = Scalar(result.value, result.type)
         flow.no_dimensions.add(result)

@@ -42,7 +42,8 @@ def apply(flow: Flow, function: Callable[..., Any], *operands: Any) -> Any:
     type = arithmetic.type_of(flow, first)
     result = arrays.allocate(flow, shape, np.dtype(type.dtype), any(it.permuted for it in inputs))
     arrays.for_each(flow, [result, *views], lambda to, *at: arrays.store(flow, to, compute(*at)))
-    if type.dtype[0] in "iu" and any(Mark.FLOAT_IF_EMPTY in it.marks for it in inputs):
+    doubtful = [it for it in inputs if Mark.FLOAT_IF_EMPTY in it.marks]
+    if type.dtype != "f8" and any(type.dtype != "b1" or it.dtype == np.bool_ for it in doubtful):
         result = arrays.marked(flow, result, Mark.FLOAT_IF_EMPTY)
     return arrays.marked(flow, result, Mark.MAY_BE_BOOLEAN) if type.may_be_boolean else result
 

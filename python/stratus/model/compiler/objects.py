@@ -17,6 +17,7 @@ from stratus.model.compiler.values import (
     Array,
     Choice,
     Instance,
+    Mark,
     MaskedTable,
     Method,
     Origin,
@@ -217,6 +218,10 @@ def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
             raise UserCodeError(f'NumPy has a `{name}` of its own. Write `["{name}"]`.')
         return arrays.field(flow, value, name)
     if isinstance(value, Array) and name in ("shape", "ndim", "dtype"):
+        if name == "dtype" and not registry.is_library(flow.frame.code, flow.frame.globals):
+            arrays.check_dtype_is_known(flow, value)
+            if Mark.MAY_BE_BOOLEAN in value.marks:
+                raise UserCodeError("this array holds booleans on some paths. Give it a `dtype`.")
         return getattr(value, name)
     if isinstance(value, Scalar) and value.type.origin is Origin.NUMPY:
         like_an_array = {"shape": (), "ndim": 0, "size": 1, "dtype": np.dtype(value.type.dtype)}

@@ -140,6 +140,11 @@ def comb(n, k, /):
     return result
 
 
+def _require_numpys(number):
+    if origin(number) == "PYTHON":
+        raise AttributeError("only NumPy's numbers have this method")
+
+
 @methods_of(bool, int, float, *(np.dtype(dtype).type for dtype in NUMPY_DTYPES))
 class NumberMethods:
     def is_integer(self):
@@ -150,9 +155,11 @@ class NumberMethods:
         return float(self) if kind == "f" else bool(self) if kind == "b" else int(self)
 
     def astype(self, dtype):
+        _require_numpys(self)
         return np.array(self, np.dtype(dtype))
 
     def clip(self, min=None, max=None):
+        _require_numpys(self)
         return np.clip(self, min, max)
 
     @property
@@ -350,6 +357,8 @@ def sinc(a, /):
 
 @implements(np.round, np.around)
 def round_to_decimals(a, /, decimals=0):
+    if np.asarray(a).dtype.kind == "b":
+        refuse("NumPy rounds booleans to float16, which is not supported. Use `float(...)`.")
     if np.asarray(a).dtype.kind != "f":
         if decimals < 0:
             raise ValueError("an integer cannot be rounded to tens here")

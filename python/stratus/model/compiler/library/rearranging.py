@@ -14,7 +14,7 @@ from stratus.model.compiler.arrays import (
     typed_like,
 )
 from stratus.model.compiler.library.maths import clipped
-from stratus.model.compiler.library.primitives import ABSENT, is_known, is_number, refuse
+from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, is_known, is_number, refuse
 from stratus.model.compiler.library.reductions import axes_numbers, axis_number
 from stratus.model.compiler.registry import implements, methods_of
 
@@ -170,6 +170,8 @@ def append(arr, values, axis=None):
 @implements(np.stack, fold=False)
 def stack(arrays, axis=0):
     parts = [np.asarray(part) for part in arrays]
+    if not as_in_0_2() and len(parts) == 0:
+        raise ValueError("there are no arrays to stack")
     rows = np.array(parts)
     axis = axis_number(axis, rows.ndim)
     made = np.transpose(rows, (*range(1, axis + 1), 0, *range(axis + 1, rows.ndim))).copy()
@@ -190,13 +192,15 @@ def vstack(tup):
 
 @implements(np.diff, fold=False)
 def diff(a, n=1, axis=-1, prepend=ABSENT, append=ABSENT):
+    if n == 0:
+        return a
     a = np.asarray(a)
     axis = axis_number(axis, a.ndim)
     if n < 0:
         raise ValueError("the order of a difference cannot be negative")
-    if n > 0 and prepend is not ABSENT:
+    if prepend is not ABSENT:
         a = np.concatenate((_as_layer(prepend, a, axis), a), axis)
-    if n > 0 and append is not ABSENT:
+    if append is not ABSENT:
         a = np.concatenate((a, _as_layer(append, a, axis)), axis)
     for _ in range(n):
         later, earlier = a[_at(axis, slice(1, None))], a[_at(axis, slice(None, -1))]
@@ -343,6 +347,8 @@ class ArrayMethods:
         return typed_like(made, self)
 
     def fill(self, value):
+        if not is_number(value):
+            refuse("`fill` takes a number, not {}.", value)
         self[...] = np.array([value], self.dtype)[0]
 
     def flatten(self):
