@@ -413,7 +413,6 @@ PRESSURES = np.array([1000.0, 850.0, 500.0])
 for source, saying in {
     "np.interp(x, PRESSURES, WEIGHTS)": "must increase",
     "np.searchsorted(PRESSURES * n, x)": "must increase",
-    "np.copysign(1.0, np.inf * n)": "sign of a NaN",
     "x.clip(0)": "AttributeError",
     "np.sign(x > 0)": "TypeError",
     "round(FLOORS[n] > 0)": "TypeError",

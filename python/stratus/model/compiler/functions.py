@@ -59,9 +59,6 @@ def _compute(flow: Flow, name: str, *arguments: Any) -> Value:
             raise UserCodeError(DOUBTFUL_ZERO)
     if name == "copysign":
         # Processors disagree about the sign of a NaN, and this is how a model could see it.
-        if not flow.as_in_0_2:
-            is_hidden = others[0].equals(others[0]) | first.compare("!=", first)
-            flow.require(is_hidden, "ValueError: the sign of a NaN differs between processors")
         return first.intrinsic(name, others[0].where(others[0].equals(others[0]), 1.0))
     if name == "pow":
         return arithmetic.power(flow, first, others[0])

@@ -77,7 +77,8 @@ def replacement_for(function: Any) -> Any:
     if found := _REPLACEMENTS.get(id(function)):
         return found[1]
     for (module, name), replacement in OPTIONAL.items():
-        if module in sys.modules and getattr(sys.modules[module], name) is function:
+        # Another thread may still be importing the module.
+        if module in sys.modules and getattr(sys.modules[module], name, replacement) is function:
             return replacement
     return None
 
