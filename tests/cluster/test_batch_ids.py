@@ -82,6 +82,7 @@ def test_tables_that_differ_only_where_the_model_does_not_look_all_count(simulat
         *(report(time).set_index("time") for time in ("2026-05-04", "2026-05-05")),
         *(dataset.assign_coords(time=np.datetime64(t)) for t in ("2026-05-06", "2026-05-07")),
         *(plain.assign(serial=2**60 + n) for n in range(2)),
+        *(xr.Dataset({"t": (list("zyx"), np.ones(shape))}) for shape in [(1, 1, 4), (1, 4, 1)]),
         *(dict(plain) | {"site": site} for site in ("a", "b")),
     ]
     assert [simulation.observe(table).sequence for table in tables] == list(range(len(tables)))

@@ -1,6 +1,7 @@
 """An address that is not one of the cluster's nodes gets no token, and fails no call."""
 
 import contextlib
+import hashlib
 import http.client
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ import pytest
 
 import stratus
 from cluster.cases import Case, nudging
+from http_api.client import Client
 
 
 @contextlib.contextmanager
@@ -69,6 +71,15 @@ def test_whoever_has_a_stopped_nodes_port_gets_no_token(wounded, index, relays, 
             with pytest.raises(stratus.AccessError):
                 stratus.connect(url, wounded.token)
     assert wounded.token not in str(heard)
+
+
+def test_no_proof_is_given_for_the_ipv6_twin_of_a_nodes_address(wounded):
+    key = int.from_bytes(hashlib.sha256(wounded.token.encode()).digest()[:8])
+    for port, status in (wounded.nodes[2].http_port, 403), (1, 200):
+        query = urlencode({"key": key, "nonce": "a", "dialled": f"[::1]:{port}"})
+        assert Client(wounded.nodes[0].url, None).send("GET", f"/v1/proof?{query}").status == status
+    by_name = f"http://localhost:{wounded.nodes[0].http_port}"
+    assert stratus.connect(by_name, wounded.token, discover=False).simulations() == []
 
 
 def test_a_tunnel_that_the_user_names_is_used(cluster):

@@ -80,15 +80,16 @@ def rereadable(observations: Any) -> Any:
     return observations
 
 
-def all_columns(observations: Any, body: Pieces) -> dict[str, Any]:
+def all_columns(
+    observations: Any, body: Pieces, fields: Collection[str], grid: Grid
+) -> dict[str, Any]:
     """Everything that can tell a table from another: all its columns, and its labels."""
     if isinstance(observations, str | os.PathLike):
         path = Path(observations)
         with _reading(path):
             observations = _open(path, body[0] if body[0][:4] == b"PAR1" else None).read()
     if hasattr(observations, "coords"):
-        variables = _dataset(observations).variables
-        pairs = [(str(name), variable) for name, variable in variables.items()]
+        pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
         pairs = _pairs(observations)
     if hasattr(index := getattr(observations, "index", None), "get_level_values"):

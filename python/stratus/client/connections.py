@@ -75,6 +75,10 @@ class Pool:
     def open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
         """A new connection to `url`."""
         parts = urlsplit(url)
+        if (parts.scheme, parts.hostname) == ("http", "localhost") and parts.port:
+            # The name may mean ::1 first, where anybody can listen beside a node at 127.0.0.1.
+            with contextlib.suppress(ConnectionRefusedError):
+                return self.open(f"http://127.0.0.1:{parts.port}", timeout_s)
         connection = (
             http.client.HTTPSConnection(parts.netloc, timeout=timeout_s, context=self._tls)
             if parts.scheme == "https"

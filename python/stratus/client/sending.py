@@ -73,7 +73,7 @@ class Sender:
             return Batch(id, batches.encode(observations, self._fields, self._grid))
         observations = batches.rereadable(observations)
         body = batches.encode(observations, self._fields, self._grid)
-        columns = batches.all_columns(observations, body)
+        columns = batches.all_columns(observations, body, self._fields, self._grid)
         old_body = batches.undecoded(observations, self._fields, self._grid) or body
         has_more = not columns.keys() <= {*self._fields, *batches.PLACE}
         return Batch(default_id(columns), body, batches.content_id(old_body), has_more)

@@ -4,7 +4,7 @@
 //! node proves itself by signing the client's challenge with that hash. Whoever has the port could
 //! pass the challenge on to a running node, so the node also signs where it listens.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Instant;
 
 use aws_lc_rs::hmac;
@@ -79,6 +79,11 @@ async fn find_hash(server: &Server, key: u64) -> Result<Hash> {
 
 /// Whether some member serves plain HTTP at `address`. If so, no tunnel can be listening there.
 async fn is_a_members_plain_address(server: &Server, address: SocketAddr) -> Result<bool> {
-    let urls = [format!("http://{address}"), format!("http://localhost:{}", address.port())];
+    let mut urls =
+        vec![format!("http://{address}"), format!("http://localhost:{}", address.port())];
+    if address.ip() == Ipv6Addr::LOCALHOST {
+        // A client that was given `localhost` comes here if nothing listens at 127.0.0.1.
+        urls.push(format!("http://127.0.0.1:{}", address.port()));
+    }
     server.cluster.look(move |it| Ok(it.members.iter().any(|node| urls.contains(&node.url)))).await
 }
