@@ -1,6 +1,6 @@
 # 321. A leader transfers leadership before a node of its own machine replaces it
 
-Status: current
+Status: replaced by 603
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # 323. Six lost or forked histories came from another cluster's voter ids
 
-Status: current
+Status: replaced by 602
 
 ## The problem
 

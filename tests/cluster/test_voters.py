@@ -2,6 +2,8 @@
 
 import re
 import shutil
+import subprocess
+import sys
 import urllib.error
 import urllib.request
 
@@ -31,6 +33,38 @@ def commit_and_cut_power(cluster):
     return simulation, state
 
 
+def declaration(node, gone):
+    """The code and the voter's name, once `node` waits for the voter of `gone`."""
+    advice = rf"Start voter (\S+) at {re.escape(gone.address)}\. .*declare-lost URL (\w+) "
+    voter, code = eventually(lambda: re.search(advice, complaint(node))).groups()
+    return code, voter
+
+
+def declare_lost(cluster, node, code, voter):
+    """Runs the command, and returns its complaint, if it has one."""
+    command = [sys.executable, "-m", "stratus", "declare-lost", node.url, code, voter]
+    done = subprocess.run([*command, "--cluster", cluster.dir], capture_output=True, text=True)
+    assert bool(done.returncode) == bool(done.stderr)
+    return done.stderr
+
+
+def test_a_declaration_works_for_one_process_and_one_cluster():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        commit_and_cut_power(cluster)
+        gone, survivor = cluster.nodes
+        survivor.start()
+        code, voter = declaration(survivor, gone)
+        foreign = "0" * 16 + voter[16:]
+        assert "have names like" in declare_lost(cluster, survivor, code, foreign)
+        assert not declare_lost(cluster, survivor, code, voter)
+        eventually(lambda: survivor.health() == 200)
+
+        survivor.kill()
+        survivor.start()
+        assert declaration(survivor, gone)[1] == voter
+        assert "does not wait under that code" in declare_lost(cluster, survivor, code, voter)
+
+
 @pytest.mark.parametrize("machines", [2, 3])
 def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
     with stratus.LocalCluster(machines, threads=1) as cluster:
@@ -38,13 +72,11 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
         gone, *rest = cluster.nodes
         for node in rest:
             node.start()
-        advice = rf"Start voter (\S+) at {re.escape(gone.address)}\. .* --lost-voter"
-        voter = eventually(lambda: re.search(advice, complaint(rest[0])))[1]
-
-        for node in rest:
-            node.kill()
-            node.arguments += ["--lost-voter", voter]
-            node.start()
+        first, *others = [(node, *declaration(node, gone)) for node in rest]
+        assert not declare_lost(cluster, *first)
+        for other in others:
+            # This is refused if the first voter has been elected meanwhile.
+            declare_lost(cluster, *other)
         if machines == 2:
             gone.wipe()
             gone.start()
@@ -96,3 +128,68 @@ def test_an_old_disk_and_swapped_addresses_lose_no_commit(machines, tmp_path):
         leader.start()
         assert simulation.committed == 3
         assert_same_bits(simulation.read(3), before)
+
+
+def copy_folder(node, to):
+    node.pause()
+    shutil.copytree(node.dir, to, ignore=shutil.ignore_patterns("*.new"))
+    node.resume()
+
+
+@pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
+def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(tmp_path):
+    with stratus.LocalCluster(1, threads=1) as cluster:
+        (founder,) = cluster.nodes
+        copy_folder(founder, tmp_path / "alone")
+        others = [cluster.add_node() for _ in range(2)]
+        cluster.wait()
+        simulation, before = commit_and_cut_power(cluster)
+        founder.wipe()
+        shutil.copytree(tmp_path / "alone", founder.dir)
+        founder.start()
+        eventually(lambda: founder.health() == 200)
+        for node in others:
+            node.start()
+        eventually(lambda: not founder.running)
+        assert "is an old copy" in founder.log.read_text()
+        founder.start()
+        cluster.wait()
+        assert_same_bits(simulation.read(3), before)
+
+
+def test_a_restore_is_refused_if_a_log_from_after_the_backup_is_left_in_the_folder(tmp_path):
+    def restore(node):
+        command = [sys.executable, "-m", "stratus", "restore", "--name", "first", node.dir]
+        return subprocess.run(command, capture_output=True, text=True)
+
+    def is_voter(node):
+        return any(n["voter"] for n in cluster.status()["nodes"] if n["address"] == node.address)
+
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        spare = cluster.add_node()
+        cluster.wait()
+        copy_folder(spare, tmp_path / "backup")
+        cluster.nodes[1].kill()
+        eventually(lambda: is_voter(spare))
+        spare.kill()
+        shutil.copytree(tmp_path / "backup", spare.dir, dirs_exist_ok=True)
+        refused = restore(spare)
+        assert refused.returncode
+        assert "from after the backup" in refused.stderr
+        spare.wipe()
+        shutil.copytree(tmp_path / "backup", spare.dir)
+        assert restore(spare).returncode == 0
+
+
+def test_a_voter_that_cannot_write_its_log_fails_its_health_check():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        node = cluster.nodes[2]
+        node.kill()
+        (node.dir / "raft.redb.draft").mkdir()
+        node.start()
+        client = eventually(lambda: stratus.connect(node.url, cluster.token, discover=False))
+        with client:
+            client.status()
+        assert "its disk is failing" in complaint(node)
+        (node.dir / "raft.redb.draft").rmdir()
+        cluster.wait()

@@ -40,6 +40,7 @@ ROUTES = {
     ("POST", SIM + "/run"): ("write", lambda: {"until": 9}),
     ("PUT", SIM + "/tags/{tag}"): ("write", lambda: {"iteration": 1}),
     ("DELETE", SIM + "/tags/{tag}"): ("write", None),
+    ("POST", "/v1/lost-voters"): ("admin", lambda: {"code": "0", "voters": ["0:1.1"]}),
     ("POST", "/v1/nodes/{id}/drain"): ("admin", None),
     ("DELETE", "/v1/nodes/{id}"): ("admin", None),
     ("DELETE", SIM + "/failure"): ("admin", None),

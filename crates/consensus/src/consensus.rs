@@ -33,7 +33,9 @@ impl Consensus {
     ) -> io::Result<(Self, mpsc::Receiver<Event>)> {
         let (event_sender, events) = EventSender::new();
         let host = Arc::new(Host {
+            seeds: Arc::new(Mutex::new(config.seeds.clone())),
             config,
+            runtime: tokio::runtime::Handle::current(),
             disk: Arc::new(disk),
             dial: dial(transport),
             new_state: || Box::new(M::default()),
@@ -106,6 +108,34 @@ impl Consensus {
             && address != self.0.config.address
         {
             lock(&voter.me.election).leader_is_gone();
+        }
+    }
+
+    /// Adds the addresses of the present voters to the seeds. A voter that was replaced while it
+    /// was down may know no other way to a leader, which retires it.
+    pub fn voters_are_at(&self, addresses: &[SocketAddr]) {
+        *lock(&self.0.seeds) = [&self.0.config.seeds, addresses].concat();
+    }
+
+    /// Counts `voters` as lost, until this voter next opens its disk. The names and the `code` come
+    /// from this node's [`Status::Waiting`]. A code works once, and for no later process.
+    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> io::Result<()> {
+        // Use a separate task, so that the change completes even if the caller is cancelled.
+        self.0.runtime.spawn(Arc::clone(&self.0).declare_lost(code, voters)).await?
+    }
+
+    /// A test of whether this node is the only voter of its log, and has elected itself again since
+    /// its first term. If the disk is an old copy, its log has then forked, and may look newer than
+    /// the real one. The test does not keep consensus alive.
+    pub fn has_gone_on_alone(&self) -> impl Fn() -> bool + Send + Sync + use<> {
+        let host = Arc::downgrade(&self.0);
+        move || {
+            let Some(Role::Voting(voter)) = host.upgrade().map(|it| it.role()) else {
+                return false;
+            };
+            let (log, id) = (&voter.me.log, voter.me.peers.id);
+            log.membership().voter_ids().eq([id])
+                && log.last().is_some_and(|last| last.leader_id.term > 1)
         }
     }
 

@@ -36,10 +36,10 @@ pub enum Event {
     /// The sorted addresses of the voters that respond and have caught up, including the leader.
     /// There may be other voters, so this does not show which voter can safely be stopped.
     ReadyVoters(Vec<SocketAddr>),
-    /// The sorted addresses of all members of the committed membership, responding or not: the
-    /// voters (old and new, during a change) and the learners. An address appears twice while a
-    /// lost disk and its replacement are both members.
-    ConfiguredVoters(Vec<SocketAddr>),
+    /// The sorted addresses and machines of all members of the committed membership, responding or
+    /// not: the voters (old and new, during a change) and the learners. An address appears twice
+    /// while a lost disk and its replacement are both members.
+    ConfiguredVoters(Vec<(SocketAddr, Option<String>)>),
 }
 
 /// Sends events in a valid order, although several tasks produce them.
@@ -57,7 +57,7 @@ struct Told {
     ended: u64,
     leader: Option<SocketAddr>,
     voters: Vec<SocketAddr>,
-    configured_voters: Vec<SocketAddr>,
+    configured_voters: Vec<(SocketAddr, Option<String>)>,
 }
 
 impl EventSender {
@@ -121,7 +121,11 @@ impl EventSender {
         }
     }
 
-    pub async fn configured_voters(&self, term: u64, mut configured_voters: Vec<SocketAddr>) {
+    pub async fn configured_voters(
+        &self,
+        term: u64,
+        mut configured_voters: Vec<(SocketAddr, Option<String>)>,
+    ) {
         configured_voters.sort_unstable();
         let mut told = self.told.lock().await;
         if told.leading == Some(term) && told.configured_voters != configured_voters {

@@ -1,7 +1,6 @@
 //! A leader's changes of membership, one log entry at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::SocketAddr;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
@@ -9,6 +8,7 @@ use openraft::raft::Precondition;
 use openraft::{ChangeMembers, EntryPayload};
 
 use crate::check_quorum::QuorumCheck;
+use crate::location::Location;
 use crate::message::Request;
 use crate::peers::FLUSH_TIMEOUT;
 use crate::types::{LogId, Membership, StoredMembership, Types, VoterId, VoterIdentity};
@@ -30,8 +30,8 @@ impl<'a> MembershipChange<'a> {
         self.from.voter_ids().collect()
     }
 
-    fn nodes(&self) -> BTreeMap<VoterId, SocketAddr> {
-        self.from.membership().nodes().map(|(&id, &address)| (id, address)).collect()
+    fn nodes(&self) -> BTreeMap<VoterId, Location> {
+        self.from.membership().nodes().map(|(&id, at)| (id, at.clone())).collect()
     }
 
     /// Starts a change to `goal`, always through a joint membership. openraft would skip that step
@@ -54,7 +54,7 @@ impl<'a> MembershipChange<'a> {
         self.append(sets, nodes).boxed()
     }
 
-    pub fn readdress(self, moved: BTreeMap<VoterId, SocketAddr>) -> Change<'a> {
+    pub fn readdress(self, moved: BTreeMap<VoterId, Location>) -> Change<'a> {
         let change = async move {
             let (raft, change) = (&self.voter.raft, ChangeMembers::SetNodes(moved));
             tracing::info!(term = self.term, %change, "recording new addresses");
@@ -66,14 +66,15 @@ impl<'a> MembershipChange<'a> {
     /// Gives each responding node in `vacant` a new voter id, and adds it as a learner.
     pub fn add_learner(
         self,
-        vacant: BTreeMap<SocketAddr, u64>,
+        vacant: BTreeMap<Location, u64>,
         quorum_check: &QuorumCheck,
         recruits: &mut u64,
         since: Option<LogId>,
     ) -> Option<Change<'a>> {
         let (peers, mut nodes) = (&self.voter.me.peers, self.nodes());
         let (mut ids, mut calls) = (BTreeMap::new(), BTreeMap::new());
-        for (address, process) in vacant {
+        for (location, process) in vacant {
+            let address = location.address;
             let Some(report) = quorum_check.confirmed(address, self.from.membership()) else {
                 continue;
             };
@@ -81,7 +82,7 @@ impl<'a> MembershipChange<'a> {
                 *recruits += 1;
                 let id = VoterId { term: self.term, serial: *recruits };
                 let identity = VoterIdentity { cluster: peers.cluster, voter: Some(id), since };
-                ids.insert(address, id);
+                ids.insert(address, (id, location));
                 calls.insert(
                     address,
                     Request::VoterIdentity(report.boot_id, identity, Some(process)),
@@ -94,7 +95,7 @@ impl<'a> MembershipChange<'a> {
         let change = async move {
             let added = peers.gather(calls, FLUSH_TIMEOUT, |_| None).await;
             if !added.is_empty() {
-                nodes.extend(added.into_keys().map(|address| (ids[&address], address)));
+                nodes.extend(added.into_keys().map(|address| ids[&address].clone()));
                 let sets = vec![self.voters()];
                 self.append(sets, nodes).await;
             }
@@ -109,7 +110,7 @@ impl<'a> MembershipChange<'a> {
         ]
     }
 
-    async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, SocketAddr>) {
+    async fn append(self, sets: Vec<BTreeSet<VoterId>>, nodes: BTreeMap<VoterId, Location>) {
         let membership = Membership::new(sets, nodes).expect("every voter is a member");
         tracing::info!(term = self.term, %membership, "changing membership");
         let raft = &self.voter.raft;

@@ -88,7 +88,7 @@ impl Peers {
 
     /// The best known address of each voter and learner.
     pub fn locate_all(&self, membership: &Membership) -> BTreeMap<VoterId, SocketAddr> {
-        membership.nodes().map(|(&id, &recorded)| (id, self.locate(id, recorded))).collect()
+        membership.nodes().map(|(&id, at)| (id, self.locate(id, at.address))).collect()
     }
 
     /// Calls one node. A refusal is returned as an error.

@@ -1,7 +1,6 @@
 //! Names for voters, and the types that openraft is instantiated with.
 
 use std::fmt;
-use std::net::SocketAddr;
 use std::str::FromStr;
 use std::sync::{Mutex, MutexGuard};
 
@@ -10,19 +9,21 @@ use openraft::impls::leader_id_std;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
+use crate::location::Location;
+
 openraft::declare_raft_types!(
     pub(crate) Types:
         D = Command,
         R = (),
         NodeId = VoterId,
-        Node = SocketAddr,
+        Node = Location,
         LeaderId = leader_id_std::LeaderId<u64, VoterId>,
 );
 
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-pub(crate) type Membership = openraft::Membership<VoterId, SocketAddr>;
+pub(crate) type Membership = openraft::Membership<VoterId, Location>;
 pub(crate) type StoredMembership = alias::StoredMembershipOf<Types>;
 pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
@@ -66,6 +67,11 @@ pub(crate) struct ClusterId(pub [u8; 16]);
 /// disk was rolled back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BootId(pub [u8; 16]);
+
+/// The first 64 bits of a random id, as an operator sees them.
+pub(crate) fn short_id(id: [u8; 16]) -> String {
+    format!("{:016x}", u128::from_le_bytes(id) as u64)
+}
 
 /// The cluster and the voter that a disk belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

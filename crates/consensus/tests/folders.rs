@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustix::fs::{FallocateFlags, fallocate};
 use stratus_consensus::{
     Config, Consensus, Event, Folder, StateMachine, Status, Transport, WantedVoter,
 };
@@ -51,7 +53,12 @@ struct Cluster {
 }
 
 fn wanted(addresses: &[SocketAddr]) -> Vec<WantedVoter> {
-    addresses.iter().map(|&address| WantedVoter { address, process: Some(0) }).collect()
+    let voter = |&address: &SocketAddr| WantedVoter {
+        address,
+        process: Some(0),
+        machine: address.to_string(),
+    };
+    addresses.iter().map(voter).collect()
 }
 
 fn address(node: u16) -> SocketAddr {
@@ -246,4 +253,21 @@ async fn only_the_named_process_is_recruited_at_an_address() {
     cluster.node(1).set_voters(term, voters);
     cluster.voters(&[1, 4].map(address)).await;
     assert_eq!([2, 3].map(|node| cluster.node(node).status()), [Status::Idle, Status::Idle]);
+}
+
+#[tokio::test]
+async fn a_voter_holds_space_for_its_log_and_for_its_next_start() {
+    let mut cluster = Cluster::new();
+    let probe = tempfile::tempfile_in(cluster.root.path()).unwrap();
+    let can_allocate = fallocate(&probe, FallocateFlags::KEEP_SIZE, 0, 4096).is_ok();
+    if !can_allocate || probe.metadata().unwrap().blocks() == 0 {
+        return;
+    }
+    cluster.start(1, true).await;
+    let (_, term, _) = cluster.leader().await;
+    cluster.commit(1, term, vec![1; 3_000_000].into()).await;
+    for name in ["raft.redb", "raft.redb.room"] {
+        let file = std::fs::metadata(cluster.folder(1).join(name)).unwrap();
+        assert!(file.blocks() * 512 >= file.len() + Tail::LOG_BYTES as u64, "{name}");
+    }
 }

@@ -103,6 +103,14 @@ impl Disk for Memory {
         Ok(())
     }
 
+    fn read_label(&self) -> io::Result<Option<Vec<u8>>> {
+        Ok(None)
+    }
+
+    fn write_label(&self, _: &[u8]) -> io::Result<()> {
+        Ok(())
+    }
+
     fn run(&self, job: Box<dyn FnOnce() + Send>) -> BoxFuture<'static, ()> {
         Box::pin(async move { job() })
     }

@@ -11,18 +11,24 @@
 //! sender's latest epoch, and two nodes communicate only if the epochs of one include the latest
 //! epoch of the other. Only the node with the later epoch can check that. If that node is the
 //! caller, its first request is refused, and it resends the request with the epoch that it checked.
+//!
+//! An epoch begins when the founder gets a second voter, and none begins while it is alone. So a
+//! founder that has gone on alone, and then meets an epoch that it does not know, was started from
+//! an old copy. Its log has forked, so it exchanges no more messages.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratus_consensus::Folder;
 use stratus_protocol::ledger::EpochId;
 use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
 use stratus_store::FileDisk;
@@ -59,6 +65,8 @@ struct Shared {
     saving: Mutex<()>,
     /// The last node that responded with another cluster's id, and when that was logged.
     conflict: Mutex<Option<(SocketAddr, Instant)>>,
+    has_gone_on_alone: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    is_old_founder: AtomicBool,
 }
 
 impl ClusterIdentity {
@@ -68,8 +76,26 @@ impl ClusterIdentity {
             let why = format!("{} holds the files of two clusters", dir.display());
             return Err(io::Error::other(why + ": give the node one folder's files, or none"));
         }
-        let (saving, conflict) = Default::default();
-        Ok(Self(Arc::new(Shared { dir: dir.to_owned(), id, epochs, saving, conflict })))
+        let (saving, conflict, has_gone_on_alone, is_old_founder) = Default::default();
+        let dir = dir.to_owned();
+        Ok(Self(Arc::new(Shared {
+            dir,
+            id,
+            epochs,
+            saving,
+            conflict,
+            has_gone_on_alone,
+            is_old_founder,
+        })))
+    }
+
+    pub fn watch_sole_voter(&self, has_gone_on_alone: impl Fn() -> bool + Send + Sync + 'static) {
+        self.0.has_gone_on_alone.get_or_init(|| Box::new(has_gone_on_alone));
+    }
+
+    /// Whether this node has gone on alone from an old copy of its disk.
+    pub fn is_old_founder(&self) -> bool {
+        self.0.is_old_founder.load(Relaxed)
     }
 
     pub fn is_bound(&self) -> bool {
@@ -114,6 +140,13 @@ impl ClusterIdentity {
             if self.0.id.get() != Some(&id) {
                 return Err(LinkError::Gone);
             }
+        }
+        let is_later = !self.0.epochs.includes(header.epoch) && self.0.epochs.latest().is_some();
+        if is_later && self.0.has_gone_on_alone.get().is_some_and(|test| test()) {
+            self.0.is_old_founder.store(true, Relaxed);
+        }
+        if self.is_old_founder() {
+            return Err(LinkError::Unanswered);
         }
         Ok((header, message.slice_ref(rest)))
     }
@@ -195,6 +228,18 @@ pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
     // The store's lock shows that no node is using the folder.
     let _lock = FileDisk::open(&dir.join("records"))
         .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
+    let (folder, mut start) = (Folder::new(dir), Vec::new());
+    File::open(dir.join("records"))?.take(64).read_to_end(&mut start)?;
+    // A backup of the previous format has no label, so it replaces none.
+    let is_label_newer = stratus_store::has_previous_format(&start) && folder.has_label();
+    if is_label_newer || folder.has_log_from_after_backup()? {
+        let why = format!(
+            "{} holds a voter's files from after the backup, which could undo the restore. Empty \
+             the folder, and put the copy back again",
+            dir.display()
+        );
+        return Err(io::Error::other(why).into());
+    }
     let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
     // In this order, a crash leaves a folder with two ids, which no node opens.
     File::create(id_file(dir, new_id))?.sync_all()?;

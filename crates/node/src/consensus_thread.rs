@@ -73,6 +73,7 @@ impl ConsensusThread {
         if let Some(id) = consensus.cluster_id().and_then(NonZeroU64::new) {
             cluster_identity.bind(id)?;
         }
+        cluster_identity.watch_sole_voter(consensus.has_gone_on_alone());
         self.runtime.spawn(answer(consensus.clone(), cluster_identity, arrivals));
         self.runtime.spawn(watch_driver(consensus.clone(), self.idle_periods.clone()));
         Ok((consensus, news))

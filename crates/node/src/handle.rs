@@ -133,6 +133,12 @@ impl Handle {
         self.0.consensus.status()
     }
 
+    /// Tells this node's waiting voter that the disks of `voters` are gone. It needs no leader.
+    pub async fn declare_lost(&self, code: String, voters: Vec<String>) -> Result<(), Error> {
+        let declared = self.0.consensus.declare_lost(code, voters).await;
+        declared.map_err(|why| Error::Conflict(format!("{why}; read this node's /v1/health again")))
+    }
+
     /// A message for the operator, if a node of another cluster has responded recently.
     pub fn conflict(&self) -> Option<String> {
         self.0.cluster_identity.conflict()
@@ -140,7 +146,19 @@ impl Handle {
 
     /// Whether the node is a voter whose vote does not count yet, as just after a restart.
     pub fn abstains(&self) -> bool {
-        matches!(self.voting(), Status::Abstaining | Status::Waiting(_) | Status::Refusing(_))
+        use Status::{Abstaining, Failing, Refusing, Waiting};
+        matches!(self.voting(), Abstaining | Waiting(_) | Refusing(_) | Failing(_))
+    }
+
+    /// Whether this node's log is damaged, and no other node has taken its place as a voter yet.
+    pub async fn lacks_its_log(&self) -> Result<bool, Error> {
+        if !matches!(self.voting(), Status::Damaged(_)) {
+            return Ok(false);
+        }
+        self.inspect(|View { ledger, .. }| {
+            ledger.voters.len() < ledger.voters_for(|it| it.is_staying())
+        })
+        .await
     }
 
     /// Has the node hand over its work and data, after which its driver returns.

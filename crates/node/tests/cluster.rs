@@ -30,7 +30,6 @@ fn config(dir: &Path, name: &str, authority: &Authority) -> Config {
         machine: Some(name.into()),
         join: Vec::new(),
         found: false,
-        lost_voters: Vec::new(),
         threads: Some(NonZeroUsize::MIN),
         memory_bytes: None,
         disk_bytes: None,

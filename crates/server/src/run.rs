@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use stratus_node::{Handle, Quit, VoterId};
+use stratus_node::{Handle, Quit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::{cluster_folder, http_listener, logs, private};
@@ -37,11 +37,6 @@ pub struct Options {
     /// ignored if --dir, or a running node named by --join, belongs to a cluster already.
     #[arg(long)]
     found: bool,
-    /// Voters whose disks are gone for good, by the ids that /v1/health gives while the cluster
-    /// waits for them. Each counts as a destroyed disk. Give it to every other voter, and only
-    /// until the cluster has replaced them.
-    #[arg(long, value_name = "ID", value_delimiter = ',')]
-    lost_voter: Vec<VoterId>,
     /// Compute threads [default: the cores that this process may use].
     #[arg(long, value_name = "N")]
     threads: Option<std::num::NonZeroUsize>,
@@ -72,7 +67,8 @@ const NOT_DRAINED: u8 = 3;
 struct NotJoined;
 
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    let is_undrained = error.is::<NotJoined>() || error.downcast_ref() == Some(&Quit::CannotDrain);
+    let is_undrained = error.is::<NotJoined>()
+        || matches!(error.downcast_ref(), Some(Quit::CannotDrain | Quit::NoLeader));
     if is_undrained { NOT_DRAINED.into() } else { ExitCode::FAILURE }
 }
 
@@ -105,7 +101,6 @@ async fn serve(options: Options) -> Result<()> {
         machine: options.machine,
         join: options.join,
         found: options.found,
-        lost_voters: options.lost_voter,
         threads: options.threads,
         memory_bytes: options.memory,
         disk_bytes: options.disk,

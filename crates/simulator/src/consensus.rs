@@ -31,8 +31,10 @@ pub(crate) struct Consensus {
     /// The voters that the present leader has asked for.
     wanted: Vec<WantedVoter>,
     election_at: Duration,
-    /// Whether the operator has named the lost voter of a pair with `--lost-voter`. A larger
-    /// cluster must recover without that.
+    /// The last time at which there was no leader, or faults may have kept a node from it.
+    pub leaderless_at: Duration,
+    /// Whether the operator has declared the missing voter of a pair lost. A larger cluster
+    /// must recover without that.
     pub are_losses_declared: bool,
     /// How many machines may lose their disks at once, by `docs/guarantees.md`.
     pub max_lost_disks: usize,
@@ -52,7 +54,7 @@ struct Leadership {
     /// When the leader will step down, unless a majority confirms it first.
     ends_at: Duration,
     told_voters: Vec<SocketAddr>,
-    told_configured: Vec<SocketAddr>,
+    told_configured: Vec<(SocketAddr, Option<String>)>,
 }
 
 impl Consensus {
@@ -135,6 +137,17 @@ impl World {
             .map(|leadership| leadership.leader.host)
     }
 
+    /// How many voters are configured, including those that do not respond.
+    pub fn configured_voters(&self) -> usize {
+        self.consensus.voters.len()
+    }
+
+    /// Makes the voter's log on `host` unwritable, while its store works. Its voter stops.
+    pub fn block_log(&mut self, host: HostId) {
+        self[host].is_log_unwritable = true;
+        self.consensus.lose_disk(host);
+    }
+
     /// Elects an eligible voter, even if the present leader is healthy.
     pub fn elect(&mut self) {
         self.elect_among(self.consensus.voters_with_disks().collect());
@@ -151,7 +164,7 @@ impl World {
     }
 
     /// Sets the wanted voters, and checks that there are as many as the enrolled machines require.
-    /// A machine that is down need not be added.
+    /// A machine that is down need not be added, and one that drains counts while its data is needed.
     pub(crate) fn want_voters(&mut self, leader: ProcessId, term: Term, wanted: &[WantedVoter]) {
         if term != self.consensus.term {
             return;
@@ -163,9 +176,13 @@ impl World {
             .get(&term)
             .map_or(Vec::new(), |it| it.told_configured.clone());
         let is_too_few = |ledger: &Ledger| {
-            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, Member::counts_toward_size)];
-            let is_configured =
-                |it: &Member| it.health != NodeHealth::Gone && configured.contains(&it.address);
+            let is_leaving =
+                |it: &Member| it.draining && it.is_alive() && ledger.is_dispensable(it.id);
+            let promised = [0, 1, 2, 3, 3, 5][count_machines(ledger, |it| !is_leaving(it))];
+            let is_configured = |it: &Member| {
+                it.health != NodeHealth::Gone
+                    && configured.iter().any(|voter| voter.0 == it.address)
+            };
             wanted.len()
                 < promised.min(count_machines(ledger, |it| it.is_staying() || is_configured(it)))
         };
@@ -199,6 +216,9 @@ impl World {
     }
 
     pub(crate) fn tend_consensus(&mut self) {
+        if self.clients.active || self.confirmed_leader().is_none() {
+            self.consensus.leaderless_at = self.now;
+        }
         if let Some(leader) = self.confirmed_leader() {
             self.consensus.election_at = self.now + ELECTION_TIMEOUT;
             self.reconfigure(leader);
@@ -313,23 +333,36 @@ impl World {
     fn change_voters(&mut self, leader: ProcessId) {
         let Consensus { wanted, voters, .. } = &self.consensus;
         let answers = |host: HostId| self.linked(leader.host, host);
-        let answering = |&WantedVoter { address, process }: &WantedVoter| {
+        let is_on = |host: HostId, machine: &str| format!("m{}", self[host].machine) == machine;
+        let answering = |&WantedVoter { address, process, ref machine }: &WantedVoter| {
             let (host, process) = (self.host_at(address), process?);
             let is_named = self[host].process.as_ref().is_some_and(|it| it.number == process);
             let is_voter = voters.get(&host).is_some_and(|it| it.has_disk);
-            (answers(host) && (is_named || is_voter)).then_some(host)
+            let can_vote = is_voter || is_named && !self[host].is_log_unwritable;
+            (answers(host) && is_on(host, machine) && can_vote).then_some(host)
         };
         let holder = |wanted: &WantedVoter| {
-            let mut at_address = voters.iter().filter(|(_, it)| it.address == wanted.address);
+            let mut at_address = voters.iter().filter(|&(&host, it)| {
+                it.address == wanted.address && is_on(host, &wanted.machine)
+            });
             let unready = at_address.find(|&(&host, it)| !(answers(host) && it.has_disk));
             answering(wanted).or(unready.map(|(&host, _)| host))
         };
         let recruits = Vec::from_iter(wanted.iter().filter_map(answering));
         let filled = Vec::from_iter(wanted.iter().filter_map(holder));
         let is_leader_unwanted = filled.len() == wanted.len() && !filled.contains(&leader.host);
+        let replaces = |new: HostId, old: HostId| {
+            !self.consensus.counts(new)
+                && !filled.contains(&old)
+                && self[new].machine == self[old].machine
+        };
+        let staying = filled.iter().copied().filter(|&new| !replaces(new, leader.host));
+        let mut target = BTreeSet::from_iter(staying.chain([leader.host]));
         let mut others = Vec::from_iter(voters.keys().copied());
-        others.sort_by_key(|host| !(voters[host].has_disk && answers(*host)));
-        let mut target = BTreeSet::from_iter(filled.iter().copied().chain([leader.host]));
+        let is_replaced = |&old: &HostId| target.iter().any(|&new| replaces(new, old));
+        let replaced = Vec::from_iter(others.extract_if(.., |old| is_replaced(old)));
+        target.retain(|host| !replaced.contains(host));
+        others.sort_by_key(|it| !(voters[it].has_disk && answers(*it)));
         for host in others {
             if target.len() < wanted.len().min(voters.len()) {
                 target.insert(host);
@@ -338,7 +371,8 @@ impl World {
         let is_ready =
             |host: &&HostId| answers(**host) && (recruits.contains(host) || voters[host].has_disk);
         let ready = Vec::from_iter(target.iter().filter(is_ready).copied());
-        if 2 * ready.len() > target.len() {
+        if 2 * ready.len() > target.len() && target.len() >= wanted.len().min(voters.len()) {
+            self.check_one_vote_for_each_machine(&target);
             self.consensus.voters.retain(|voter, _| target.contains(voter));
             ready
                 .into_iter()
@@ -346,6 +380,16 @@ impl World {
             if is_leader_unwanted {
                 self.hand_over(leader, &[]);
             }
+        }
+    }
+
+    /// Requires that no new voter of `target` joins a machine on which another one has its disk.
+    fn check_one_vote_for_each_machine(&self, target: &BTreeSet<HostId>) {
+        for &new in target.iter().filter(|&&it| !self.consensus.counts(it)) {
+            let mut kept = self.consensus.voters_with_disks().filter(|it| target.contains(it));
+            let other = kept.find(|&old| self[old].machine == self[new].machine);
+            Promise::Durable
+                .require(other.is_none(), format_args!("{new:?} is to vote beside {other:?}"));
         }
     }
 
@@ -366,7 +410,9 @@ impl World {
             return;
         }
         let voters = Vec::from_iter(answering(self).into_iter().map(|host| self[host].address));
-        let configured = self.consensus.configured();
+        let located =
+            |(&host, it): (&HostId, &Voter)| (it.address, Some(format!("m{}", self[host].machine)));
+        let configured = Vec::from_iter(self.consensus.voters.iter().map(located));
         let leadership =
             self.consensus.leaderships.get_mut(&self.consensus.term).expect("it leads");
         let told_voters = std::mem::replace(&mut leadership.told_voters, voters.clone());

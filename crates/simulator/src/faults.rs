@@ -81,6 +81,11 @@ impl World {
         (self[first].address, self[second].address) = (self[second].address, self[first].address);
     }
 
+    /// Exchanges the machine labels of two hosts that are stopped.
+    pub fn swap_machines(&mut self, first: HostId, second: HostId) {
+        (self[first].machine, self[second].machine) = (self[second].machine, self[first].machine);
+    }
+
     /// Flips `count` bits on the disk of `host`, most of them where records begin.
     pub fn flip_bits(&mut self, host: HostId, count: usize) {
         self.leave_ghost(host);

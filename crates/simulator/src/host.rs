@@ -34,6 +34,7 @@ pub struct Host {
     /// Whether the host was ever asked to drain. A drain request may still arrive after a restart,
     /// so the nemesis never relies on such a host again.
     pub(crate) leaving: bool,
+    pub(crate) is_log_unwritable: bool,
     pub(crate) slowness: Slowness,
     /// While this is set, no read or write ends.
     pub(crate) disk_hangs: bool,
@@ -95,6 +96,9 @@ impl Host {
     }
 }
 
+/// A node may give up its drain during faults, or this soon after they end or a leader returns.
+const LEADERLESS_EXCUSE: Duration = Duration::from_secs(25);
+
 impl World {
     /// Starts a node with an empty disk on `machine`.
     pub fn add_host(&mut self, machine: usize) -> HostId {
@@ -114,6 +118,7 @@ impl World {
             powered: true,
             retired: false,
             leaving: false,
+            is_log_unwritable: false,
             slowness: Slowness::NONE,
             disk_hangs: false,
             reads_hang: false,
@@ -379,7 +384,11 @@ impl World {
     fn stop(&mut self, id: ProcessId, outcome: Result<(), Quit>) {
         let was_asked = outcome != Err(Quit::DuplicateFolder) && self[id.host].leaving;
         Promise::Progress.require(was_asked, format_args!("{id} stopped by itself: {outcome:?}"));
-        if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
+        if outcome == Err(Quit::NoLeader) {
+            let is_excused = self.now < self.consensus.leaderless_at + LEADERLESS_EXCUSE;
+            Promise::Progress
+                .require(is_excused, format_args!("{id} gave up a drain with a leader"));
+        } else if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);
             let is_gone =

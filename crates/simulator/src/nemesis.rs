@@ -380,7 +380,7 @@ fn flap(world: &mut World, cuts: Vec<(Vec<HostId>, Vec<HostId>)>, times: u32) {
     });
 }
 
-/// Drains `host`, by a signal to its node or by a request to any node.
+/// Drains `host`, by a signal to its node or by a request to any node. The drain may be cut short.
 fn drain(world: &mut World, host: HostId) {
     world[host].leaving = true;
     let members = world.ledger().members.iter();
@@ -388,6 +388,16 @@ fn drain(world: &mut World, host: HostId) {
     match node.filter(|_| world.rng.bool()) {
         Some(node) => world.persist(Request::Drain { node }, 3, Box::new(|_, _| {})),
         None => world.drain(host),
+    }
+    // A machine that shuts down kills the process after a grace period.
+    if world.one_in(3) {
+        let grace = world.between(1..1280);
+        world.after(grace, move |world| {
+            if world.clients.active && !world[host].retired {
+                world.kill(host);
+                later(world, move |world| world.start(host));
+            }
+        });
     }
 }
 

@@ -168,8 +168,7 @@ impl World {
     /// Until then the cluster does not accept fewer voters or copies.
     fn remove_destroyed_machines(&mut self, needed: usize) {
         let destroyed = |world: &World| {
-            let mut members = world.ledger().members.iter().filter(|it| it.counts_toward_size());
-            members.find(|it| world.is_destroyed(it)).map(|it| it.id)
+            world.ledger().members.iter().find(|it| world.is_destroyed(it)).map(|it| it.id)
         };
         while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {

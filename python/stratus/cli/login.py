@@ -9,8 +9,9 @@ from typing import Any
 import click
 
 from stratus.client.cluster import Cluster, connect
-from stratus.client.transport import DEFAULT_TIMEOUT_S
-from stratus.folder import ClusterFolder
+from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
+from stratus.errors import InvalidError
+from stratus.folder import ClusterFolder, read_token
 from stratus.local import processes
 
 DEFAULT_FOLDER = "stratus-cluster"
@@ -55,6 +56,16 @@ def log_in(
     if _seems_stopped(where):
         connect(where, token, ca=ca, timeout_s=BRIEF_S).close()
     return connect(where, token, ca=ca, timeout_s=timeout_s)
+
+
+def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> Transport:
+    """A transport to the node at `url` alone, which need not have a leader."""
+    if not url.startswith(("http://", "https://")):
+        raise InvalidError(f"A node's URL starts with http:// or https://, unlike {url}.")
+    folder = ClusterFolder(where)
+    token = read_token(token_file) if token_file else os.environ.get("STRATUS_TOKEN")
+    trusted = Path(ca) if ca else folder.ca
+    return Transport([url], token or folder.token(), trusted, IMPATIENT_S, discover=False)
 
 
 def _seems_stopped(where: str) -> bool:

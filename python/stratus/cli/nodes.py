@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 
 import click
 
@@ -121,6 +122,30 @@ def remove(cluster: Cluster, which: str) -> None:
         click.echo(f"Node {node_id} is removed.")
 
 
+@click.command("declare-lost")
+@click.argument("url")
+@click.argument("code")
+@click.argument("voters", metavar="VOTER...", nargs=-1, required=True)
+@login.where("The cluster folder, whose token is the only one that works without a leader.")
+@login.credentials
+def declare_lost(
+    url: str,
+    code: str,
+    voters: tuple[str, ...],
+    where: str,
+    token_file: Path | None,
+    ca: str | None,
+) -> None:
+    """Tell a waiting voter that other voters' disks are gone.
+
+    Copy CODE and each VOTER from URL/v1/health, and repeat this for every voter that waits. Each
+    VOTER counts as a destroyed disk until the node at URL restarts. A code works only once.
+    """
+    transport = login.one_node(url, where, token_file, ca)
+    transport.json("POST", "/v1/lost-voters", {"code": code, "voters": voters}, repeatable=False)
+    click.echo(f"The node at {url} counts {', '.join(voters)} as lost.")
+
+
 def _named(cluster: Cluster, which: str) -> list[int]:
     nodes = cluster.status()["nodes"]
     for key in "id", "machine":
@@ -129,4 +154,4 @@ def _named(cluster: Cluster, which: str) -> list[int]:
     raise NotFoundError(f"There is no node or machine {which!r}. See `stratus status --all`.")
 
 
-COMMANDS = (up, down, node, init, status, drain, remove, restore)
+COMMANDS = (up, down, node, init, status, drain, remove, declare_lost, restore)

@@ -26,6 +26,8 @@ pub struct Leadership {
 pub struct Process {
     pub consensus: Consensus,
     pub leadership: Option<Leadership>,
+    /// Whether its events reach the checker and `leadership`.
+    pub is_checked: bool,
     events: Receiver<Event>,
     port: Port,
     runtime: Runtime,
@@ -40,13 +42,15 @@ impl Process {
         let runtime = builder.enable_time().start_paused(true).build().expect("a runtime");
         let started = runtime.block_on(Consensus::start::<Chain>(config, disk, port.clone()));
         let (consensus, events) = started.expect("founding is not interrupted");
-        Self { consensus, leadership: None, events, port, runtime }
+        Self { consensus, leadership: None, is_checked: true, events, port, runtime }
     }
 
     pub fn run_for(&mut self, ms: u64) {
         self.runtime.block_on(async { tokio::time::sleep(Duration::from_millis(ms)).await });
         while let Ok(event) = self.events.try_recv() {
-            self.hear(event);
+            if self.is_checked {
+                self.hear(event);
+            }
         }
     }
 
@@ -64,6 +68,12 @@ impl Process {
         self.runtime.spawn(async move {
             port.send(from, Body::Reply(Ok(consensus.handle(request).await)), caller);
         });
+    }
+
+    /// Hands over an operator's declaration, which the process may refuse.
+    pub fn declare_lost(&self, code: String, voters: Vec<String>) {
+        let consensus = self.consensus.clone();
+        self.runtime.spawn(async move { consensus.declare_lost(code, voters).await });
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&Consensus) -> T) -> T {
@@ -91,7 +101,8 @@ impl Process {
             }
             (Event::ReadyVoters(voters), Some(leadership)) => leadership.voters = voters,
             (Event::ConfiguredVoters(configured_voters), Some(leadership)) => {
-                leadership.configured_voters = configured_voters
+                leadership.configured_voters =
+                    configured_voters.into_iter().map(|it| it.0).collect()
             }
             (Event::LostLeadership, Some(_)) => self.leadership = None,
             (Event::LeaderIs(_), _) => {}

@@ -32,6 +32,24 @@ fn five_machines_survive_two_lost_disks_while_another_is_off() {
 }
 
 #[test]
+fn five_voters_stay_five_when_one_stops_just_after_it_has_changed_its_address() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        let host = scene.follower();
+        let before = scene.member(host);
+        scene.world.move_disk(host, host.0);
+        scene
+            .world
+            .until("it has joined", |it| it.ledger().member(before.id).address != before.address);
+        let moved = scene.host_of(before.id);
+        switch_off(&mut scene, moved);
+        assert_eq!(scene.world.configured_voters(), 5);
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
@@ -40,6 +58,19 @@ fn a_voter_that_is_down_stops_being_a_voter_when_it_is_removed() {
         assert_eq!(voters(&scene).len(), 4);
         scene.world.call(Request::Remove { node: scene.member(host).id }).unwrap();
         scene.world.until("three vote", |it| it.ledger().voters.len() == 3);
+    });
+}
+
+#[test]
+fn a_node_that_is_down_does_not_keep_a_removed_voter_among_the_voters() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        let (spare, removed) = (scene.non_voter(), scene.follower());
+        switch_off(&mut scene, spare);
+        switch_off(&mut scene, removed);
+        scene.world.call(Request::Remove { node: scene.member(removed).id }).unwrap();
+        scene.world.until("four are configured", |it| it.configured_voters() == 4);
     });
 }
 
@@ -120,5 +151,116 @@ fn a_machine_gets_no_second_voter_when_its_other_node_replaces_the_leader() {
             it.ledger().member(node).health == NodeHealth::Gone
         });
         assert!(voters(&scene).contains(&second));
+    });
+}
+
+/// Five voters, and data on the returned follower that it cannot hand over.
+fn five_with_a_slow_drain(seed: u64) -> (Scene, HostId) {
+    let mut scene = Scene::new(seed, 5, |_| {});
+    scene.observe("batch");
+    scene.world.await_repair();
+    let holders = scene.world.ledger().parcels.values().next().unwrap().holders.clone();
+    let mut hosts = holders.into_iter().map(|node| scene.host_of(node));
+    let host = hosts.find(|&it| Some(it) != scene.world.leader()).unwrap();
+    scene.world.hosts().into_iter().for_each(|host| scene.world.set_disk_full(host, true));
+    (scene, host)
+}
+
+#[test]
+fn a_drain_that_is_cut_short_leaves_five_voters() {
+    each_seed(|seed| {
+        let (mut scene, host) = five_with_a_slow_drain(seed);
+        let node = scene.member(host).id;
+        scene.world.drain(host);
+        scene.world.until("it drains", |it| it.ledger().member(node).draining);
+        scene.world.pass(SECOND);
+        switch_off(&mut scene, host);
+        assert_eq!(scene.world.configured_voters(), 5);
+        voters(&scene).into_iter().take(2).for_each(|host| scene.world.replace_disk(host, None));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_machine_stays_enrolled_when_another_member_takes_its_address_and_its_label() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        scene.world.swap_addresses(HostId(1), HostId(2));
+        scene.world.swap_machines(HostId(1), HostId(2));
+        scene.world.start(HostId(1));
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.configured_voters(), 5);
+        scene.world.start(HostId(2));
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        assert_eq!(scene.world.ledger().members.len(), 5);
+    });
+}
+
+#[test]
+fn a_voter_that_cannot_write_its_log_loses_its_seat_to_a_free_machine() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (spare, leader) = (scene.non_voter(), scene.world.leader());
+        let voter = voters(&scene).into_iter().find(|&it| Some(it) != leader).unwrap();
+        [voter, spare].into_iter().for_each(|host| scene.world.block_log(host));
+        scene.world.until("it is replaced", |it| {
+            it.ledger().voters.len() == 5 && !it.ledger().voters.contains(&voter.address())
+        });
+    });
+}
+
+#[test]
+fn a_voter_that_cannot_write_its_log_or_be_replaced_delays_no_other_drain() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (voter, leader) = (scene.follower(), scene.world.leader().unwrap());
+        let second = scene.world.add_host(leader.0);
+        scene.world.until("it has joined", |it| it.is_ready(second));
+        let node = scene.member(second).id;
+        scene.world.block_log(voter);
+        scene.world.pass(SECOND);
+        scene.world.drain(second);
+        scene.world.until("it has left", |it| it.ledger().member(node).health == NodeHealth::Gone);
+    });
+}
+
+#[test]
+fn a_node_that_has_no_leader_gives_up_its_drain() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        [0, 1].into_iter().for_each(|host| scene.world.cut_power(HostId(host)));
+        scene.world.drain(HostId(2));
+        scene.world.until("it stops", |it| !it.is_ready(HostId(2)));
+    });
+}
+
+#[test]
+fn a_machine_gets_no_second_voter_while_another_recruit_cannot_write_its_log() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let leader = scene.world.leader();
+        let followers = Vec::from_iter(voters(&scene).into_iter().filter(|&it| Some(it) != leader));
+        let seconds = Vec::from_iter(followers.iter().map(|host| scene.world.add_host(host.0)));
+        scene.world.until("they have joined", |it| seconds.iter().all(|&host| it.is_ready(host)));
+        scene.world.block_log(seconds[1]);
+        switch_off(&mut scene, followers[1]);
+        scene.world.drain(followers[0]);
+        scene.world.until("it votes", |it| it.ledger().voters.contains(&seconds[0].address()));
+        assert!(!voters(&scene).contains(&followers[0]));
+    });
+}
+
+#[test]
+fn a_voter_with_no_data_that_is_killed_just_after_sigterm_keeps_its_seat() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let host = scene.follower();
+        let node = scene.member(host).id;
+        scene.world.call(Request::Delete { sim: scene.sim }).unwrap();
+        scene.world.drain(host);
+        scene.world.until("it drains", |it| it.ledger().member(node).draining);
+        scene.world.pass(SECOND / 2);
+        switch_off(&mut scene, host);
+        assert_eq!(scene.world.configured_voters(), 5);
     });
 }

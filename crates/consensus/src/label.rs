@@ -1,0 +1,48 @@
+//! A second, small file that says which voter a disk holds, or that it holds none.
+//!
+//! When the log is missing or damaged, the label shows whose log was lost. A backup always has a
+//! label, so the label also shows a log that was written after the backup and was left in place.
+//!
+//! The label is saved before the log that it describes. A label that is missing or damaged says
+//! nothing.
+
+use std::io;
+
+use crate::disk::{Disk, Folder};
+use crate::file::{Contents, seal, unseal};
+use crate::types::VoterIdentity;
+
+/// The identity of the disk's log, or `None` if the node has never been a voter.
+type Label = Option<VoterIdentity>;
+
+pub(crate) fn read(disk: &dyn Disk) -> Option<Label> {
+    unseal(&disk.read_label().ok()??).ok()
+}
+
+pub(crate) fn write(disk: &dyn Disk, label: Label) -> io::Result<()> {
+    if read(disk) == Some(label) {
+        return Ok(());
+    }
+    disk.write_label(&seal(&label).map_err(io::Error::other)?)
+}
+
+impl Folder {
+    /// Labels a folder that has no log and no label, so that a backup of it says that it has none.
+    pub fn label_if_new(&self) -> io::Result<()> {
+        if self.has_log()? || self.has_label() { Ok(()) } else { write(self, None) }
+    }
+
+    /// Whether the folder has a label, which no folder of storage format 6 has.
+    pub fn has_label(&self) -> bool {
+        read(self).is_some()
+    }
+
+    /// Whether the log got its identity after the label was written. A backup was then copied over
+    /// this folder, and a later log has remained.
+    pub fn has_log_from_after_backup(&self) -> io::Result<bool> {
+        let (Some(label), Some(Ok(log))) = (read(self), self.read()?.map(Contents::parse)) else {
+            return Ok(false);
+        };
+        Ok(label.is_none_or(|label| label != log.identity && label.since <= log.identity.since))
+    }
+}
