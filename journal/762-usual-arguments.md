@@ -15,7 +15,7 @@ The library's signatures lacked those arguments, and it did not check what NumPy
 
 They are taken, with a few more: `dtype`, `prepend`, `append`, `offset`, `return_counts`, `posinf` and `neginf`. `np.sign`, `round` and
 `np.quantile` of NumPy's booleans, and `np.clip` with one bound, fail as in Python. A search in values that decrease is an error.
-`np.round` of booleans, a float16 in NumPy, is refused.
+`np.inner` of a number and a matrix no longer transposes it. `np.round` of booleans, a float16 in NumPy, is refused.
 
 `copysign` still takes a NaN as positive, as an older test requires. Python's own answer there depends on the processor.
 

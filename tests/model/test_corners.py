@@ -85,6 +85,11 @@ def widens_what_is_made_from_a_masked_table(x, n):
 
 
 @agrees
+def compares_a_masked_table_in_float64(x, n):
+    return (0.1 in CELSIUS) + (0.1 * (n + 1) in CELSIUS) + np.isclose(CELSIUS, 0.1, 0, 0).sum()
+
+
+@agrees
 def does_not_widen_what_is_plain(x, n):
     tables = np.asarray(HEIGHTS) * 100, np.multiply(HEIGHTS, 100), np.array(HEIGHTS) * 100
     return sum(int(table[n]) for table in tables) + int(HEIGHTS[n] * 100)
@@ -441,6 +446,7 @@ CALLS = """
     np.min(M * x, 1, initial=1); np.sum(COVER[:n], initial=300); np.mean(SINGLES * x, dtype=float)
     np.eye(2, 3) * x; np.eye(3, k=n - 1); np.diag(M * x, 1); np.diag(M, n - 2); np.diag(V, n - 1)
     np.trace(M * x, 1); np.interp(x * 200, V * 100 + 90, V, period=360); (V * x).clip(1)
+    np.inner(x, M); np.arange(x if n < 9 else None, 9)
     np.digitize(x * 300, PRESSURES); np.digitize([850, x], PRESSURES, right=True)
     np.unique(V // 2 * n, return_counts=True); np.nan_to_num(np.log(V * n), neginf=-9, posinf=9)
     [1, 2, 1, n].index(1, 1); (n, 2, n, 1).index(n, -2, 3); DEFAULTS._replace(rate=x)

@@ -126,6 +126,9 @@ def as_array(flow: Flow, value: Any) -> Array:
 @intrinsic(np.array, fold=False)
 def array(flow: Flow, source: Any, /, dtype: Any = None) -> Any:
     """A single number stays one, since there are no arrays of no dimensions."""
+    # A variable that is None on some path is compiled for that case too, even after a test.
+    if source is None:
+        flow.fail("TypeError: an array holds only real numbers, and cannot be made from None")
     if lists.is_sequence(source) and is_constant(source):
         try:
             source = np.array(source)

@@ -61,12 +61,13 @@ def _is_data(value: Any, containers: tuple[type, ...] = ()) -> bool:
     return isinstance(value, (*_IMMUTABLE, *containers))
 
 
-def _protected(value: Any) -> Any:
+def _protected(flow: Flow, value: Any) -> Any:
     """A function that is given a table as `out=` must not change the user's own."""
+    is_masked = isinstance(value, MaskedTable)
     if isinstance(value, np.ndarray):
-        value = value.view(np.ndarray if isinstance(value, MaskedTable) else type(value))
+        value = value.view(np.ndarray if is_masked else type(value))
         value.flags.writeable = False
-    return value
+    return np.ma.masked_array(value) if is_masked and not flow.as_in_0_2 else value
 
 
 def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keywords: Any) -> Any:
@@ -79,8 +80,9 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
         return NotImplemented
     try:
         with np.errstate(all="ignore"):
-            named = {name: _protected(value) for name, value in keywords.items()}
-            result = function(*map(_protected, arguments), **named)
+            named = {name: _protected(flow, value) for name, value in keywords.items()}
+            given = [_protected(flow, value) for value in arguments]
+            result = function(*given, **named)
     except TypeError:
         return NotImplemented
     except (ArithmeticError, LookupError, ValueError) as error:
@@ -90,7 +92,7 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
     if flow.as_in_0_2 or not isinstance(result, float | complex | np.inexact):
         return result
     with np.errstate(all="ignore"):
-        return _as_on_a_node(result, function, [*map(_protected, arguments)], named)
+        return _as_on_a_node(result, function, given, named)
 
 
 def _as_on_a_node(result: Any, function: Any, arguments: list[Any], named: dict[str, Any]) -> Any:

@@ -40,8 +40,10 @@ _TO_PLAIN = {
 #: These give a masked array, as ufuncs and methods do.
 _TO_MASKED = {
     *("clip", "cumsum", "diff", "flip", "ones_like", "ravel", "reshape", "roll", "round", "sort"),
-    *("transpose", "zeros_like"),
+    *("full_like", "max", "min", "transpose", "unique", "zeros_like"),
 }
+#: These apply the operators of a masked array to their arguments.
+_COMPARING = {"__contains__", "allclose", "isclose"}
 _DIVISIONS = {"/", "//", "%", "divide", "floor_divide", "fmod", "remainder"}
 _PARTIAL = {
     *("**", "arccos", "arccosh", "arcsin", "arctanh", "log", "log10", "log2", "sqrt", *_DIVISIONS)
@@ -94,6 +96,9 @@ def call(flow: Flow, function: Any, arguments: Any, keywords: Any, run: Callable
     if not marks and not any(marks_of(flow, it) for it in arguments):
         return run(arguments, keywords)
     name, plain = function.__name__, functools.partial(_unmarked, flow)
+    if marks and name in _COMPARING:
+        arguments = [_as_numpys(flow, it) for it in arguments]
+        keywords = {key: _as_numpys(flow, it) for key, it in keywords.items()}
     result = run(tuple(map(plain, arguments)), {k: plain(v) for k, v in keywords.items()})
     if not marks or (name in _TO_PLAIN and not is_method):
         return result

@@ -44,7 +44,7 @@ def dot(a, b):
 
 @implements(np.inner)
 def inner(a, b, /):
-    return np.dot(a, b if is_number(b) else np.transpose(b))
+    return np.dot(a, b if is_number(a) or is_number(b) else np.transpose(b))
 
 
 @implements(np.outer, fold=False)
