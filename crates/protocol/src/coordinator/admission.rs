@@ -3,7 +3,8 @@
 //! Runs are admitted by priority. Within one priority users alternate, and a run that has had its
 //! turn goes to the back of the queue. A run that loses its place opens nothing more, and its
 //! memory is free once its open iterations have committed. A run of higher priority does not wait
-//! for that: the other run is restarted from its last commit.
+//! for that: the other run is restarted from its last commit. So is a run whose iterations take too
+//! long to commit (`overstays.rs`).
 //!
 //! A run is measured on its busiest node (`footprint.rs`). One that does not fit there even alone is
 //! paused, and holds nothing, until its plan or the nodes change. The first of the others is always
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use stratus_planner::{NodeId, Plan};
 
 use super::footprint::{Excess, Footprint, Need, RowShares, rows, shared_bytes};
+use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
 use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
@@ -35,6 +37,7 @@ pub(super) struct Admission {
     /// The schedulable nodes and their memory, for which the footprints were made.
     nodes: Vec<(NodeId, u64)>,
     footprints: BTreeMap<RunId, Footprint>,
+    overstays: Overstays,
     preempted: Vec<RunId>,
 }
 
@@ -75,6 +78,11 @@ impl Admission {
     /// Whether a run has iterations to go, and no memory for them.
     pub fn is_waiting(&self, id: RunId) -> bool {
         self.places.get(&id).is_some_and(|place| place.window == 0)
+    }
+
+    /// Since when a run that needs memory has made no commit.
+    pub fn stalled_since(&self, id: RunId) -> Option<Time> {
+        Some(self.places.get(&id)?.progress.1)
     }
 
     /// The node on which a run does not fit even alone, if there is one.
@@ -139,6 +147,7 @@ impl Admission {
             self.capacity_bytes = pools.fold(0, u64::saturating_add);
             (self.nodes, self.footprints) = (nodes, BTreeMap::new());
         }
+        self.overstays.follow(ledger.active_runs().map(|(_, run)| run), now);
         let mut claims = self.claims(ledger, row_shares, now);
         let workspace = claims.iter().map(|claim| claim.need.workspace_bytes).max().unwrap_or(0);
         let widest =
@@ -151,6 +160,7 @@ impl Admission {
         }
         self.shed(ledger, &mut claims);
         self.grant(ledger, &mut claims);
+        self.end_overstays(ledger, &claims, now);
         self.end_turns(&claims, now);
     }
 
@@ -262,6 +272,9 @@ impl Admission {
         let mut taken: u64 = claims.iter().map(|claim| claim.bytes(claim.held)).sum();
         let mut rest = claims;
         while let Some((claim, later)) = rest.split_first_mut() {
+            if self.overstays.has_overstayed(claim.run) {
+                claim.target = claim.target.min(1);
+            }
             taken -= claim.bytes(claim.held);
             for other in later.iter_mut().rev().take_while(|other| other.rank() > claim.rank()) {
                 let is_short = taken + claim.bytes(claim.target) > self.capacity_bytes;
@@ -284,6 +297,22 @@ impl Admission {
             rest = later;
         }
         self.spare_bytes = self.capacity_bytes.saturating_sub(taken);
+    }
+
+    /// Restarts the runs that have long held more than their targets, while a run of their rank or
+    /// a better one should have memory and has none.
+    fn end_overstays(&mut self, ledger: &Ledger, claims: &[Claim], now: Time) {
+        let is_starved = |it: &&Claim| it.target > 0 && it.held == 0 && self.is_waiting(it.id);
+        let starved = claims.iter().filter(is_starved).map(Claim::rank).min();
+        for claim in claims {
+            let is_in_the_way =
+                claim.held > claim.target && starved.is_some_and(|rank| rank <= claim.rank());
+            if self.overstays.must_restart(claim.run, is_in_the_way, now) {
+                let sim = &ledger.simulations[&claim.run.sim].name;
+                tracing::info!(sim, "restarting a run that has overstayed its turn");
+                self.preempted.push(claim.id);
+            }
+        }
     }
 
     /// Moves a run to the back of the queue if it has had its turn, and another of its rank waits.

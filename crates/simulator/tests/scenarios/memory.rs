@@ -1,7 +1,7 @@
 //! Runs that do not fit in memory together.
 
 use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{Request, Response, SimId};
 use stratus_simulator::World;
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -99,5 +99,43 @@ fn a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_aga
 
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
         scene.world.read(sim, 5).unwrap();
+    });
+}
+
+#[test]
+fn a_run_whose_iteration_takes_hours_does_not_keep_the_memory_from_others() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        let sim = scene.sim;
+        scene.world.set_times(SECOND / 100, 100 * SECOND);
+        start_experiment(&mut scene);
+        scene.world.until("its steps begin", |world| world.steps() > 0);
+        scene.world.pass(5 * SECOND);
+        scene.world.set_times(SECOND / 100, SECOND / 100_000);
+        scene.world.call(Request::Run { sim, until: 1 }).unwrap();
+        scene.world.pass(10 * SECOND);
+        let Ok(Response::Status(status)) = scene.world.call(Request::Status) else { panic!() };
+        let holdup = status.simulations.into_iter().find(|it| it.sim == sim).unwrap().holdup;
+        scene.world.call(Request::Wait { sim, iteration: 1 }).unwrap();
+        assert!(holdup.unwrap().waited_s > 5.0);
+    });
+}
+
+#[test]
+fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 100, SECOND / 2);
+        let sims = [(); 2].map(|()| start_experiment(&mut scene));
+        let have_committed = |world: &World| {
+            sims.iter().all(|sim| world.ledger().simulations[sim].committed > Some(0))
+        };
+        for _ in 0..150 {
+            if have_committed(&scene.world) {
+                return;
+            }
+            scene.world.pass(10 * SECOND);
+        }
+        panic!("the runs restart each other for ever");
     });
 }

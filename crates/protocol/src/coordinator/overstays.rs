@@ -1,0 +1,66 @@
+//! Finds the runs that keep memory for too long after it has been promised to another run.
+//!
+//! A run normally gives memory back as its open iterations commit, but one iteration can take hours.
+//! Such a run is restarted from its last commit. It then opens one iteration at a time, which leaves
+//! the most room for others, and is given twice as long each time, so that it does commit in the end.
+
+use std::collections::BTreeMap;
+
+use super::settings::MEMORY_TURN;
+use crate::ledger::Run;
+use crate::{Iteration, SimId, Time};
+
+/// A restart gives a run a new id, so it is known here by its simulation and its kind.
+type Key = (SimId, bool);
+
+#[derive(Default)]
+pub(super) struct Overstays(BTreeMap<Key, Record>);
+
+struct Record {
+    /// Since when another run has been waiting for this run's memory.
+    since: Option<Time>,
+    restarts: u32,
+    /// The run's newest commit, and when it was first seen.
+    progress: (Iteration, Time),
+}
+
+impl Overstays {
+    /// Forgets all but `runs`, and the restarts of those that commit within a turn again.
+    pub fn follow<'a>(&mut self, runs: impl Iterator<Item = &'a Run>, now: Time) {
+        let mut previous = std::mem::take(&mut self.0);
+        for run in runs {
+            let Some(mut record) = previous.remove(&key(run)) else { continue };
+            if record.progress.0 != run.done {
+                if now < record.progress.1 + MEMORY_TURN {
+                    record.restarts = 0;
+                }
+                record.progress = (run.done, now);
+            }
+            self.0.insert(key(run), record);
+        }
+    }
+
+    pub fn has_overstayed(&self, run: &Run) -> bool {
+        self.0.get(&key(run)).is_some_and(|record| record.restarts > 0)
+    }
+
+    /// Records whether `run` keeps another run waiting, and returns whether to restart it now.
+    pub fn must_restart(&mut self, run: &Run, is_in_the_way: bool, now: Time) -> bool {
+        if !is_in_the_way {
+            self.0.entry(key(run)).and_modify(|record| record.since = None);
+            return false;
+        }
+        let new = Record { since: None, restarts: 0, progress: (run.done, now) };
+        let record = self.0.entry(key(run)).or_insert(new);
+        let allowed = MEMORY_TURN.saturating_mul(2u32.saturating_pow(record.restarts));
+        let is_over = now - *record.since.get_or_insert(now) >= allowed;
+        if is_over {
+            (record.since, record.restarts) = (None, record.restarts + 1);
+        }
+        is_over
+    }
+}
+
+fn key(run: &Run) -> Key {
+    (run.sim, run.replay_to.is_some())
+}
