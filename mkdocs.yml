@@ -23,6 +23,7 @@ nav:
   - Operate:
       - Operations: docs/operations.md
       - Guarantees: docs/guarantees.md
+      - Promises and their tests: docs/promises.md
       - Upgrades and formats: docs/upgrades.md
       - Security: SECURITY.md
       - Performance: docs/performance.md
