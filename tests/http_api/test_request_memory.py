@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import socket
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -64,6 +65,30 @@ def test_json_bodies_are_charged_for_their_parsed_size(cluster, value):
     assert {answer.status for answer in answers} <= {413, 429}
     assert memory_mib(node) < MEMORY_MIB
     assert cluster.simulations() == []
+
+
+def test_forks_that_fail_with_long_source_lines_leave_every_node_small(cluster):
+    doomed = stratus.Model(state={"t": "f4"})
+
+    @doomed.aggregate
+    def _(cell, total):
+        cell.t *= 1e30
+
+    ada = Client(cluster.nodes[0].url, cluster.create_token("ada"))
+    cluster.set_limits("ada", disk_bytes=1 << 30)
+    source = {"sites": [], "assignments": ["x" * 1_000_000], "missing_axes": 2}
+    body = {"shape": [1], "model": doomed.compile(1).to_json() | {"source": source}}
+    ada.ok("PUT", "/v1/simulations/base", body)
+    ada.ok("PUT", "/v1/simulations/base/pieces/0", struct.pack("<f", 1e30))
+    ada.run("/v1/simulations/base", 0)
+    before = [memory_mib(node, "RssAnon") for node in cluster.nodes]
+    for name in (f"fork-{number}" for number in range(100)):
+        ada.ok("POST", "/v1/simulations/base/fork", {"name": name})
+        now = ada.ok("POST", f"/v1/simulations/{name}/run", {"until": 1})
+        while now["status"] != "failed":
+            now = ada.ok("GET", f"/v1/simulations/{name}/wait?until=1")
+    for node, first in zip(cluster.nodes, before, strict=True):
+        assert memory_mib(node, "RssAnon") - first < 64
 
 
 def test_stored_metadata_is_charged_while_it_is_parsed(cluster):

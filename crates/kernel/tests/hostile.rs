@@ -214,6 +214,19 @@ fn a_call_does_not_begin_with_the_progress_of_the_call_before() {
 }
 
 #[test]
+fn the_arrays_that_a_module_makes_are_counted() {
+    let fill = "(memory.fill (i32.const 0) (i32.const 1) (i32.const 30000000))";
+    let failure = stopped_by(&module("", &format!("{fill} (loop (br 0))"), ""), |_, bytes| {
+        if bytes < 20 << 20 { Ok(()) } else { Err(Failure::uncertain("was counted")) }
+    });
+    assert!(failure.message.contains("was counted"), "{failure:?}");
+    let model = module("", fill, "");
+    let kernel = stratus_kernel::load_sandbox(&model).unwrap();
+    step_with(&model, &*kernel).unwrap();
+    assert!(kernel.memory_bytes() > 20 << 20);
+}
+
+#[test]
 fn a_module_cannot_repeat_an_import_until_memory_runs_out() {
     let exp = r#"(import "env" "exp" (func (param f64) (result f64)))"#;
     assert_fails(&module(&exp.repeat(1000), "", ""), true, "imports");

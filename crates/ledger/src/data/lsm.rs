@@ -33,6 +33,9 @@ pub struct LsmTables {
     pub batches_end: u64,
     /// Commits before this one are sealed.
     pub commits_end: Iteration,
+    /// The size of the inherited segments whose simulations have been deleted.
+    #[serde(with = "crate::since_format_7")]
+    adopted_bytes: u64,
 }
 
 /// The segments of one table.
@@ -103,9 +106,17 @@ impl LsmTables {
         LsmTables { commits_end: iteration, ..LsmTables::default() }
     }
 
-    /// The size of the records that the simulation sealed itself, and did not inherit.
+    /// The size of the records that the simulation sealed itself, or has adopted.
     pub(crate) fn own_bytes(&self) -> u64 {
-        self.tables.iter().flat_map(|table| &table.all[table.inherited..]).map(|it| it.bytes).sum()
+        self.own().map(|it| it.bytes).sum::<u64>() + self.adopted_bytes
+    }
+
+    fn own(&self) -> impl Iterator<Item = &Segment> {
+        self.tables.iter().flat_map(|table| &table.all[table.inherited..])
+    }
+
+    fn inherited(&self) -> impl Iterator<Item = &Segment> {
+        self.tables.iter().flat_map(|table| &table.all[..table.inherited])
     }
 
     /// Shares the sealed batches of `parent`. A fork's commits are all its own.
@@ -214,6 +225,20 @@ impl Simulation {
 }
 
 impl Ledger {
+    /// Charges the segments that outlive a deleted simulation to a fork that keeps them, if
+    /// possible to one of the same owner. Otherwise a fork and a deletion would clear a quota.
+    pub(crate) fn pass_on_segments(&mut self, deleted: &Simulation) {
+        let adopted = deleted.lsm.inherited().last().map(|it| (it.file, deleted.lsm.adopted_bytes));
+        for (file, bytes) in deleted.lsm.own().map(|it| (it.file, it.bytes)).chain(adopted) {
+            let keeps = |sim: &&Simulation| sim.lsm.inherited().any(|it| it.file == file);
+            let heirs = self.simulations.values().filter(|_| bytes > 0).filter(keeps);
+            let heir = heirs.min_by_key(|sim| sim.definition.owner != deleted.definition.owner);
+            if let Some(heir) = heir.map(|it| it.id).and_then(|id| self.simulations.get_mut(&id)) {
+                heir.lsm.adopted_bytes += bytes;
+            }
+        }
+    }
+
     /// Applies a change to the LSM tables. A repeated or outdated change does nothing.
     pub(crate) fn update_lsm(&mut self, id: SimId, change: LsmChange) -> Result<(), Error> {
         let lsm = &self.simulation(id)?.lsm;

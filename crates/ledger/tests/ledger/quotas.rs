@@ -64,6 +64,21 @@ fn sealing_batch_ids_takes_no_more_disk_than_they_were_charged() {
 }
 
 #[test]
+fn a_fork_is_charged_for_the_batch_tables_of_its_deleted_ancestors() {
+    let mut it = adas();
+    let (ids, batches) = (it.segment(0..u64::MAX, 1 << 30), it.segment(0..1, 1 << 30));
+    let change = LsmChange::SealBatches { sequences: 0..1, ids, batches };
+    it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
+    for name in ["child", "grandchild"] {
+        let Ok(Applied::Simulation(child)) = fork(&mut it, name, 50, None) else { panic!() };
+        it.cluster.command(Command::Delete(std::mem::replace(&mut it.sim, child))).unwrap();
+        assert_eq!(used(&it, Resource::DiskBytes) >> 30, 6);
+    }
+    it.cluster.command(Command::Delete(it.sim)).unwrap();
+    assert_eq!(used(&it, Resource::DiskBytes), 0);
+}
+
+#[test]
 fn an_endless_run_stops_when_its_expired_commits_fill_the_quota() {
     for (record_bytes, is_stopped) in [(1, false), (1 << 20, true)] {
         let mut it = adas();

@@ -187,3 +187,25 @@ fn idle_simulations_do_not_shorten_the_forecasts_chains() {
         assert_eq!(chain_blocks(&mut scene, 40), alone);
     });
 }
+
+#[test]
+fn a_reader_of_many_old_commits_cannot_fill_the_disks_with_the_forecasts_anchors() {
+    const DISK_BYTES: u64 = 2 << 20;
+    each_seed(|seed| {
+        let mut scene =
+            Scene::with_disk(seed, 3, DISK_BYTES, |it| (it.priority, it.retention) = (1, 50));
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        scene.world.run(sim, 99).unwrap();
+        for iteration in 1..99 {
+            let requester = Requester { user: Some("bob".into()), ..Requester::default() };
+            let replay = Request::Replay { sim, iteration, region };
+            scene.world.send_as(scene.follower(), requester, replay);
+        }
+        let anchor_bytes = scene.simulation().commit_bytes();
+        let most = 3 + DISK_BYTES / 8 / anchor_bytes;
+        for until in (150..=50 * (most + 2)).step_by(50) {
+            scene.world.run(sim, until).unwrap();
+            assert!(scene.simulation().anchors.len() as u64 <= most);
+        }
+    });
+}

@@ -128,6 +128,7 @@ impl Sandbox {
             }
         }
         let statistics = instance.parts().1.statistics(shards);
+        instance.measure();
         if instance.bytes() <= MAX_IDLE_BYTES {
             idle.put(instance.bytes(), instance);
         }
