@@ -18,6 +18,8 @@ PACKING = ("scale_factor", "add_offset", "_Unsigned")
 RANGES = ("valid_range", "valid_min", "valid_max")
 #: The attributes that change what a stored number means.
 CODING = (*FILLS, *PACKING, *RANGES)
+#: Missing values are marked by a code or two. This many different values are measurements.
+_MIN_MEASURED = 3
 #: What NetCDF stores where nothing was written, unless a variable has a `_FillValue`.
 _DEFAULT_FILLS = {
     "i2": -32767,
@@ -66,6 +68,33 @@ def decoded(name: str, values: Any, box: Any = None, *, exact: bool = False) -> 
             "`mask_and_scale=False`, or give its path."
         )
     return np.ma.masked_array(plain, missing) if missing.any() else plain
+
+
+def without_range(values: Any) -> Any:
+    """The same array, but if it is labelled, with no valid range."""
+    if is_labelled(values) and not values.attrs.keys().isdisjoint(RANGES):
+        values = values.copy(deep=False)
+        values.attrs = {key: it for key, it in values.attrs.items() if key not in RANGES}
+    return values
+
+
+def without_stale_range(name: str, values: Any, *, partly: bool = False) -> Any:
+    """Drops the valid range of a whole array, if all its values are measurements beyond that range.
+
+    xarray keeps the attributes through arithmetic and unpacking, though they describe what the file
+    stored. With `partly`, other values may be within the range.
+    """
+    plain = without_range(values)
+    if plain is values or values.dtype.kind not in "iuf":
+        return values
+    is_computed = getattr(values, "variable", values)._in_memory and "dtype" not in values.encoding
+    if not (partly or is_computed):
+        return values
+    unranged = np.ma.masked_invalid(decoded(name, plain))
+    is_beyond = np.ma.getmaskarray(decoded(name, values))
+    if not partly and not (is_beyond | np.ma.getmaskarray(unranged)).all():
+        return values
+    return plain if len(np.unique(unranged[is_beyond].compressed())) >= _MIN_MEASURED else values
 
 
 def _computed(values: Any) -> np.ndarray:

@@ -8,7 +8,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from stratus.decoding import decoded, is_labelled
+from stratus.decoding import decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 
 
@@ -34,7 +34,7 @@ def in_units(name: str, values: Any, wanted: str) -> NDArray[np.float64]:
     Values without units are assumed to have those units already. Missing values become NaN.
     """
     values, units = split_units(values)
-    array = decoded(name, values)
+    array = decoded(name, without_stale_range(name, values))
     if array.dtype.kind not in "iuf":
         raise InvalidError(f"`{name}` holds {array.dtype}, which is not numbers.")
     array = np.ma.filled(array.astype("f8", copy=False), np.nan)

@@ -143,3 +143,19 @@ def test_depths_are_not_taken_for_heights():
 def test_an_array_is_examined_while_another_thread_is_still_importing_xarray(monkeypatch):
     monkeypatch.setitem(sys.modules, "xarray", types.ModuleType("xarray"))
     assert not is_labelled(np.zeros(3))
+
+
+@pytest.mark.parametrize(
+    ("options", "change"),
+    [
+        ({"valid_range": np.array([150, 350], "f4")}, lambda t: t - 273),
+        (PACKED | {"valid_range": np.array([500, 3000], "i2")}, lambda t: t.astype("f4")),
+    ],
+)
+def test_a_range_that_arithmetic_has_left_behind_is_not_applied(tmp_path, options, change):
+    with xr.open_dataset(written(tmp_path / "t.nc", [280, 285, 290], **options)) as opened:
+        changed = change(opened.t).assign_attrs(opened.t.attrs)
+    assert initial({"t": changed}) == pytest.approx(changed.values)
+    batch({"x": [0, 1, 2], "t": changed})
+    with pytest.raises(stratus.InvalidError, match=r"missing.*valid_range"):
+        initial({"t": changed.copy(data=[-999.0, -999.0, -888.0])})

@@ -176,3 +176,37 @@ def test_undetect_in_an_odim_file_of_floats_is_no_echo(tmp_path):
         file["dataset1/data1/what"].attrs["undetect"] = -8888.0
         file["dataset1/data1/data"][:20] = -8888.0
     assert columns(radar.read(tmp_path / "odim.h5", OKLAHOMA))["dbz"].min() > -100
+
+
+def nexrad_with_wind():
+    """A volume whose velocity has a code wherever the reflectivity is below 0."""
+    volume = nexrad()
+    dbz = volume["sweep_0/DBZH"]
+    wind = np.rint(20 * np.cos(np.radians(dbz.azimuth) * 12)).broadcast_like(dbz)
+    volume["sweep_0/VRADH"] = wind.where(dbz >= 0, -64.5).drop_attrs()
+    volume["sweep_0/VRADH"].encoding = dbz.encoding | {"add_offset": -64.5}
+    return volume
+
+
+@pytest.mark.parametrize(
+    ("original", "new", "column"), [("VRADH", "VRADDH", "vr"), ("DBZH", "calibrated", "dbz")]
+)
+def test_a_copy_that_kept_its_encoding_takes_the_gaps_of_the_original(original, new, column):
+    volume = nexrad_with_wind()
+    expected, moment = radar.read(volume, SEATTLE), volume[f"sweep_0/{original}"]
+    volume[f"sweep_0/{new}"] = moment.copy(data=moment.data + 40)
+    gates = radar.read(volume, SEATTLE, reflectivity=new if column == "dbz" else None)
+    assert (gates.dropped, gates.without_velocity) == (expected.dropped, expected.without_velocity)
+    assert columns(gates)[column].max() == columns(expected)[column].max() + 40
+
+
+def test_unfolded_velocities_are_kept_beyond_the_range_of_the_folded_ones():
+    volume = xradar.io.open_cfradial1_datatree(pyart.testing.CFRADIAL_PPI_FILE).load()
+    dbz = volume["sweep_0/reflectivity_horizontal"]
+    wind = np.linspace(-30, 30, dbz.size).reshape(dbz.shape)
+    volume["sweep_0/VRADH"] = (
+        dbz.copy(data=wind).drop_attrs().assign_attrs(valid_range=[-10.0, 10.0])
+    )
+    assert radar.read(volume, OKLAHOMA).without_velocity == 0
+    volume["sweep_0/VRADH"].values = np.where(abs(wind) > 10, -999, wind)
+    assert columns(radar.read(volume, OKLAHOMA))["vr"].min() >= -10

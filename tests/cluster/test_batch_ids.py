@@ -11,14 +11,14 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.cases import counting
+from cluster.cases import counting, nudging
 from stratus.client import batches
 from stratus.client.connections import Attempt
 
 SHAPE = (2, 4, 4)
 JOB = f"""
 import stratus
-from cluster.cases import counting
+from cluster.cases import counting, nudging
 model, grid, initial = counting(reach=0, lifetime=1), stratus.Grid({SHAPE}), {{"count": 0}}
 """
 
@@ -189,3 +189,19 @@ def test_every_node_finds_a_batch_as_soon_as_it_is_acknowledged(cluster, simulat
     for number, finder in enumerate(finders * 5):
         ack = simulation.observe(rows(1), id=f"{number}")
         assert finder.find(ack.id).ack == ack
+
+
+@pytest.mark.parametrize(
+    "notes",
+    [
+        lambda n: [[n], [1, 2]],
+        lambda n: xr.DataArray([n, 2], attrs={"valid_range": "none"}),
+        lambda n: xr.DataArray([n, 2], attrs={"valid_max": 0}),
+        lambda n: xr.DataArray([n, 2], attrs={"valid_range": [1]}),
+    ],
+)
+def test_a_column_that_the_model_does_not_name_need_not_be_decodable(cluster, name, notes):
+    simulation = cluster.simulation(name, nudging(), {"t": 0}, shape=(2, 2, 2))
+    row = {key: [1.0, 1.0] for key in ("z", "y", "x", *nudging().observation)}
+    sequences = [simulation.observe(row | {"notes": notes(n)}).sequence for n in (3, 4, 3)]
+    assert sequences == [0, 1, 0]

@@ -172,3 +172,14 @@ def test_a_script_can_run_again_with_its_attributes_retention_and_tags(cluster, 
     assert script().retention == 10
     with pytest.raises(stratus.ConflictError, match="untag it first"):
         script().tag("spun-up")
+
+
+def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(cluster, name):
+    moved = CASE.initial["t"].copy()
+    moved[0, 7, 9] += 1
+    cluster.simulation(name, nudging(), CASE.initial, part=(0, 2))
+    cluster.simulation(name, nudging(), {"t": moved}, part=(1, 2)).wait(0)
+    with pytest.raises(stratus.ConflictError, match="another initial state"):
+        cluster.simulation(name, nudging(), {"t": moved}, part=(0, 2))
+    for index in range(2):
+        cluster.simulation(name, nudging(), CASE.initial, part=(index, 2))

@@ -124,3 +124,29 @@ def test_run_and_wait_keep_their_limit_when_the_cluster_falls_silent():
                     assert isinstance(wait.exception(timeout=120), stratus.UnavailableError)
             finally:
                 cluster.close()
+
+
+@pytest.mark.parametrize("is_proxy", [False, True])
+def test_another_users_relay_at_a_drained_nodes_url_gets_no_token(wounded, monkeypatch, is_proxy):
+    with listening(wounded.nodes[3].http_port, wounded.nodes[0]) as (url, heard):
+        client = stratus.connect(url, wounded.token, discover=False)
+        client.close()
+        client._transport.pool.verifier.proxies.update([url] * is_proxy)
+        heard.clear()
+        # From here on, the listener's account counts as another user's.
+        monkeypatch.setattr("stratus.client.proof.FIRST_USER", 0, raising=False)
+        monkeypatch.setattr("os.geteuid", lambda: -1)
+        with pytest.raises(stratus.Error, match="another user"):
+            client._transport.json("GET", "/v1/simulations", timeout_s=3)
+    assert wounded.token not in str(heard)
+
+
+def test_strangers_at_most_addresses_do_not_end_a_wait_for_the_clients_own_nodes():
+    with stratus.LocalCluster(3, threads=1) as cluster, contextlib.ExitStack() as stack:
+        client = stratus.connect(cluster.dir)
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes[1:]:
+            stack.enter_context(listening(node.http_port))
+        with pytest.raises(stratus.UnavailableError, match="did not prove"):
+            client._transport.json("GET", "/v1/simulations", timeout_s=3)

@@ -1,12 +1,14 @@
 """What jobs leave to each other in the cluster folder. These need neither Slurm nor Ray."""
 
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 import stratus
 from cluster.cases import Case, eventually, nudging
-from stratus.launch import deployment
+from stratus.client.transport import Transport
+from stratus.launch import deployment, slurm
 from stratus.launch.deployment import Deployment
 from stratus.launch.supervisor import Supervisor
 from stratus.local import ports
@@ -18,7 +20,7 @@ class Job:
     def __init__(self, home, port, numbers):
         self.home, self.deployment, self.nodes = home, Deployment(home / "cluster"), []
         self.ips = {f"m{number}": f"127.0.9.{number}" for number in numbers}
-        self.founder = self.deployment.enrol(self.ips, port)
+        self.port, self.founder = port, self.deployment.enrol(self.ips, port)
 
     def arguments(self, machine):
         return self.deployment.arguments(machine, str(self.home / "scratch"))
@@ -117,3 +119,57 @@ def test_a_first_job_whose_founder_never_started_is_forgotten(submit):
     first = submit(1, 2)
     first.deployment.leave(first.ips)
     assert submit(3, 4).founder == "m3"
+
+
+def fail_under_slurm(job, monkeypatch, meanwhile):
+    """Runs the Slurm launcher for a job whose last machine never joins. Returns its signals."""
+    signals = []
+
+    def signal_step(_, name):
+        signals.append(name)
+        job.stop(drain=name == "TERM")
+
+    def start_step(*_, **__):
+        job.start(but=list(job.ips)[-1:])
+        return SimpleNamespace(poll=lambda: 0 if signals else None, wait=lambda _: 0)
+
+    def await_joining(*_):
+        Deployment.await_joining(job.deployment, list(job.ips)[:-1], lambda: None)
+        meanwhile()
+        raise stratus.LaunchError("no node has joined")
+
+    monkeypatch.setenv("SLURM_JOB_ID", "1")
+    monkeypatch.setenv("SLURM_JOB_NUM_NODES", str(len(job.ips)))
+    monkeypatch.setattr(slurm, "_slurm_ips", lambda: job.ips)
+    monkeypatch.setattr(slurm, "_signal_step", signal_step)
+    step = SimpleNamespace(**vars(slurm.subprocess) | {"Popen": start_step})
+    monkeypatch.setattr(slurm, "subprocess", step)
+    monkeypatch.setattr(slurm.signal, "signal", lambda *_: None)
+    monkeypatch.setattr(job.deployment, "await_joining", await_joining)
+    options = {"scratch": "", "port": job.port, "interface": None, "drain_s": 1, "say": print}
+    with pytest.raises(stratus.LaunchError, match="no node has joined"):
+        slurm.serve(job.deployment, [], **options)
+    return signals
+
+
+def test_a_job_that_fails_drains_the_nodes_that_did_join(submit, monkeypatch):
+    first = submit(1, 2, 3)
+    first.start()
+    cluster = first.join()
+    assert fail_under_slurm(submit(4, 5), monkeypatch, lambda: None) == ["TERM"]
+    eventually(lambda: {node["machine"] for node in cluster.status()["nodes"]} == set(first.ips))
+
+
+def test_a_job_asks_its_nodes_to_drain_even_if_the_cluster_does_not_answer(submit, monkeypatch):
+    first = submit(1, 2, 3)
+    first.start()
+    first.join()
+    second = submit(4, 5)
+
+    def silent(*_, **__):
+        raise stratus.UnavailableError("The cluster gave no answer.")
+
+    def fall_silent():
+        monkeypatch.setattr(Transport, "send", silent)
+
+    assert fail_under_slurm(second, monkeypatch, fall_silent) == ["TERM"]

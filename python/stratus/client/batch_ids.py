@@ -12,7 +12,7 @@ from typing import Any
 import numpy as np
 import pyarrow as pa
 
-from stratus.decoding import decoded
+from stratus.decoding import decoded, is_labelled, without_range
 from stratus.errors import InvalidError
 from stratus.units import split_units
 
@@ -36,7 +36,13 @@ def _canonical(name: str, column: Any) -> Iterator[Any]:
     """Runs of bytes that depend only on a column's values."""
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return _of_arrow(name, column)
-    values = decoded(name, split_units(column)[0], exact=True).ravel()
+    # Values beyond a valid range still tell one table from another.
+    column = without_range(split_units(column)[0])
+    try:
+        values = decoded(name, column, exact=True).ravel()
+    except (InvalidError, ValueError):
+        # Only the model's columns must be decodable, and have rows of one length.
+        return _of_objects(name, list(np.ravel(column) if is_labelled(column) else column))
     if values.dtype.kind in "biuf":
         return _of_numbers(np.asarray(values), np.ma.getmaskarray(values))
     if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] not in _PER_SECOND:

@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import coordinates
-from stratus.decoding import coding_of, decoded, is_labelled
+from stratus.decoding import coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, in_units, split_units
@@ -350,7 +350,7 @@ def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArr
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return column
     try:
-        values = decoded(name, column, exact=is_integer)
+        values = decoded(name, without_stale_range(name, column), exact=is_integer)
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
         values = values.astype(values.dtype.newbyteorder("="), copy=False)

@@ -132,7 +132,7 @@ class Cluster:
 
         Running a script again changes nothing. Resuming with another model, grid or initial state
         is a `ConflictError`. Only a sample of `initial` is compared if it is a function that gives
-        over 64 MiB, and none of it if it is loaded in parts.
+        over 64 MiB, and of one that is loaded in parts, only this share until the first run.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
@@ -185,7 +185,7 @@ class Cluster:
         definition = fingerprinted(definition, existing, None if part else source)
         description = created(self._transport, "PUT", path, definition, model, shape)
         simulation = Simulation(self._transport, description)
-        if source is not None and description["committed"] is None:
+        if source is not None and (description["committed"] is None or part is not None):
             is_compared = part is None and is_fully_hashed(definition, source)
             simulation._load(source, part, is_compared, progress)
         simulation._check_before_running(model)

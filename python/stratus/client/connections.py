@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
-from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier
+from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier, check_tunnel
 
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
@@ -132,6 +132,11 @@ class Attempt:
             if self.url in verifier.proxies:
                 connection.close()
                 connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
+        if verifier and self.url in verifier.proxies:
+            with contextlib.ExitStack() as unless_checked:
+                unless_checked.callback(connection.close)
+                check_tunnel(self.url, connection.sock)
+                unless_checked.pop_all()
         return self._exchange(connection, method, path, headers, body)
 
     def abandon(self) -> None:
@@ -162,8 +167,11 @@ class Attempt:
                 is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
                 message = f"{self.url} says: {answer.complaint['message']}"
                 raise RejectedError(message, by_own_cluster=is_ours)
-            if verifier.check(self.url, nonce, dialled, answer.body) and response.will_close:
-                verifier.proxies.add(self.url)
+            if verifier.check(self.url, nonce, dialled, answer.body):
+                if response.will_close:
+                    verifier.proxies.add(self.url)
+                else:
+                    check_tunnel(self.url, connection.sock)
             verifier.cluster, is_proved = cluster, True
             return None
         finally:

@@ -13,8 +13,8 @@ import numpy as np
 from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
-from stratus.decoding import PACKING, coding_of, decoded, is_labelled
-from stratus.errors import InvalidError
+from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
+from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, split_units
 
@@ -49,6 +49,10 @@ class Initial:
         resumed: dict[str, Any] | None = None,
         is_shared: bool = False,
     ) -> None:
+        self._path = Path(source) if isinstance(source, str | os.PathLike) else None
+        if self._path:
+            exports.recover(self._path)
+        self._version = self._path and exports.version(self._path)
         opened = _opened(source, model, is_shared)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -129,6 +133,11 @@ class Initial:
             values = _read(name, field, shape, window, self._dtype[name])
             _check_values(name, values, self._dtype[name])
             cells[name] = values
+        if self._path and self._version and exports.version(self._path) != self._version:
+            raise ConflictError(
+                f"{self._path} was replaced while it was read. Start from a copy of it, after "
+                "deleting the simulation if that is still loading."
+            )
         return cells
 
     def _prepared(self, source: Any) -> dict[str, Any]:
@@ -210,6 +219,7 @@ def _supported(name: str, field: Any) -> Any:
         if not hasattr(field, "coords"):
             field, encoding = xr.DataArray(field), field.encoding
             field.encoding = encoding
+        field = without_stale_range(name, field)
     elif hasattr(field, "dims") or hasattr(field, "ncattrs"):
         raise InvalidError(
             f"Initial `{name}` is a variable of an open file, which several threads cannot read. "
@@ -256,7 +266,8 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
     if np.ma.is_masked(values) or not in_range:
         raise InvalidError(
             f"Initial `{name}` has values that are missing, not finite or beyond {dtype}. "
-            "Fill them first, for example with `fillna`."
+            "Fill them first, for example with `fillna`. Values beyond a `valid_range` count as "
+            "missing, so drop that attribute if it no longer applies."
         )
     if dtype.kind == "i" and values.dtype.kind == "f" and (values != np.rint(values)).any():
         raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")

@@ -7,13 +7,19 @@ import base64
 import contextlib
 import hashlib
 import hmac
+import ipaddress
 import json
+import os
 import secrets
-from collections.abc import Collection
+import socket
+import sys
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from urllib.parse import urlencode
 
 CLUSTER_HEADER = "Stratus-Cluster"
+#: Lower user ids are those of root and of system services, such as a web proxy.
+FIRST_USER = 1000
 
 
 class RejectedError(Exception):
@@ -69,6 +75,35 @@ class Verifier:
             if hmac.compare_digest(base64.urlsafe_b64decode(answer["proof"] + "="), expected):
                 return answer["signed"].split()
         return []
+
+
+def check_tunnel(url: str, link: socket.socket) -> None:
+    """Raises if plain HTTP goes through another user's program on this machine.
+
+    A relay at the port of a node that has left gets a valid proof, just as a tunnel does.
+    """
+    if not url.startswith("http:"):
+        return
+    host, port = link.getpeername()[:2]
+    if not ipaddress.ip_address(host).is_loopback:
+        return
+    for owner in _owners(host, port, link.getsockname()[1]):
+        if owner >= FIRST_USER and owner != os.geteuid():
+            raise RejectedError(f"{url} is not a node, but a relay of another user ({owner})")
+
+
+def _owners(host: str, port: int, client_port: int) -> Iterator[int]:
+    """The users whose sockets listen at an address, or have accepted this client there."""
+    for table in "tcp", "tcp6":
+        with contextlib.suppress(OSError), Path("/proc/net", table).open() as lines:
+            for _, local, remote, *rest in map(str.split, lines):
+                if local.endswith(f":{port:04X}") and int(remote[-4:], 16) in (0, client_port):
+                    words = [int(local[at : at + 8], 16) for at in range(0, len(local) - 5, 8)]
+                    packed = b"".join(word.to_bytes(4, sys.byteorder) for word in words)
+                    address = ipaddress.ip_address(packed)
+                    address = getattr(address, "ipv4_mapped", None) or address
+                    if address.is_unspecified or str(address) == host:
+                        yield int(rest[4])
 
 
 def _identity(folder: Path) -> str | None:
