@@ -60,6 +60,8 @@ enum Fault {
     SwapAddresses,
     PartialPartition,
     TakenMemory,
+    ReadErrors,
+    HungReads,
 }
 
 pub(crate) struct Nemesis {
@@ -166,6 +168,7 @@ impl Nemesis {
             ForkRace => crate::forks::race_with_replay(world),
             LateRequests => world.duplicate_requests_late(),
             Flood => world.flood(),
+            ReadErrors | HungReads => hinder_reads(world, fault, host),
             Shrink => self.shrink(world),
             Join | Drain => {}
         }
@@ -299,6 +302,26 @@ impl Nemesis {
     }
 }
 
+/// Makes reads fail or hang for a while, on one disk or on all. That damages no disk, so no limit
+/// applies.
+fn hinder_reads(world: &mut World, fault: Fault, host: HostId) {
+    let victims = if world.one_in(3) { world.hosts() } else { vec![host] };
+    for victim in victims {
+        if matches!(fault, Fault::HungReads) {
+            world.set_reads_hung(victim, true);
+            let delay = world.between(640..81_920);
+            world.after(delay, move |world| {
+                if world.clients.active {
+                    world.set_reads_hung(victim, false);
+                }
+            });
+        } else {
+            world[victim].disk.fail(Some(Failure::Reads));
+            later(world, move |world| mend_disk(world, victim));
+        }
+    }
+}
+
 /// Cuts the power of several machines, each after the previous one is marked down. They stay off
 /// until the faults end or another fault starts them.
 fn exodus(world: &mut World, first: HostId) {
@@ -323,7 +346,7 @@ fn swap_addresses(world: &mut World, host: HostId) {
 
 /// Gives `host` a fault that does not end by itself.
 pub(crate) fn afflict(world: &mut World, host: HostId) {
-    let (kind, all) = (world.rng.u32(..11), world.hosts());
+    let (kind, all) = (world.rng.u32(..13), world.hosts());
     let other = Vec::from_iter(world.pick(all.clone()));
     world.trace(format_args!("fault: lasting fault {kind} at {host}, with {other:?}"));
     match kind {
@@ -337,6 +360,8 @@ pub(crate) fn afflict(world: &mut World, host: HostId) {
         7 => world.set_disk_full(host, true),
         8 => world.set_starved(host, true),
         10 => world.set_disk_hung(host, true),
+        11 => world[host].disk.fail(Some(Failure::Reads)),
+        12 => world.set_reads_hung(host, true),
         _ => world
             .set_slowness(host, Slowness { processor: 100, disk: 100, link: 10, ..Slowness::NONE }),
     }

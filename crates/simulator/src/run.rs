@@ -117,6 +117,7 @@ impl World {
         self.clear_hardware_failures();
         self.exercise_all();
         self.await_repair();
+        self.check_disk_accounts();
         self.remove_destroyed_machines(5);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
         self.consensus.are_losses_declared = false;

@@ -45,6 +45,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "new work was refused for lack of space",
         "observations were divided",
         "pages were verified after joining",
+        "scrubbing could not read",
         "scrubbing found rot",
         "the newest commit was recomputed",
         "two machines were damaged",

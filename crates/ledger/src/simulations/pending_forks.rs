@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::users::usage::Holding;
-use crate::{Fork, Iteration, Ledger, Resource, SimId, Simulation};
+use crate::{Fork, Format, Iteration, Ledger, Resource, SimId, Simulation};
 
 /// A commit of the parent.
 type Start = (SimId, Iteration);
@@ -42,6 +42,22 @@ impl PendingForks {
 }
 
 impl Ledger {
+    /// The commit of `parent` that the fork `name` waits for.
+    pub fn awaited_by_fork(&self, parent: SimId, name: &str) -> Option<Iteration> {
+        let mut pending = self.pending_forks.0.keys();
+        pending.find(|((sim, _), fork)| *sim == parent && fork == name).map(|&((_, k), _)| k)
+    }
+
+    /// Replaces [`Fork::NEWEST`] by a commit, which is the same for every attempt.
+    pub(crate) fn choose_commit(&self, fork: &mut Fork) {
+        if fork.iteration == Fork::NEWEST && self.format() >= Format::V7 {
+            let made = self.named(&fork.name).map(|it| it.base.iteration);
+            let newest = || self.simulations.get(&fork.parent)?.committed;
+            let chosen = made.or(self.awaited_by_fork(fork.parent, &fork.name)).or_else(newest);
+            fork.iteration = chosen.unwrap_or(0);
+        }
+    }
+
     /// Ends the charge for an earlier attempt at `fork`. Returns its commit, if there was one.
     pub(crate) fn take_pending_fork(&mut self, fork: &Fork) -> Option<Start> {
         let start = (fork.parent, fork.iteration);

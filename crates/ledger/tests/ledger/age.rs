@@ -84,6 +84,20 @@ impl Forecast {
         })
     }
 
+    /// A commit of the head whose blocks are on every node.
+    pub fn commit_everywhere(&self) -> Commit {
+        let (_, head) = self.cluster.ledger().head(self.sim).unwrap();
+        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
+        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
+        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
+        Commit {
+            summary,
+            busiest_ms: 2000,
+            exceptions: blocks.map(|at| (at, everywhere())).collect(),
+            block_digests: Vec::new(),
+        }
+    }
+
     pub fn cycle(&mut self, batches: u64) {
         let (sim, first) = (self.sim, self.simulation().next_sequence);
         let until = self.simulation().until + ITERATIONS;
@@ -92,16 +106,7 @@ impl Forecast {
         let outcomes = self.cluster.append(&self.cluster.entry(Vec::new(), commands));
         assert!(outcomes.iter().all(Result::is_ok));
 
-        let (run, head) = self.cluster.ledger().head(sim).unwrap();
-        let everywhere = || self.acked_by().iter().map(|it| it.node).collect();
-        let blocks = 0..self.cluster.ledger().plan_of(head).unwrap().assignments.len();
-        let summary = Summary { statistics: vec![1 << 60; 3], ..Summary::default() };
-        let commit = Commit {
-            summary,
-            busiest_ms: 2000,
-            exceptions: blocks.map(|at| (at, everywhere())).collect(),
-            block_digests: Vec::new(),
-        };
+        let (run, commit) = (self.cluster.ledger().head(sim).unwrap().0, self.commit_everywhere());
         let iteration = |k| {
             let open = Decision::Open { run, chain_blocks: 0 };
             [open, Decision::StartIterations(run, k), Decision::Commit(run, commit.clone())]

@@ -1,6 +1,8 @@
 //! Which batches a fork takes, and when a second request with its name is the same fork.
 
-use stratus_ledger::{Ack, Applied, Command, CommandResult, Error, Fork, Simulation};
+use stratus_ledger::{
+    Ack, Applied, Command, CommandResult, Commit, Decision, Error, Fork, Holdings, Simulation,
+};
 
 use crate::age::Forecast;
 
@@ -95,4 +97,36 @@ fn forks_of_two_simulations_that_share_a_commit_are_different_forks() {
     fork(&mut forecast, &[], |_| {}).unwrap();
     let other = fork(&mut forecast, &[], |it| it.parent = sibling);
     assert!(matches!(other, Err(Error::Conflict(_))));
+}
+
+#[test]
+fn the_newest_commit_does_not_expire_while_forks_wait_for_its_copies() {
+    let mut forecast = Forecast::new(1);
+    let sim = forecast.sim;
+    let run = forecast.cluster.ledger().head(sim).unwrap().0;
+    forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+    forecast.cluster.command(Command::Run { sim, until: 50 }).unwrap();
+    let request = |forecast: &mut Forecast, name: &str| {
+        fork(forecast, &[], |it| (it.iteration, it.name) = (Fork::NEWEST, name.into()))
+    };
+    for iteration in 1..=50 {
+        let commit = if iteration == 7 { Commit::default() } else { forecast.commit_everywhere() };
+        forecast.cluster.apply_decision(Decision::Open { run, chain_blocks: 0 });
+        forecast.cluster.apply_decision(Decision::StartIterations(run, iteration));
+        forecast.cluster.apply_decision(Decision::Commit(run, commit));
+        for name in ["fork", "second"].into_iter().filter(|_| iteration == 7) {
+            assert!(matches!(request(&mut forecast, name), Err(Error::Unavailable(_))));
+        }
+    }
+    let (state, ledger) = (forecast.simulation().state(7), forecast.cluster.ledger());
+    let blocks = vec![(state, ledger.checkpoints[&state].plan().blocks().collect())];
+    let holdings = Holdings { as_of: ledger.index, blocks, ..Holdings::default() };
+    for node in forecast.acked_by() {
+        forecast.cluster.command(Command::AddReplicas(node, holdings.clone())).unwrap();
+    }
+    for name in ["fork", "second", "fork"] {
+        request(&mut forecast, name).unwrap();
+        assert_eq!(forecast.cluster.ledger().named(name).unwrap().base, state);
+    }
+    assert_eq!(forecast.simulation().oldest(), 50);
 }

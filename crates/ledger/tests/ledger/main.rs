@@ -6,6 +6,7 @@ mod age;
 mod calls;
 mod checkpoints;
 mod cluster;
+mod disk_space;
 mod feeds;
 mod forks;
 mod members;

@@ -43,6 +43,9 @@ pub const MAX_LINGER: Duration = Duration::from_millis(150);
 pub const MAX_UPLOADING_BYTES: usize = 16 << 20;
 /// The least size of the write that probes a failed disk: one page.
 pub const MIN_PROBE_BYTES: usize = 4 << 10;
+/// A disk with this much room is not full, even if some larger upload does not fit. Other nodes can
+/// take that upload, or it is refused.
+pub const MAX_UPLOAD_PROBE_BYTES: usize = 1 << 20;
 /// The first pause between probes of a disk that has failed. It doubles if the disk fails again soon.
 pub const MIN_PROBE_PAUSE: Duration = Duration::from_millis(500);
 /// The longest pause between probes. It is shorter than the time that a run waits for full disks.

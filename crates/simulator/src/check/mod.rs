@@ -11,6 +11,7 @@
 //! | `forks.rs` | which batches a fork takes, and the copies of its first commit |
 //! | `bounds.rs` | queues as they run, and what is left at the end |
 
+mod accounts;
 mod bounds;
 mod changes;
 mod disks;

@@ -46,6 +46,7 @@ fn tags_on_consecutive_commits_take_no_more_disk_than_is_reserved_for_them() {
         scene.world.pass(10 * SECOND);
         let (stored, reserved) = (stored_bytes(&scene), scene.world.ledger().reserved_bytes(0));
         assert!(stored <= reserved, "{stored} B are stored, and {reserved} B reserved");
+        scene.world.check_disk_accounts();
     });
 }
 

@@ -54,11 +54,8 @@ fn leases_give_way_to_a_run_that_has_no_other_room_and_their_commits_are_compute
     });
 }
 
-/// Fills six disks during a run, and gives four of them room, one after another. Returns how many
-/// came back while most disks still counted as full.
-fn free_disks_in_turn(seed: u64, is_cancelled: bool) -> usize {
-    /// A disk counts as full for this many entries after it has room.
-    const LATELY_FULL_ENTRIES: u64 = 128;
+/// Fills six disks during a run, and gives four of them room, one after another.
+fn free_disks_in_turn(seed: u64, is_cancelled: bool) {
     let mut scene = Scene::new(seed, 6, |_| {});
     scene.start_running(100_000);
     fill_every_disk(&mut scene);
@@ -67,29 +64,23 @@ fn free_disks_in_turn(seed: u64, is_cancelled: bool) -> usize {
     if is_cancelled {
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
     }
-    let (leader, all_full_at) = (scene.world.leader(), scene.world.ledger().index.0);
+    let leader = scene.world.leader();
     let mut others = scene.world.hosts();
     others.retain(|&host| Some(host) != leader);
-    for (freed, &host) in others[..4].iter().enumerate() {
+    for &host in &others[..4] {
         scene.world.set_disk_full(host, false);
         let node = scene.member(host).id;
         let health = |world: &World| world.ledger().member(node).health;
         scene.world.until("it has room", |it| health(it) != NodeHealth::Degraded(Cause::Disk));
-        // The first two find four disks that really are full.
-        if freed >= 2 && scene.world.ledger().index.0 >= all_full_at + LATELY_FULL_ENTRIES {
-            return freed;
-        }
         assert_eq!(health(&scene.world), NodeHealth::Up);
         assert_eq!(scene.world.leader(), leader);
     }
-    4
 }
 
 #[test]
 fn while_most_disks_are_full_the_leader_stays_and_a_disk_with_room_works_at_once() {
     each_seed(|seed| {
-        assert_eq!(free_disks_in_turn(seed, true), 4);
-        // A run goes on as soon as two disks have room, and its entries may end the condition.
+        free_disks_in_turn(seed, true);
         free_disks_in_turn(seed, false);
     });
 }
@@ -309,4 +300,38 @@ fn disks_with_room_again_serve_no_probation_while_a_third_copy_needs_them() {
         scene.world.until("they have room", |world| full(world) == 0);
         assert!(scene.world.ledger().has_machines(3, |member| member.is_schedulable()));
     });
+}
+
+#[test]
+fn a_run_with_no_room_for_two_anchors_and_its_next_commit_waits_for_the_third_copy() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (sim, bytes) = (scene.sim, scene.world.ledger().reserved_bytes(0) / 4);
+        scene.world.set_budgets(1 << 30, bytes);
+        scene.world.until("the ledger knows", |world| {
+            world.ledger().members.iter().all(|member| member.disk_bytes == bytes)
+        });
+        scene.start_running(120);
+        scene.world.until("it ends", |world| {
+            let (ledger, simulation) = (world.ledger(), &world.ledger().simulations[&sim]);
+            let (newest, opened) =
+                (simulation.anchors.last(), ledger.head(sim).unwrap().1.opened());
+            assert!(simulation.anchors.len() == 1 || Some(&opened) == newest, "{opened} is open");
+            simulation.committed == Some(120)
+        });
+    });
+}
+
+#[test]
+fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() {
+    let mut scene = Scene::new(0, 3, |_| {});
+    let (sim, hosts) = (scene.sim, scene.world.hosts());
+    hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, 3 << 19));
+    let rows = scene.rows(100_000).into();
+    let batch = Request::Observe { sim, id: "large".into(), rows, sender: None };
+    let reply = scene.world.call_once(hosts[0], batch, 60 * SECOND);
+    assert!(matches!(reply, Some(Err(Error::Unavailable(_)))), "{reply:?}");
+    scene.world.pass(2 * SECOND);
+    assert_eq!(scene.world.ledger().full_disks(), 0);
+    scene.world.run(sim, 3).unwrap();
 }
