@@ -19,6 +19,9 @@ the node joins again without them. Its pages stay. It is read again every second
 copies elsewhere, or is no longer wanted. The node takes no work until a probe has been written and read back, so one bad sector
 costs it about a second, and a cluster of two can repair that record in place.
 
+Our first version let a draining node leave once the ledger listed it for nothing. The new random fault of [670](670-the-simulator-draws-read-errors.md) lost an initial state that way at
+once. A node now stays while any of its records, withdrawn or not, lacks copies on the nodes that stay.
+
 In the store, scrubbing reports such records and keeps them: all at once, if the superblock cannot be read either. Every flush reads the
 superblock back. The scans at the start used to take unreadable pages for free ones. They now fail, unless the pages look like bad sectors: fewer than
 256 in one read, each failing three times while the superblock can be read.

@@ -106,3 +106,22 @@ fn hung_reads_on_a_node_that_still_writes_stop_neither_a_run_nor_a_reader() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn nodes_that_drain_while_they_cannot_read_do_not_leave_with_the_last_copies() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let old = scene.world.hosts();
+        scene.observe("a");
+        let new = [3, 4, 5].map(|machine| scene.world.add_host(machine));
+        scene.world.until("they have joined", |it| new.iter().all(|&host| it.is_ready(host)));
+        old.iter().for_each(|&host| scene.world.fail_disk(host, Some(Failure::Reads)));
+        scene.world.pass(20 * SECOND);
+        assert!(!old.iter().any(|&host| is_listed(&scene, host)));
+        old.iter().for_each(|&host| scene.world.drain(host));
+        scene.world.pass(30 * SECOND);
+        scene.world.heal();
+        scene.world.until("they have left", |world| world.hosts() == new);
+        scene.world.run(scene.sim, 3).unwrap();
+    });
+}
