@@ -20,7 +20,8 @@ copies elsewhere, or is no longer wanted. The node takes no work until a probe h
 costs it about a second, and a cluster of two can repair that record in place.
 
 Our first version let a draining node leave once the ledger listed it for nothing. The new random fault of [670](670-the-simulator-draws-read-errors.md) lost an initial state that way at
-once. A node now stays while any of its records, withdrawn or not, lacks copies on the nodes that stay.
+once. A node now stays while any of its records, withdrawn or not, lacks copies on the nodes that stay. Another seed showed that a replacement
+which failed to be written took the withdrawn record with it, so that now stays until its replacement is flushed.
 
 In the store, scrubbing reports such records and keeps them: all at once, if the superblock cannot be read either. Every flush reads the
 superblock back. The scans at the start used to take unreadable pages for free ones. They now fail, unless the pages look like bad sectors: fewer than

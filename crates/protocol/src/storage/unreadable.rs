@@ -56,11 +56,11 @@ pub(crate) async fn retry_reads(cx: &Rc<LocalStore>) {
     }
 }
 
-/// The first withdrawn record after `last` whose chain is here.
+/// The first withdrawn record after `last` that could count again.
 fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
     let catalog = cx.catalog.borrow();
     let mut later = catalog.withdrawn.range((last.map_or(Unbounded, Excluded), Unbounded));
-    later.find(|&(&name, entry)| catalog.supports(name, &entry.label)).map(|(&name, _)| name)
+    later.find(|&(&name, entry)| catalog.can_restore(name, entry)).map(|(&name, _)| name)
 }
 
 /// Returns whether the record counts again.
@@ -69,7 +69,7 @@ async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
     let is_read = cx.rt.read(old.label.disk_name(name), old.bytes).await.is_ok();
     let mut catalog = cx.catalog.borrow_mut();
     let is_same = catalog.withdrawn.get(&name).is_some_and(|entry| entry.serial == old.serial);
-    let is_sound = is_read && is_same && catalog.supports(name, &old.label);
+    let is_sound = is_read && is_same && catalog.can_restore(name, &old);
     if is_sound {
         catalog.restore(cx, name);
     }
