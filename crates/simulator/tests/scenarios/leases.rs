@@ -1,6 +1,9 @@
 //! Leases, which must cost no disk space or recomputation when nobody is reading.
 
 use crate::scene::{SECOND, Scene, each_seed};
+use std::time::Duration;
+
+use stratus_grid::Grid;
 use stratus_protocol::{Error, Iteration, Reader, Request};
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
@@ -155,5 +158,28 @@ fn a_replay_that_nobody_waits_for_is_given_up() {
         scene.world.until("it is replayed", |it| it.ledger().runs_of(sim).count() == 2);
         scene.world.until("the replay ends", |it| it.ledger().runs_of(sim).count() == 1);
         assert!(scene.simulation().leases.is_empty());
+    });
+}
+
+#[test]
+fn a_lease_on_an_expired_commit_outlasts_other_leases_while_the_disks_are_mostly_empty() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 64 << 20, |_| {});
+        let (sim, mut large) = (scene.sim, scene.world.definition(scene.sim));
+        let lease = Request::TakeLease { sim, iteration: None, reader: None, user: None };
+        scene.world.set_times(SECOND / 1000, Duration::from_nanos(100));
+        scene.world.run(sim, 10).unwrap();
+        scene.world.call(lease.clone()).unwrap();
+        scene.world.run(sim, 70).unwrap();
+        // The share of each simulation is as many of its states as the large one has room for.
+        large.grid = Grid::new([1, 640, 640], [false; 3]).unwrap();
+        let large = scene.world.create(large);
+        for iteration in 71..74 {
+            scene.world.run(sim, iteration).unwrap();
+            scene.world.call(lease.clone()).unwrap();
+        }
+        scene.world.run(large, 2).unwrap();
+        assert_eq!(scene.simulation().oldest(), 50);
+        scene.world.read(sim, 10).unwrap();
     });
 }
