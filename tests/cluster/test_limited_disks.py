@@ -63,7 +63,7 @@ def test_a_node_is_not_healthy_until_it_has_verified_all_its_records(tmp_path):
         node = cluster.nodes[2]
         node.stop()
         # Free pages are read after the node has joined, since they may hold parts of the tables.
-        with open(node.dir / "records", "ab") as records:
+        with (node.dir / "records").open("ab") as records:
             records.write(bytes(1 << 20))
         flag.touch()
         try:
