@@ -118,6 +118,7 @@ def test_of_two_first_jobs_that_start_together_only_one_founds(submit, monkeypat
 def test_a_first_job_whose_founder_never_started_is_forgotten(submit):
     first = submit(1, 2)
     first.deployment.leave(first.ips)
+    assert not first.deployment.folder.urls()
     assert submit(3, 4).founder == "m3"
 
 
@@ -173,3 +174,15 @@ def test_a_job_asks_its_nodes_to_drain_even_if_the_cluster_does_not_answer(submi
         monkeypatch.setattr(Transport, "send", silent)
 
     assert fail_under_slurm(second, monkeypatch, fall_silent) == ["TERM"]
+
+
+def test_a_job_drains_if_for_lack_of_a_leader_nobody_knows_which_nodes_are_up(submit):
+    first = submit(1, 2, 3)
+    first.start()
+    first.join()
+    second = submit(4)
+    second.start()
+    cluster = second.join()
+    first.stop()
+    eventually(lambda: all(node["status"] != "up" for node in cluster.status()["nodes"]))
+    assert second.deployment.has_others(second.ips)
