@@ -4,8 +4,8 @@ Status: current
 
 ## How it showed
 
-`np.average` of int16 heights with uint8 weights was -122, not 814. `isclose`, `arange`, `nan_to_num`, `ones(dtype=None)`, `hypot`
-and `quantile` of integers at 0 or 1 also used other types than NumPy does. `np.float32(0.1) in {0.1}` was true.
+`np.average` of int16 heights with uint8 weights was -122, not 814. `isclose`, `arange`, `nan_to_num`, `ones(dtype=None)`, `hypot`,
+`clip`, `heaviside` and `quantile` of integers at 0 or 1 also used other types than NumPy does. `np.float32(0.1) in {0.1}` was true.
 
 ## The cause
 

@@ -148,6 +148,12 @@ def keeps_the_dtype_that_numpy_gives(x, n):
 
 
 @agrees
+def takes_the_type_of_a_float32_argument(x, n):
+    clipped = np.clip(METRES * 0, 0.1, SINGLES[2])[n] * 3
+    return float(clipped) + float(np.heaviside(n, SINGLES[0]) + 100)
+
+
+@agrees
 def takes_the_greatest_as_a_quantile(x, n):
     return np.quantile(COVER[: n + 1], 1) * 3
 
@@ -418,6 +424,7 @@ PRESSURES = np.array([1000.0, 850.0, 500.0])
 for source, saying in {
     "np.interp(x, PRESSURES, WEIGHTS)": "must increase",
     "np.searchsorted(PRESSURES * n, x)": "must increase",
+    "np.quantile(np.eye(2) * x, (), 0).sum()": "at least one",
     "x.clip(0)": "AttributeError",
     "np.sign(x > 0)": "TypeError",
     "round(FLOORS[n] > 0)": "TypeError",

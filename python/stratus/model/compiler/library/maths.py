@@ -286,8 +286,19 @@ def clip(a, /, a_min=ABSENT, a_max=ABSENT, *, min=None, max=None):
     return clipped(a, min if a_min is ABSENT else a_min, max if a_max is ABSENT else a_max)
 
 
+def _is_single(a):
+    return not as_in_0_2() and np.asarray(a).dtype == np.float32
+
+
+def _clip(number, low, high):
+    return _smaller(high, _larger(low, number))
+
+
 def clipped(a, low, high):
     if low is not None and high is not None:
+        if _is_single(low) or _is_single(high):
+            # All three decide the type, so a Python float is rounded to float32.
+            return map_items(lambda *items: _clip(*promote(*items)), np.array(a), low, high)
         return np.minimum(high, np.maximum(low, np.array(a)))
     result = np.array(a) if low is None else np.maximum(np.array(a), low)
     return result if high is None else np.minimum(result, high)
@@ -324,6 +335,8 @@ def _heaviside(number, at_zero):
 
 @implements(np.heaviside)
 def heaviside(a, at_zero, /):
+    if _is_single(at_zero) and is_number(a) and origin(a) != "NUMPY":
+        return np.float32(map_items(_heaviside, promote(a, np.float32(0))[0], at_zero))
     return map_items(_heaviside, _wide(a), at_zero)
 
 
