@@ -17,7 +17,7 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::pool_bytes;
+use crate::ledger::{lone_run_bytes, pool_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR,
@@ -82,6 +82,7 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
+    busy_runs: AtomicU64,
     wake_node: OnceLock<WakeNode>,
 }
 
@@ -112,8 +113,15 @@ pub struct MemoryUsage {
 impl MemoryPool {
     /// A pool for a node that may use `limit_bytes`.
     pub fn new(limit_bytes: u64) -> Arc<MemoryPool> {
-        let (used, resident_bytes, evicted_to_bytes, wake_node) = Default::default();
-        Arc::new(MemoryPool { limit_bytes, used, resident_bytes, evicted_to_bytes, wake_node })
+        let (used, resident_bytes, evicted_to_bytes, busy_runs, wake_node) = Default::default();
+        Arc::new(MemoryPool {
+            limit_bytes,
+            used,
+            resident_bytes,
+            evicted_to_bytes,
+            busy_runs,
+            wake_node,
+        })
     }
 
     /// The node's `--memory`.
@@ -157,6 +165,19 @@ impl MemoryPool {
     /// Whether half of the headroom would be in use even if the cache were emptied.
     pub fn is_overcommitted(&self) -> bool {
         self.needed_bytes() > self.capacity_bytes().midpoint(self.limit_bytes)
+    }
+
+    /// Records how many runs have an iteration open or prefetched.
+    pub fn set_busy_runs(&self, count: u64) {
+        self.busy_runs.store(count, Relaxed);
+    }
+
+    /// Whether several runs together have taken more than even a lone run may.
+    pub fn is_crowded_by_runs(&self) -> bool {
+        use MemoryUse::{Kernels, Observations, States, Steps, Totals};
+        let uses = [States, Observations, Totals, Kernels, Steps].map(|it| self.used_bytes(it));
+        self.busy_runs.load(Relaxed) > 1
+            && uses.iter().sum::<u64>() > lone_run_bytes(self.limit_bytes)
     }
 
     fn needed_bytes(&self) -> u64 {

@@ -111,6 +111,10 @@ impl Workspace {
         drop(steps);
         if outcome.is_ok() && bytes > held && !is_exempt {
             memory.await_eviction();
+            // The only fitted step may pass the pool. The leader then gives its run a turn alone.
+            if memory.pool.is_crowded_by_runs() {
+                return Err(Failure::crowded_out());
+            }
         }
         outcome
     }
@@ -229,6 +233,19 @@ mod tests {
         assert!(is_postponed(running.grow_to(0)));
         drop(running);
         start(&memory, -1, 2).grow_to(2000).unwrap();
+    }
+
+    #[test]
+    fn a_step_that_outgrows_what_other_runs_leave_asks_to_run_alone() {
+        let pool = MemoryPool::new(4 << 30);
+        let (memory, mut states) =
+            (StepMemory::new(pool.clone(), 1), pool.reservation(MemoryUse::States));
+        states.resize(2 << 30);
+        pool.set_busy_runs(2);
+        start(&memory, 0, 1).grow_to(1 << 30).unwrap();
+        assert!(start(&memory, 0, 1).grow_to(2 << 30).unwrap_err().is_crowded_out);
+        pool.set_busy_runs(1);
+        start(&memory, 0, 1).grow_to(2 << 30).unwrap();
     }
 
     #[test]

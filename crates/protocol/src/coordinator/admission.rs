@@ -12,6 +12,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use stratus_planner::{NodeId, Plan};
@@ -20,9 +21,9 @@ use super::footprint::{Excess, Footprint, Need, RowShares, rows, shared_bytes};
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
-use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
+use super::settings::{ALONE_ITERATIONS, MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
 use crate::ledger::{Decision, Run};
-use crate::{Index, Iteration, Ledger, Name, RunId, Time};
+use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
 
 #[derive(Default)]
 pub(super) struct Admission {
@@ -38,6 +39,8 @@ pub(super) struct Admission {
     nodes: Vec<(NodeId, u64)>,
     footprints: BTreeMap<RunId, Footprint>,
     overstays: Overstays,
+    /// The iterations in which a simulation's steps are too large to share the nodes.
+    alone: BTreeMap<SimId, Range<Iteration>>,
     preempted: Vec<RunId>,
 }
 
@@ -83,6 +86,11 @@ impl Admission {
     /// Since when a run that needs memory has made no commit.
     pub fn stalled_since(&self, id: RunId) -> Option<Time> {
         Some(self.places.get(&id)?.progress.1)
+    }
+
+    /// Gives a run all the memory in its next turns. A step's lists can outgrow any estimate.
+    pub fn run_alone(&mut self, run: &Run) {
+        self.alone.insert(run.sim, run.done..run.done + ALONE_ITERATIONS);
     }
 
     /// The node on which a run does not fit even alone, if there is one.
@@ -178,7 +186,10 @@ impl Admission {
             if held == 0 && !ledger.can_advance(run) {
                 continue;
             }
-            let need = self.need(ledger, id, row_shares(id));
+            let mut need = self.need(ledger, id, row_shares(id));
+            if self.alone.get(&run.sim).is_some_and(|it| it.contains(&run.done)) {
+                need.raise_to(self.capacity_bytes);
+            }
             let (progress, window) = ((run.done, now), 0);
             let new = Place { queued_at: now, turn_began: None, progress, window, need };
             let mut place = Place { window, need, ..previous.remove(&id).unwrap_or(new) };
@@ -195,6 +206,7 @@ impl Admission {
                 claims.push(Claim::new(ledger, id, run, need, held));
             }
         }
+        self.alone.retain(|&sim, _| ledger.simulations.is_active(sim));
         self.footprints.retain(|id, _| self.places.contains_key(id));
         claims
     }

@@ -59,6 +59,7 @@ impl Evictor {
 
         let runs = ledger.active_runs().map(|(_, run)| run);
         let busy = runs.filter(|run| run.is_prefetching || !run.open.is_empty());
+        cx.pool.set_busy_runs(busy.clone().count() as u64);
         let busy = BTreeSet::from_iter(busy.map(|run| run.sim));
         let priority = |sim: &SimId| ledger.simulations.get(sim).map(|it| it.definition.priority);
         let foremost = busy.iter().filter_map(priority).max();

@@ -139,3 +139,26 @@ fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
         panic!("the runs restart each other for ever");
     });
 }
+
+#[test]
+fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        scene.world.set_budgets(Scene::STATE_BYTES * 6, 1 << 30);
+        for host in scene.world.hosts() {
+            scene.world.kill(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        // No iteration ends in this test, so only a restart frees memory.
+        scene.world.set_times(SECOND / 100, 10 * SECOND);
+        let sim = start_experiment(&mut scene);
+        let open = |world: &World| world.ledger().head(sim).unwrap().1.open.len();
+        scene.world.pass(2 * SECOND);
+        let before = open(&scene.world);
+        assert!(before > 1);
+        scene.world.kill(scene.world.hosts().into_iter().last().unwrap());
+        scene.world.until("fewer iterations are open", |world| (1..before).contains(&open(world)));
+        assert_eq!(scene.world.ledger().simulations[&sim].committed, Some(0));
+    });
+}
