@@ -178,11 +178,11 @@ def test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time(cluster):
         cell.t = table[(cell.x * 7919 + cell.iteration) % 800_000]
 
     base = user(cluster, "ada").simulation("base", model, zeros(200))
-    members = [base.fork(f"member-{number}") for number in range(18)]
+    members = [base.fork(f"member-{number}") for number in range(24)]
     for member in members:
-        member.run(5, wait=False)
+        member.run(12, wait=False)
     for member in members:
-        member.wait(5)
+        member.wait(12)
 
 
 turbulent = stratus.Model(state={"t": "f4"}, cross_check=False)
@@ -321,3 +321,25 @@ def test_a_small_node_gets_a_share_that_fits_its_memory():
         while sim.committed < 4:
             peak_mib = max(peak_mib, resident_mib(cluster.nodes[3]))
         assert peak_mib <= 1.1 * 128
+
+
+def test_a_step_whose_lists_do_not_fit_beside_another_run_gets_a_turn_alone(cluster):
+    lists = stratus.Model({"t": "f4"}, {"t": "f4"}, {"t": stratus.Ordered()}, cross_check=False)
+
+    @lists.trigger
+    def _(obs, state, emit):
+        for _ in range(1000):
+            emit(int(obs.y + 0.5), int(obs.x + 0.5), t=obs.t)
+
+    @lists.aggregate
+    def _(cell, total):
+        for reading in total:
+            cell.t += reading.t
+
+    large = cluster.simulation("large", turbulent, noise(5500, 5500), retention=0)
+    large.run(10**6, wait=False)
+    sim = cluster.simulation("lists", lists, zeros(4), priority=1)
+    sim.observe(batch(5000, 1.3))
+    large.wait(2)
+    sim.run(1)
+    large.wait(large.committed + 1)

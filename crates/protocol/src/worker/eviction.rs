@@ -46,6 +46,7 @@ impl Evictor {
         }
         if is_urgent || cx.pool.needs_eviction() {
             cx.store.shrink_cache();
+            cx.cache_shrunk.notify();
         }
     }
 

@@ -313,6 +313,7 @@ impl Collector {
                 )))
             }
             Store::Ordered(lists) => {
+                (self.safepoint)(false, lists.bytes_when_sorted(z))?;
                 lists.complete(z);
                 Ok(())
             }

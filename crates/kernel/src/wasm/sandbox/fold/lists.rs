@@ -79,6 +79,12 @@ impl Lists {
         sorted + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
+    /// The memory once plane `z` is [complete](Self::complete).
+    pub fn bytes_when_sorted(&self, z: u32) -> usize {
+        let values = self.ring[z as usize % self.ring.len()].values.len();
+        self.bytes() + 8 * values.saturating_sub(self.sorted.capacity())
+    }
+
     /// The size of the transitions in the planes that are not yet closed.
     pub fn open_bytes(&self) -> usize {
         self.open_bytes
