@@ -10,7 +10,8 @@ committed nothing, because the consensus thread went on sending heartbeats.
 **Fix.** There are two, since a main thread can hang for other reasons.
 
 - A watchdog on the consensus thread counts periods in which the driver has not advanced. After 5 s the voter hands over, and starts no
-  election until the driver runs again. It still votes.
+  election until the driver runs again. It still votes. Each hang that ends doubles the limit, up to 80 s, so that voters which
+  are all slow to take up the leadership do not pass it round for ever.
 - One thread writes the log from a queue of 4 MiB. A panic and the reason for an exit go through it too, with a timeout. A thread waits
   for its own line, so that a killed node has logged what it did, but all threads together wait only about 50 ms in each second.
 

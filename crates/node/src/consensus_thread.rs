@@ -28,6 +28,9 @@ const WATCHDOG_PERIOD: Duration = Duration::from_millis(500);
 /// The driver is hung if it has not advanced in this many periods. Its timers wake it several times
 /// a second. Periods are counted, and not time, so that a pause of the whole process is ignored.
 const HUNG_PERIODS: u32 = 10;
+const MAX_DOUBLINGS: u32 = 4;
+/// The limit returns to [`HUNG_PERIODS`] after ten minutes without a hang.
+const FORGET_PERIODS: u32 = 1200;
 
 /// The consensus thread, which ends when this is dropped. It sleeps unless the node is a voter.
 pub(crate) struct ConsensusThread {
@@ -81,13 +84,37 @@ impl ConsensusThread {
 }
 
 async fn watch_driver(consensus: Consensus, idle_periods: Arc<AtomicU32>) {
+    let mut watchdog = Watchdog::default();
     loop {
         tokio::time::sleep(WATCHDOG_PERIOD).await;
-        let idle = idle_periods.fetch_add(1, Relaxed);
-        if idle == HUNG_PERIODS {
-            tracing::error!("this node's main thread hangs; it will not lead until that ends");
+        consensus.set_node_hung(watchdog.is_hung(idle_periods.fetch_add(1, Relaxed)));
+    }
+}
+
+/// Allows the driver twice as long after each hang that has ended. Otherwise, if taking up the
+/// leadership took every voter longer than the limit, each would hand over as soon as it was elected.
+#[derive(Default)]
+struct Watchdog {
+    was_hung: bool,
+    doublings: u32,
+    periods_since_hang: u32,
+}
+
+impl Watchdog {
+    /// Called once in each period, with the periods for which the driver has been idle.
+    fn is_hung(&mut self, idle_periods: u32) -> bool {
+        let is_hung = idle_periods >= HUNG_PERIODS << self.doublings;
+        self.periods_since_hang =
+            if is_hung { 0 } else { self.periods_since_hang.saturating_add(1) };
+        match (std::mem::replace(&mut self.was_hung, is_hung), is_hung) {
+            (false, true) => {
+                tracing::error!("this node's main thread hangs; it will not lead until that ends")
+            }
+            (true, false) => self.doublings = (self.doublings + 1).min(MAX_DOUBLINGS),
+            _ if self.periods_since_hang == FORGET_PERIODS => self.doublings = 0,
+            _ => {}
         }
-        consensus.set_node_hung(idle >= HUNG_PERIODS);
+        is_hung
     }
 }
 
@@ -154,5 +181,20 @@ pub(crate) fn event(news: ConsensusEvent) -> Event {
         ConsensusEvent::LeaderIs(leader) => Event::LeaderIs(leader),
         ConsensusEvent::ReadyVoters(voters) => Event::ReadyVoters(voters),
         ConsensusEvent::ConfiguredVoters(voters) => Event::ConfiguredVoters(voters),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_driver_that_is_only_slow_is_soon_given_the_time_that_it_needs() {
+        let mut watchdog = Watchdog::default();
+        let mut hangs_in =
+            |periods| (0..periods).filter(|&idle| watchdog.is_hung(idle)).count() > 0;
+        assert_eq!([(); 3].map(|()| hangs_in(3 * HUNG_PERIODS)), [true, true, false]);
+        assert!((0..FORGET_PERIODS).all(|_| !hangs_in(1)));
+        assert!(hangs_in(HUNG_PERIODS + 1));
     }
 }
