@@ -7,28 +7,37 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.cases import Case, assert_same_bits, eventually, nudging
+from cluster.cases import Case, assert_same_bits, nudging
+from stratus.client.initial import Initial
 from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
 SMALL = Case()
 
 
-def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
-    whole, boxes = CASE.initial["t"], []
+def test_several_clients_load_parts_of_a_function_at_once(cluster, name, monkeypatch):
+    whole, boxes, hashed = CASE.initial["t"], [], []
+    fingerprint = Initial.fingerprint
 
     def initial(z, y, x):
         boxes.append(whole[z, y, x].size)
         return {"t": whole[z, y, x]}
 
+    def hash_of_a_copy(_, **options):
+        hashed.append(options)
+        return fingerprint(Initial(CASE.initial, nudging(), None, None), **options)
+
     def load(index):
         return cluster.simulation(name, nudging(), initial, shape=CASE.shape, part=(index, 3))
 
+    # Each client hashes the state once. The other reads are counted.
+    monkeypatch.setattr(Initial, "fingerprint", hash_of_a_copy)
     with ThreadPoolExecutor() as pool:
         simulation, *_ = pool.map(load, range(3))
     simulation.wait(0)
     assert_same_bits(simulation.read(0), CASE.initial)
     assert sum(size for size in boxes if size > 1) == whole.size
+    assert hashed == [{"in_full": True}] * 3
 
 
 class Levels:
@@ -64,8 +73,7 @@ def test_a_netcdf_file_that_is_compressed_by_level_is_unpacked_in_advance(tmp_pa
 def test_a_load_that_was_cut_short_is_finished_by_the_same_call(cluster, name):
     cluster.simulation(name, nudging(), CASE.initial, part=(1, 2))
     assert cluster.open(name).committed == -1
-    with pytest.warns(UserWarning, match="not compared"):
-        resumed = cluster.simulation(name, nudging(), CASE.initial)
+    resumed = cluster.simulation(name, nudging(), CASE.initial)
     assert_same_bits(resumed.read(), CASE.initial)
 
 
@@ -132,28 +140,59 @@ def test_resuming_compares_coordinates_as_well_as_values(cluster, name):
         cluster.simulation(name, nudging(), {"t": field.assign_coords(x=field.x + 5)})
 
 
-def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch):
-    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
-    cells = CASE.initial["t"]
-    moved = cells.copy()
+def moved_by_one_cell():
+    """A state that differs from the case's in the first piece, and outside the sample."""
+    moved = CASE.initial["t"].copy()
     moved[-1, 7, 9] += 1
+    return moved
 
-    def load(state, is_cut_short=False):
-        def initial(*box):
-            if is_cut_short and state[box].size > 64 and box[2].stop == CASE.shape[2]:
-                path = f"/v1/simulations/{name}/pieces"
-                eventually(lambda: cluster._transport.json("GET", path)["pieces"][0]["loaded"])
-                raise ZeroDivisionError
-            return {"t": state[box]}
 
-        return cluster.simulation(name, nudging(), initial, shape=CASE.shape)
+def load_function(cluster, name, cells, part=None):
+    def initial(*box):
+        return {"t": cells[box]}
 
-    with pytest.raises(ZeroDivisionError):
-        load(cells, is_cut_short=True)
+    return cluster.simulation(name, nudging(), initial, shape=CASE.shape, part=part)
+
+
+@pytest.mark.parametrize("hash_of_0_2_0", [None, "sample"])
+@pytest.mark.filterwarnings("ignore:.*not compared")
+def test_a_load_that_0_2_0_began_never_mixes_two_states(cluster, name, monkeypatch, hash_of_0_2_0):
+    cells, fingerprint = CASE.initial["t"], Initial.fingerprint
+    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    with monkeypatch.context() as old:
+        old.setattr(Initial, "fingerprint", lambda self, **_: hash_of_0_2_0 and fingerprint(self))
+        load_function(cluster, name, cells, (0, 2))
+    with pytest.raises(stratus.ConflictError, match="without `part`"):
+        load_function(cluster, name, cells, (1, 2))
     with pytest.raises(stratus.ConflictError, match="first sent with other values"):
-        load(moved)
+        load_function(cluster, name, moved_by_one_cell())
     assert cluster.open(name).committed == -1
-    assert_same_bits(load(cells).read(0), CASE.initial)
+    assert_same_bits(load_function(cluster, name, cells).read(0), CASE.initial)
+
+
+@pytest.mark.parametrize("part", [None, (0, 2), (1, 2)])
+def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch, part):
+    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    load_function(cluster, name, CASE.initial["t"], (0, 2))
+    with pytest.raises(stratus.ConflictError, match="another initial state"):
+        load_function(cluster, name, moved_by_one_cell(), part)
+    assert cluster.open(name).committed == -1
+    assert_same_bits(load_function(cluster, name, CASE.initial["t"]).read(0), CASE.initial)
+
+
+def test_of_two_clients_that_begin_at_once_with_two_states_one_is_refused(cluster, name):
+    pending = [(0, 2)]
+
+    def initial(*box):
+        # This client has already found that the simulation does not exist.
+        if pending:
+            load_function(cluster, name, CASE.initial["t"], pending.pop())
+        return {"t": moved[box]}
+
+    moved = moved_by_one_cell()
+    with pytest.raises(stratus.ConflictError, match="exists with another"):
+        cluster.simulation(name, nudging(), initial, shape=CASE.shape, part=(1, 2))
+    assert cluster.open(name).committed == -1
 
 
 def test_a_script_can_run_again_with_its_attributes_retention_and_tags(cluster, name):
@@ -174,12 +213,12 @@ def test_a_script_can_run_again_with_its_attributes_retention_and_tags(cluster, 
         script().tag("spun-up")
 
 
-def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(cluster, name):
-    moved = CASE.initial["t"].copy()
-    moved[0, 7, 9] += 1
-    cluster.simulation(name, nudging(), CASE.initial, part=(0, 2))
-    cluster.simulation(name, nudging(), {"t": moved}, part=(1, 2)).wait(0)
-    with pytest.raises(stratus.ConflictError, match="another initial state"):
-        cluster.simulation(name, nudging(), {"t": moved}, part=(0, 2))
+def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(
+    cluster, name, monkeypatch
+):
+    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    load_function(cluster, name, CASE.initial["t"]).run(1)
     for index in range(2):
-        cluster.simulation(name, nudging(), CASE.initial, part=(index, 2))
+        with pytest.raises(stratus.ConflictError, match="another initial state"):
+            load_function(cluster, name, moved_by_one_cell(), (index, 2))
+        load_function(cluster, name, CASE.initial["t"], (index, 2))

@@ -131,8 +131,8 @@ class Cluster:
         """Creates a simulation, or resumes the one of that name.
 
         Running a script again changes nothing. Resuming with another model, grid or initial state
-        is a `ConflictError`. Only a sample of `initial` is compared if it is a function that gives
-        over 64 MiB, and of one that is loaded in parts, only this share until the first run.
+        is a `ConflictError`. Once it is loaded, only a sample of `initial` is compared if that is a
+        function that gives over 64 MiB.
 
         Args:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
@@ -149,7 +149,8 @@ class Cluster:
             attributes: Global attributes for its Datasets.
             deadline_s: The time allowed for a cycle. The dashboard compares each cycle with it.
             part: `(i, n)` loads only share `i` of `n`, so that `n` clients can load at once. It
-                does not wait for the others; `sim.wait(0)` does.
+                does not wait for the others; `sim.wait(0)` does. Each client reads all of
+                `initial`, to check that they have the same.
         """
         from stratus.client.definition import (
             checked,
@@ -174,20 +175,20 @@ class Cluster:
                 f"{name} has no initial state yet. Give `initial=`, or --initial."
             )
         source, shape = None, stated_shape(grid, shape)
+        is_shared = part is not None and part[1] > 1
         if initial is not None:
-            source = Initial(initial, checked(model), grid, shape, existing, part is not None)
+            source = Initial(initial, checked(model), grid, shape, existing, is_shared)
         shape = source.shape if source else shape or (existing or {})["shape"]
         readers = [readers] if isinstance(readers, str) else readers
         options = {"priority": priority, "readers": readers}
         notes = {"attributes": attributes, "deadline_s": deadline_s}
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = retained(definition, existing, retention)
-        definition = fingerprinted(definition, existing, None if part else source)
+        definition = fingerprinted(definition, existing, source, is_shared)
         description = created(self._transport, "PUT", path, definition, model, shape)
         simulation = Simulation(self._transport, description)
-        if source is not None and (description["committed"] is None or part is not None):
-            is_compared = part is None and is_fully_hashed(definition, source)
-            simulation._load(source, part, is_compared, progress)
+        if source is not None and description["committed"] is None:
+            simulation._load(source, part, is_fully_hashed(definition), progress)
         simulation._check_before_running(model)
         return simulation
 

@@ -24,7 +24,7 @@ if TYPE_CHECKING:
 #: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
 InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
 Box = tuple[slice, ...]
-#: A function may be slow, so a larger state that comes from one is only sampled.
+#: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
@@ -37,7 +37,7 @@ class Initial:
     Args:
         grid, shape: What the caller says. Without either, the source must show the shape.
         resumed: The description of the simulation that is being resumed.
-        is_shared: Whether other processes load most of the cells, so that this one reads few.
+        is_shared: Whether other processes load most of the cells, so that no copy is made.
     """
 
     def __init__(
@@ -53,7 +53,7 @@ class Initial:
         if self._path:
             exports.recover(self._path)
         self._version = self._path and exports.version(self._path)
-        opened = _opened(source, model, is_shared)
+        opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
                 "`initial` is a dict of fields, an xarray Dataset, the path of a Zarr or NetCDF "
@@ -94,11 +94,6 @@ class Initial:
         """The box of all the cells."""
         return tuple(slice(0, length) for length in self.shape)
 
-    @property
-    def is_sampled(self) -> bool:
-        """Whether the fingerprint covers only a sample of the cells."""
-        return self._function is not None and self.size_bytes > MAX_HASHED_FUNCTION_BYTES
-
     def attributes(self, field: str) -> dict[str, Any]:
         """A field's attributes in the source Dataset, such as its units."""
         known = getattr(self._fields.get(field), "attrs", {})
@@ -112,10 +107,10 @@ class Initial:
             if isinstance(given, np.ndarray) or np.ndim(given) == 0:
                 _check_values(name, decoded(name, given, exact=True), self._dtype[name])
 
-    def fingerprint(self) -> str:
-        """Hashes of the state, as "SAMPLE-ALL". For a large state from a function, only SAMPLE."""
+    def fingerprint(self, *, in_full: bool = False) -> str:
+        """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
         sample = self._hash(_samples(self.shape))
-        if self.is_sampled:
+        if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
             return sample
         return f"{sample}-{self._hash(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))}"
 
@@ -273,13 +268,13 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")
 
 
-def _opened(source: Any, model: "Model", is_shared: bool) -> Any:
+def _opened(source: Any, model: "Model") -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
     where: Any = source if is_path else getattr(source, "encoding", {}).get("source")
     is_export = bool(where) and exports.is_export(Path(where))
     if is_export:
-        exports.check(Path(where), list(model.state), read=is_path and not is_shared)
+        exports.check(Path(where), list(model.state), read=is_path)
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened
