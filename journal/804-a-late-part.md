@@ -1,6 +1,6 @@
 # 804. A load in parts mixed two initial states in silence
 
-Status: current
+Status: replaced by 810
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 807. On NFS, a killed overwrite hid the backup from a restore
 
-Status: current
+Status: replaced by 812
 
 ## How it showed
 

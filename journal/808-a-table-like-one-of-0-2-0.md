@@ -1,6 +1,6 @@
 # 808. A new table can be taken for one that 0.2.0 sent
 
-Status: current
+Status: replaced by 811
 
 ## How it showed
 

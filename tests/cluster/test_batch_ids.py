@@ -1,5 +1,8 @@
 """Each row counts once, however it is encoded or divided, and other tables count too."""
 
+import datetime
+import itertools
+import re
 import subprocess
 import sys
 
@@ -90,16 +93,77 @@ def test_tables_that_differ_only_where_the_model_does_not_look_all_count(simulat
         simulation.observe(dict(plain) | {"source": [object()]})
 
 
-def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(cluster, simulation):
-    table, first, second = rows(1001).slice(0, 11), report("2026-05-01"), report("2026-05-02")
-    acks = [as_0_2_0(simulation, it) for it in (table, first)]
-    for _ in range(2):
-        again = stratus.connect(cluster.dir).open(simulation.name)
-        assert again.observe(table) == acks[0]
-        with pytest.warns(UserWarning, match="give it an `id`"):
-            assert again.observe(first) == acks[1]
-        assert again.observe(second).sequence == 2
-    assert counted(simulation) == 13
+@pytest.mark.parametrize(
+    "column",
+    [
+        lambda n: pd.Series([2**60 + n, None], dtype="Int64"),
+        lambda n: pd.Series([2**60 + n, None], dtype="category"),
+        lambda n: [2**60 + n, np.nan],
+        lambda n: pd.Series([pd.Timestamp(2026, 5, 1, nanosecond=n, tz="UTC")] * 2),
+        lambda n: [datetime.date(2026, 5, 1), datetime.datetime(2026, 5, 1, n)],
+        lambda n: pa.array([n, n], pa.time64("ns")),
+        lambda n: xr.DataArray([0, 1], attrs={"units": f"hours since 2026-05-0{n + 1}"}),
+    ],
+)
+def test_no_conversion_hides_a_difference_between_two_tables(simulation, column):
+    tables = [rows(2).to_pydict() | {"time": column(n)} for n in (0, 1, 0)]
+    assert [simulation.observe(table).sequence for table in tables] == [0, 1, 0]
+
+
+def test_an_index_that_pandas_stores_as_a_range_tells_tables_apart(simulation, tmp_path):
+    for n in range(2):
+        frame = rows(2).to_pandas().set_axis(pd.RangeIndex(n, n + 2, name="hour"))
+        frame.to_parquet(path := tmp_path / "table.parquet")
+        forms = path, pa.Table.from_pandas(frame), frame
+        assert {simulation.observe(form).sequence for form in forms} == {n}
+
+
+def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(simulation, tmp_path):
+    report("2026-05-01").to_parquet(path := tmp_path / "report.parquet")
+    for table in rows(1001).slice(0, 11), path:
+        assert as_0_2_0(simulation, table) == simulation.observe(table)
+    assert counted(simulation) == 12
+
+
+@pytest.mark.parametrize("other", ["time", "latitude"])
+def test_a_table_that_may_or_may_not_be_one_of_0_2_0_is_refused(simulation, other):
+    first, second = (rows(1).to_pydict() | {other: [n]} for n in range(2))
+    ack = as_0_2_0(simulation, first)
+    for table in first, second:
+        with pytest.raises(stratus.ConflictError, match="If this is that table") as refusal:
+            simulation.observe(table)
+    old_id, new_id = re.findall(r"id='(.*?)'", str(refusal.value))
+    assert simulation.observe(first, old_id) == simulation.observe(rows(1).to_pydict()) == ack
+    assert simulation.observe(second, new_id) == simulation.observe(second)
+    assert counted(simulation) == 2
+
+
+def write_uneven(path):
+    """A file that Arrow reads in batches of many sizes, since they end with each row group."""
+    table = rows(2500).append_column("site", pa.array(["a"] * 2500).dictionary_encode())
+    with pq.ParquetWriter(path, table.schema) as writer:
+        for start, stop in itertools.pairwise([0, 300, 1900, 2500]):
+            writer.write_table(table[start:stop])
+
+
+def test_a_file_with_a_categorical_column_can_be_sent_again(simulation, tmp_path):
+    write_uneven(tmp_path / "a.parquet")
+    assert simulation.ingest(tmp_path, batch_rows=1000) == simulation.ingest(tmp_path)
+    assert [ack.rows for ack in simulation.ingest(tmp_path, batch_rows=1000)] == [1000, 1000, 500]
+    assert counted(simulation) == 2500
+
+
+@pytest.mark.parametrize("lost", [None, 0, 300, 1900])
+def test_a_file_that_0_2_0_divided_unevenly_is_not_counted_again(simulation, tmp_path, lost):
+    write_uneven(path := tmp_path / "a.parquet")
+    start = 0
+    for part in pq.ParquetFile(path).iter_batches(1000):
+        if start != lost:
+            simulation.observe(part, id=f"a.parquet#{start}")
+        start += part.num_rows
+    for batch_rows in 1000, 700:
+        simulation.ingest(path, batch_rows=batch_rows)
+        assert counted(simulation) == 2500
 
 
 def test_a_file_that_0_2_0_divided_is_not_counted_again(simulation, tmp_path):

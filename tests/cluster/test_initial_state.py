@@ -1,5 +1,7 @@
 """Where iteration 0 can come from."""
 
+import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -222,3 +224,22 @@ def test_a_part_that_comes_after_the_others_have_finished_a_load_is_compared(
         with pytest.raises(stratus.ConflictError, match="another initial state"):
             load_function(cluster, name, moved_by_one_cell(), (index, 2))
         load_function(cluster, name, CASE.initial["t"], (index, 2))
+
+
+def test_a_file_that_is_written_over_during_a_load_is_refused(cluster, name, tmp_path, monkeypatch):
+    for file, value in ("a.nc", 1), ("b.nc", 2):
+        xr.Dataset({"t": (list("zyx"), np.full(SMALL.shape, value, "f4"))}).to_netcdf(
+            tmp_path / file
+        )
+    fingerprint = Initial.fingerprint
+
+    def then_overwrite(self, **options):
+        hashed = fingerprint(self, **options)
+        shutil.copy2(tmp_path / "b.nc", tmp_path / "a.nc")
+        return hashed
+
+    os.utime(tmp_path / "a.nc", (0, 0))
+    monkeypatch.setattr(Initial, "fingerprint", then_overwrite)
+    with pytest.raises(stratus.ConflictError, match="was replaced"):
+        cluster.simulation(name, nudging(), tmp_path / "a.nc")
+    assert cluster.open(name).committed == -1

@@ -122,7 +122,9 @@ def run(
             slice(state).figure.savefig(plot, dpi=150)  # type: ignore[union-attr]
             click.echo(f"Wrote {plot}.")
     if refusals:
-        raise InvalidError("The run went on without these files:\n" + "\n".join(refusals))
+        raise InvalidError(
+            "The run went on without all or part of these files:\n" + "\n".join(refusals)
+        )
 
 
 @contextlib.contextmanager

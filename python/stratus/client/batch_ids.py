@@ -4,9 +4,11 @@ It does not depend on the kind of table, the order of its columns, their types o
 The ids are stored, so this hash must never change.
 """
 
+import contextlib
 import hashlib
+import itertools
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -19,6 +21,7 @@ from stratus.units import split_units
 #: It tells these ids from those of 0.2.0, which hashed a batch's body.
 PREFIX = "rows-"
 _PER_SECOND = {"s": 1, "ms": 10**3, "us": 10**6, "ns": 10**9}
+_NOT_CONVERTIBLE = (TypeError, ValueError, OverflowError, pa.ArrowException)
 
 
 def default_id(columns: Mapping[str, Any]) -> str:
@@ -36,22 +39,45 @@ def _canonical(name: str, column: Any) -> Iterator[Any]:
     """Runs of bytes that depend only on a column's values."""
     if isinstance(column, pa.Array | pa.ChunkedArray):
         return _of_arrow(name, column)
+    if hasattr(getattr(column, "dtype", None), "na_value"):
+        # NumPy would round pandas' nullable integers.
+        with contextlib.suppress(*_NOT_CONVERTIBLE):
+            return _of_arrow(name, pa.array(column, from_pandas=True))
+    plain, units = split_units(column)
+    epoch = [units.encode()] if isinstance(units, str) and " since " in units else []
     # Values beyond a valid range still tell one table from another.
-    column = without_range(split_units(column)[0])
+    return itertools.chain(epoch, _of_array(name, without_range(plain)))
+
+
+def _of_array(name: str, column: Any) -> Iterator[Any]:
     try:
         values = decoded(name, column, exact=True).ravel()
     except (InvalidError, ValueError):
         # Only the model's columns must be decodable, and have rows of one length.
         return _of_objects(name, list(np.ravel(column) if is_labelled(column) else column))
+    is_inferred = isinstance(column, list | tuple) and values.dtype.kind in "fU"
+    if is_inferred and len(column) == len(values) and not _are_equal(column, values.tolist()):
+        return _of_objects(name, list(column))
     if values.dtype.kind in "biuf":
         return _of_numbers(np.asarray(values), np.ma.getmaskarray(values))
     if values.dtype.kind in "mM" and np.datetime_data(values.dtype)[0] not in _PER_SECOND:
         values = values.astype(f"{values.dtype.kind}8[s]")
     try:
         native = values.astype(values.dtype.newbyteorder("="), copy=False)
-        return _of_arrow(name, pa.array(native, from_pandas=True))
-    except (TypeError, ValueError, OverflowError, pa.ArrowException):
-        return _of_objects(name, values.tolist())
+        converted = pa.array(native, from_pandas=True)
+        if values.dtype.kind != "O" or _are_equal(values, converted.to_pylist()):
+            return _of_arrow(name, converted)
+    except _NOT_CONVERTIBLE:
+        pass
+    return _of_objects(name, values.tolist())
+
+
+def _are_equal(given: Iterable[Any], converted: Iterable[Any]) -> bool:
+    """Whether single values survived their conversion to one type, which may round them."""
+    return all(
+        new is None or new != new or isinstance(new, list | dict) or new == old
+        for old, new in zip(given, converted, strict=True)
+    )
 
 
 def _of_arrow(name: str, column: Any) -> Iterator[Any]:
@@ -63,6 +89,8 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
         return _of_numbers(np.zeros(len(column)), missing)
     if types.is_date(kind):
         return _of_arrow(name, column.cast(pa.timestamp("ms")))
+    if types.is_time(kind):
+        return _of_arrow(name, column.cast(pa.time64("ns")).cast(pa.int64()))
     if types.is_timestamp(kind) or types.is_duration(kind):
         ticks = _filled(column.cast(pa.int64()))
         seconds, rest = np.divmod(ticks, _PER_SECOND[kind.unit])

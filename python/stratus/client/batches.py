@@ -52,13 +52,13 @@ def encode(observations: Any, fields: Collection[str], grid: Grid) -> Pieces:
     """Encodes one batch's body, without copying the columns. `fields` may map names to types."""
     if isinstance(observations, str | os.PathLike):
         path = Path(observations)
-        _check_size(_open(path).metadata.num_rows, path.stat().st_size)
+        _check_size(open_parquet(path).metadata.num_rows, path.stat().st_size)
         # The file is read once, so that the batch stays the same if the file changes.
         content = path.read_bytes()
-        file = _open(path, content)
+        file = open_parquet(path, content)
         if "x" in file.schema_arrow.names:
             return (memoryview(content),)
-        with _reading(path):
+        with reading(path):
             observations = file.read()
     return _serialized(_table(observations, fields, grid))
 
@@ -86,12 +86,12 @@ def all_columns(
     """Everything that can tell a table from another: all its columns, and its labels."""
     if isinstance(observations, str | os.PathLike):
         path = Path(observations)
-        with _reading(path):
-            observations = _open(path, body[0] if body[0][:4] == b"PAR1" else None).read()
+        with reading(path):
+            observations = open_parquet(path, body[0] if body[0][:4] == b"PAR1" else None).read()
     if hasattr(observations, "coords"):
         pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
-        pairs = _pairs(observations)
+        pairs = _pairs(observations) + _stored_ranges(observations)
     if hasattr(index := getattr(observations, "index", None), "get_level_values"):
         for level, name in enumerate(index.names):  # type: ignore[union-attr]
             label = f"__index_level_{level}__" if name is None else str(name)
@@ -110,6 +110,34 @@ def all_columns(
             name += "'"
         columns[name] = column
     return columns
+
+
+def _stored_ranges(table: Any) -> list[tuple[str, Any]]:
+    """A named index of evenly spaced integers, which pandas stores in a table's metadata."""
+    if not isinstance(table, pa.Table | pa.RecordBatch):
+        return []
+    indexes = (table.schema.pandas_metadata or {}).get("index_columns", [])
+    return [
+        (str(it["name"]), np.arange(it["start"], it["stop"], it["step"]))
+        for it in indexes
+        if isinstance(it, dict)
+        and it["name"] is not None
+        and str(it["name"]) not in table.schema.names
+        # A slice keeps the metadata of the whole table, and pandas then ignores it too.
+        and len(range(it["start"], it["stop"], it["step"])) == table.num_rows
+    ]
+
+
+def covered(body: Pieces, columns: Collection[str], fields: Collection[str], grid: Grid) -> bool:
+    """Whether a body depends on all these columns of its table."""
+    if body[0][:4] == b"PAR1":
+        return True
+    if "x" in columns:
+        return {*columns} <= {*fields}
+    # Places replace the positions that they give.
+    given = {"latitude": "y", "longitude": "x"} | ({"height": "z"} if "z" in grid.axes else {})
+    replaced = {axis for place, axis in given.items() if place in columns}
+    return {*columns} <= {*fields, *given} - replaced
 
 
 def undecoded(observations: Any, fields: Collection[str], grid: Grid) -> Pieces | None:
@@ -173,20 +201,7 @@ def visible(folder: Path) -> list[Path]:
 
 def count_rows(paths: Iterable[Path]) -> int:
     """The number of observations in these files."""
-    return sum(_open(path).metadata.num_rows for path in paths)
-
-
-def divide(path: Path, batch_rows: int) -> Iterator[tuple[int, Any]]:
-    """A file as batches, each with its first row's number. It is read a batch at a time."""
-    file = _open(path)
-    if file.metadata.num_rows <= batch_rows and path.stat().st_size <= MAX_BYTES:
-        yield 0, path
-        return
-    first = 0
-    with _reading(path):
-        for rows in file.iter_batches(batch_rows):
-            yield first, rows
-            first += rows.num_rows
+    return sum(open_parquet(path).metadata.num_rows for path in paths)
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
@@ -201,16 +216,18 @@ def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
     return refusal
 
 
-def _open(path: Path, content: Any = None) -> Any:
+def open_parquet(path: Path, content: Any = None) -> Any:
+    """A Parquet file, or this content of it, whose checksums are checked as it is read."""
     import pyarrow.parquet as pq
 
-    with _reading(path):
+    with reading(path):
         source = path if content is None else pa.BufferReader(content)
         return pq.ParquetFile(source, page_checksum_verification=True)
 
 
 @contextlib.contextmanager
-def _reading(path: Path) -> Iterator[None]:
+def reading(path: Path) -> Iterator[None]:
+    """Turns a failure to read a Parquet file into a refusal that names it."""
     try:
         yield
     except (OSError, UnicodeError, pa.ArrowException) as error:

@@ -49,9 +49,7 @@ class Initial:
         resumed: dict[str, Any] | None = None,
         is_shared: bool = False,
     ) -> None:
-        self._path = Path(source) if isinstance(source, str | os.PathLike) else None
-        if self._path:
-            exports.recover(self._path)
+        self._path = _read_from(source, list(model.state))
         self._version = self._path and exports.version(self._path)
         opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
@@ -266,6 +264,16 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         )
     if dtype.kind == "i" and values.dtype.kind == "f" and (values != np.rint(values)).any():
         raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")
+
+
+def _read_from(source: Any, fields: Sequence[str]) -> Path | None:
+    """The path that the cells are still to be read from, if it is known."""
+    if isinstance(source, str | os.PathLike):
+        return Path(source)
+    if not hasattr(source, "data_vars") or not (where := source.encoding.get("source")):
+        return None
+    is_lazy = any(not source.variables[name]._in_memory for name in fields if name in source)
+    return Path(where) if is_lazy else None
 
 
 def _opened(source: Any, model: "Model") -> Any:

@@ -2,8 +2,6 @@
 
 import json
 import subprocess
-import warnings
-import weakref
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from dataclasses import dataclass, replace
@@ -15,17 +13,13 @@ from stratus import binary, errors
 from stratus.client import batches
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
+from stratus.client.division import Known, division
 from stratus.client.history import Ack
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
 
 #: Sends one batch.
 Job = Callable[[], Ack]
-
-#: For each connection: which table each default id of 0.2.0 was taken to stand for.
-_claims: "weakref.WeakKeyDictionary[Transport, dict[tuple[str, str], str]]" = (
-    weakref.WeakKeyDictionary()
-)
 
 
 @dataclass(frozen=True)
@@ -36,20 +30,12 @@ class Batch:
     body: batches.Pieces
     #: If the id is the default, the one that 0.2.0 gave the same table.
     old_id: str | None = None
-    #: Whether the table has columns that the old id did not cover.
-    has_more: bool = False
+    #: Whether another table could have had that id: it covered only what 0.2.0 sent.
+    is_ambiguous: bool = False
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
         return replace(self, body=(memoryview(b"".join(self.body)),))
-
-
-@dataclass(frozen=True)
-class Known:
-    """A batch that the simulation has."""
-
-    ack: Ack
-    fingerprint: str
 
 
 class Sender:
@@ -74,9 +60,11 @@ class Sender:
         observations = batches.rereadable(observations)
         body = batches.encode(observations, self._fields, self._grid)
         columns = batches.all_columns(observations, body, self._fields, self._grid)
-        old_body = batches.undecoded(observations, self._fields, self._grid) or body
-        has_more = not columns.keys() <= {*self._fields, *batches.PLACE}
-        return Batch(default_id(columns), body, batches.content_id(old_body), has_more)
+        own_id = batches.content_id(body)
+        old_body = batches.undecoded(observations, self._fields, self._grid)
+        old_id = batches.content_id(old_body) if old_body else own_id
+        is_covered = old_id == own_id and batches.covered(body, columns, self._fields, self._grid)
+        return Batch(default_id(columns), body, old_id, is_ambiguous=not is_covered)
 
     def send(self, batch: Batch, known: Known | None = None) -> Ack:
         """Uploads a batch, unless it has the values of the one that is `known` under its id."""
@@ -118,27 +106,17 @@ class Sender:
         The later ones wait for the first. So the first batch fixes how a file is divided, and a
         client that would divide it in another way gets a conflict before it adds any row.
         """
-        divisions = bounded_map(partial(self._division, batch_rows=batch_rows), paths, threads)
-        for path, known, rows in divisions:
+        divide = partial(division, batch_rows=batch_rows, find=self.find)
+        for file in bounded_map(divide, paths, threads):
             first: Future[Ack] = Future()
-            for start, table in batches.divide(path, rows):
+            for start, table in file.batches():
                 if start == 0:
-                    id = known.ack.id if known else path.name
-                    send = partial(_naming, id, partial(self._send_table, id, table, known))
+                    id = file.first_id
+                    send = partial(_naming, id, partial(self._send_table, id, table, file.known))
                     yield partial(_resolving, first, send)
                 else:
-                    id = f"{path.name}#{start}"
-                    yield partial(self._send_after, first, id, table, known is not None)
-
-    def _division(self, path: Path, batch_rows: int) -> tuple[Path, Known | None, int]:
-        """A file's first batch, if it was sent before, and the number of rows in each batch."""
-        # 0.2.0 called the first of several batches `name#0`.
-        known = self.find(f"{path.name}#0") or self.find(path.name)
-        if known and (rows := known.ack.rows) not in (0, batch_rows):
-            is_divided = known.ack.id != path.name or self.find(f"{path.name}#{rows}")
-            if is_divided or rows == batches.count_rows([path]):
-                return path, known, rows
-        return path, known, batch_rows
+                    id = f"{file.path.name}#{start}"
+                    yield partial(self._send_after, first, id, table, file.known is not None)
 
     def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
         return self.send(self.prepare(table, id), known)
@@ -158,20 +136,14 @@ class Sender:
         return Ack.from_json(json.loads(answer))
 
     def _sent_by_old_release(self, batch: Batch) -> Ack | None:
-        """The acknowledgment that 0.2.0 got for this table, if it sent it with the default id.
-
-        That id covered only the model's columns. It stands for the first table that matches it.
-        """
+        """The acknowledgment that 0.2.0 got for this table, if it sent it with the default id."""
         if batch.old_id is None or not (old := self.find(batch.old_id)) or self.find(batch.id):
             return None
-        claims = _claims.setdefault(self._transport, {})
-        if claims.setdefault((self._path, batch.old_id), batch.id) != batch.id:
-            return None
-        if batch.has_more:
-            warnings.warn(
-                f"This table is taken for the batch {batch.old_id} that Stratus 0.2.0 sent, which "
-                "has the same values in the model's columns. If it is a new one, give it an `id`.",
-                stacklevel=4,
+        if batch.is_ambiguous:
+            raise errors.ConflictError(
+                "Stratus 0.2.0 sent a table with the same values in the model's columns, and kept "
+                f"nothing else of it. If this is that table, give id={batch.old_id!r}, or leave "
+                f"out its other columns and index. If it is a new one, give id={batch.id!r}."
             )
         return old.ack
 
