@@ -15,7 +15,7 @@ xarray keeps attributes through arithmetic, and drops the encoding that relates 
 
 Missing values are marked by a code or two. A computed array loses its range if all its values lie beyond it, and at
 least three differ. The whole array is examined, never one piece. A radar moment loses it if three different values lie
-beyond it. A refusal now names `valid_range`.
+beyond it. The refusal of a state or a batch names `valid_range`.
 
 ## The test
 

@@ -159,3 +159,9 @@ def test_a_range_that_arithmetic_has_left_behind_is_not_applied(tmp_path, option
     batch({"x": [0, 1, 2], "t": changed})
     with pytest.raises(stratus.InvalidError, match=r"missing.*valid_range"):
         initial({"t": changed.copy(data=[-999.0, -999.0, -888.0])})
+
+
+def test_a_batch_that_is_refused_for_its_valid_range_says_so():
+    shifted = xr.DataArray([1.0, 2.0, 3.0], attrs={"valid_max": 2.0})
+    with pytest.raises(stratus.InvalidError, match=r"`t`.*valid_range"):
+        batch({"x": [0, 1, 2], "t": shifted})

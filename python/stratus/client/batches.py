@@ -18,7 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import coordinates
-from stratus.decoding import coding_of, decoded, is_labelled, without_stale_range
+from stratus.decoding import coding_of, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
 from stratus.units import conversion, in_units, split_units
@@ -370,6 +370,11 @@ def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArr
         values = decoded(name, without_stale_range(name, column), exact=is_integer)
         if values.ndim != 1 or isinstance(column, Mapping):
             raise ValueError(f"its shape is {values.shape}")
+        if np.ma.is_masked(values) and _is_masked_by_range(name, column):
+            raise InvalidError(
+                f"Column `{name}` has values that count as missing, since they are beyond its "
+                "`valid_range`. Drop those rows, or that attribute if it no longer applies."
+            )
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
         if values.dtype.kind not in "iuf" or np.ma.isMaskedArray(values):
             return pa.array(values)
@@ -380,3 +385,9 @@ def _array(name: str, column: Any, is_integer: bool) -> pa.Array | pa.ChunkedArr
         raise
     except (TypeError, ValueError, pa.ArrowException) as error:
         raise InvalidError(f"Column `{name}` is not one row of numbers: {error}") from error
+
+
+def _is_masked_by_range(name: str, column: Any) -> bool:
+    """Whether nothing but its valid range makes a column's values missing."""
+    plain = without_range(column)
+    return plain is not column and not np.ma.is_masked(decoded(name, plain, exact=True))
