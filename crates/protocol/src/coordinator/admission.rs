@@ -9,6 +9,11 @@
 //! A run is measured on its busiest node (`footprint.rs`). One that does not fit there even alone is
 //! paused, and holds nothing, until its plan or the nodes change. The first of the others is always
 //! admitted, so waiting cannot deadlock.
+//!
+//! A restart gives a run a new plan, and so a new need. Two rules keep that from causing the next
+//! restart. Where memory is short, a run opens iterations only under a plan that a review has
+//! judged. And iterations that do not fit are abandoned only after a *disturbance*, which no restart
+//! can cause: a change of the nodes or of a run's rows, or a step that is crowded out.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -17,7 +22,7 @@ use std::sync::Arc;
 
 use stratus_planner::{NodeId, Plan};
 
-use super::footprint::{Excess, Footprint, Need, RowShares, rows, shared_bytes};
+use super::footprint::{ByWindow, Excess, Footprint, Need, RowShares, rows, shared_bytes};
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
@@ -33,8 +38,10 @@ pub(super) struct Admission {
     /// The memory that is promised to the admitted runs, by priority.
     promised: BTreeMap<i32, u64>,
     capacity_bytes: u64,
-    /// What no run has been granted.
-    spare_bytes: u64,
+    /// What is left when every run has its widest window. `None` if they do not all fit.
+    spare_bytes: Option<u64>,
+    /// Whether the open iterations may have come to need more memory since the last review.
+    is_disturbed: bool,
     /// The schedulable nodes and their memory, for which the footprints were made.
     nodes: Vec<(NodeId, u64)>,
     footprints: BTreeMap<RunId, Footprint>,
@@ -46,6 +53,8 @@ pub(super) struct Admission {
 
 /// A run's place in the queue.
 struct Place {
+    /// The simulation, and whether the run is a replay. A restart changes the run's id, but not this.
+    key: (SimId, bool),
     queued_at: Time,
     /// When the run first had an iteration open in its present turn.
     turn_began: Option<Time>,
@@ -54,6 +63,7 @@ struct Place {
     /// The most iterations that the run may have open. It waits if this is 0.
     window: u64,
     need: Need,
+    rows: ByWindow,
 }
 
 /// A run that holds memory or needs it.
@@ -90,7 +100,13 @@ impl Admission {
 
     /// Gives a run all the memory in its next turns. A step's lists can outgrow any estimate.
     pub fn run_alone(&mut self, run: &Run) {
-        self.alone.insert(run.sim, run.done..run.done + ALONE_ITERATIONS);
+        let before = self.alone.insert(run.sim, run.done..run.done + ALONE_ITERATIONS);
+        self.is_disturbed |= before.is_none_or(|it| !it.contains(&run.done));
+    }
+
+    /// Records that open iterations are being placed again, because their holders are lost.
+    pub fn note_reassignment(&mut self) {
+        self.is_disturbed = true;
     }
 
     /// The node on which a run does not fit even alone, if there is one.
@@ -99,7 +115,7 @@ impl Admission {
     }
 
     /// The most iterations that a run may have open under `plan`, which may be newer than the last
-    /// review. `None` if the plan needs more than is free, so that the next review must judge it.
+    /// review. `None` if memory is short, so that the next review must judge the plan.
     pub fn window_under(
         &mut self,
         ledger: &Ledger,
@@ -115,10 +131,10 @@ impl Admission {
         let (run, sim) = (&ledger.runs[&id], &ledger.simulations[&ledger.runs[&id].sim]);
         let mut footprint = Footprint::new(ledger, &sim.definition, plan, row_shares);
         let new = footprint.need(&sim.definition, rows(ledger, run), self.capacity_bytes);
-        let bytes = |need: Need| need.bytes(window).saturating_add(need.workspace_bytes);
-        (window > 0 && new.excess.is_none()).then_some(())?;
-        self.spare_bytes = self.spare_bytes.checked_sub(bytes(new).saturating_sub(bytes(old)))?;
-        Some(window)
+        let more = new.bytes(MAX_WINDOW).saturating_sub(old.bytes(MAX_WINDOW));
+        let spare = self.spare_bytes.filter(|_| window > 0 && new.excess.is_none());
+        self.spare_bytes = spare.and_then(|it| it.checked_sub(more + new.workspace_bytes));
+        self.spare_bytes.map(|_| window)
     }
 
     /// Whether a run's inputs fit beside the admitted runs of its priority and above.
@@ -153,20 +169,24 @@ impl Admission {
         if nodes != self.nodes {
             let pools = nodes.iter().map(|&(_, memory_bytes)| shared_bytes(memory_bytes));
             self.capacity_bytes = pools.fold(0, u64::saturating_add);
-            (self.nodes, self.footprints) = (nodes, BTreeMap::new());
+            (self.nodes, self.footprints, self.is_disturbed) = (nodes, BTreeMap::new(), true);
         }
         self.overstays.follow(ledger.active_runs().map(|(_, run)| run), now);
         let mut claims = self.claims(ledger, row_shares, now);
         let workspace = claims.iter().map(|claim| claim.need.workspace_bytes).max().unwrap_or(0);
         let widest =
             claims.iter().map(|it| it.bytes(MAX_WINDOW)).fold(workspace, u64::saturating_add);
-        if widest <= self.capacity_bytes && claims.iter().all(|it| it.need.excess.is_none()) {
+        let each_fits = claims.iter().all(|it| it.need.excess.is_none());
+        self.spare_bytes = self.capacity_bytes.checked_sub(widest).filter(|_| each_fits);
+        if self.spare_bytes.is_some() {
             claims.iter_mut().for_each(|claim| claim.target = MAX_WINDOW);
         } else {
             self.sort(ledger, &mut claims, now);
             self.set_targets(ledger, throttle, &mut claims);
         }
-        self.shed(ledger, &mut claims);
+        if std::mem::take(&mut self.is_disturbed) {
+            self.shed(ledger, &mut claims);
+        }
         self.grant(ledger, &mut claims);
         self.end_overstays(ledger, &claims, now);
         self.end_turns(&claims, now);
@@ -190,19 +210,13 @@ impl Admission {
             if self.alone.get(&run.sim).is_some_and(|it| it.contains(&run.done)) {
                 need.raise_to(self.capacity_bytes);
             }
-            let (progress, window) = ((run.done, now), 0);
-            let new = Place { queued_at: now, turn_began: None, progress, window, need };
-            let mut place = Place { window, need, ..previous.remove(&id).unwrap_or(new) };
-            if place.progress.0 != run.done {
-                place.progress = progress;
-            }
-            self.places.insert(id, place);
-            // A takeover can give a node more of an open iteration than it has memory for.
-            if need.excess.is_some() && !run.open.is_empty() {
-                let sim = &ledger.simulations[&run.sim].name;
-                tracing::warn!(sim, "pausing a run that does not fit a node's memory");
-                self.preempted.push(id);
-            } else if held > 0 || need.excess.is_none() {
+            let (old, rows) = (previous.remove(&id), rows(ledger, run));
+            self.is_disturbed |= old.as_ref().is_some_and(|it| it.rows != rows);
+            let place = old.unwrap_or_else(|| Place::new(run, need, &previous, now));
+            let progress =
+                if place.progress.0 == run.done { place.progress } else { (run.done, now) };
+            self.places.insert(id, Place { window: 0, need, rows, progress, ..place });
+            if held > 0 || need.excess.is_none() {
                 claims.push(Claim::new(ledger, id, run, need, held));
             }
         }
@@ -260,14 +274,16 @@ impl Admission {
         }
     }
 
-    /// Restarts runs, from the back of the queue, while their open iterations do not fit. That
-    /// happens when a takeover gives the same iterations to fewer nodes.
+    /// Restarts the runs that do not fit even alone, and then others from the back of the queue,
+    /// while their open iterations do not fit. A takeover gives the same iterations to fewer nodes.
     fn shed(&mut self, ledger: &Ledger, claims: &mut [Claim]) {
         let most = self.capacity_bytes.saturating_add(self.capacity_bytes / OVERRUN_DIVISOR);
         let mut taken: u64 = claims.iter().map(|claim| claim.bytes(claim.held)).sum();
-        for claim in claims.iter_mut().rev().filter(|claim| !claim.run.open.is_empty()) {
-            // One iteration of one run fits, or the run would have been paused.
-            if taken > most.max(claim.bytes(1)) && claim.held > claim.target {
+        let mut open = Vec::from_iter(claims.iter_mut().rev().filter(|it| !it.run.open.is_empty()));
+        open.sort_by_key(|claim| claim.need.excess.is_none());
+        for claim in open {
+            let is_surplus = taken > most.max(claim.bytes(1)) && claim.held > claim.target;
+            if is_surplus || claim.need.excess.is_some() {
                 let sim = &ledger.simulations[&claim.run.sim].name;
                 tracing::info!(sim, "restarting a run whose iterations no longer fit in memory");
                 taken -= claim.bytes(claim.held);
@@ -308,7 +324,6 @@ impl Admission {
             self.places.get_mut(&claim.id).expect("each claim has a place").window = window;
             rest = later;
         }
-        self.spare_bytes = self.capacity_bytes.saturating_sub(taken);
     }
 
     /// Restarts the runs that have long held more than their targets, while a run of their rank or
@@ -340,6 +355,18 @@ impl Admission {
                 }
             }
         }
+    }
+}
+
+impl Place {
+    /// A place at the back of the queue. A restart is not progress, so a run that replaces one of
+    /// `others` has been stalled for as long as that one.
+    fn new(run: &Run, need: Need, others: &BTreeMap<RunId, Place>, now: Time) -> Place {
+        let key = (run.sim, run.replay_to.is_some());
+        let replaced = others.values().find(|other| other.key == key);
+        let progress = replaced.map_or((run.done, now), |it| it.progress);
+        let (turn_began, window, rows) = Default::default();
+        Place { key, queued_at: now, turn_began, progress, window, need, rows }
     }
 }
 

@@ -1,7 +1,8 @@
 //! Runs that do not fit in memory together.
 
+use stratus_kernel::Fold;
 use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Request, Response, SimId};
+use stratus_protocol::{Name, Request, Response, SimId};
 use stratus_simulator::World;
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -9,13 +10,23 @@ use crate::scene::{SECOND, Scene, each_seed};
 /// Three nodes whose pools together hold one run with one iteration open, and no second run.
 fn scene_for_one_run(seed: u64, priority: i32) -> Scene {
     let mut scene = Scene::new(seed, 3, |it| it.priority = priority);
-    scene.world.set_budgets(Scene::STATE_BYTES * 3 / 2, 1 << 30);
+    set_memory(&mut scene, Scene::STATE_BYTES * 3 / 2);
+    scene
+}
+
+fn set_memory(scene: &mut Scene, bytes: u64) {
+    scene.world.set_budgets(bytes, 1 << 30);
     for host in scene.world.hosts() {
         scene.world.kill(host);
         scene.world.start(host);
         scene.world.until("it is back", |world| world.is_ready(host));
     }
-    scene
+}
+
+/// The number of restarts since the trace was first captured.
+fn restarts(world: &World) -> usize {
+    let trace = world.captured_trace();
+    trace.iter().filter(|it| it.contains("log: ") && it.contains("Restart")).count()
 }
 
 fn start_experiment(scene: &mut Scene) -> SimId {
@@ -75,12 +86,7 @@ fn an_idle_simulation_drops_its_rows_and_fetches_them_again_when_it_runs() {
 fn a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_again() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |it| it.priority = 1);
-        scene.world.set_budgets(Scene::STATE_BYTES * 18, 1 << 30);
-        for host in scene.world.hosts() {
-            scene.world.kill(host);
-            scene.world.start(host);
-            scene.world.until("it is back", |world| world.is_ready(host));
-        }
+        set_memory(&mut scene, Scene::STATE_BYTES * 18);
         let definition = Definition { priority: 0, ..scene.world.definition(scene.sim) };
         let (sim, rows) = (scene.world.create(definition), scene.rows(2000));
         scene.world.run(sim, 1).unwrap();
@@ -93,9 +99,7 @@ fn a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_aga
         let tag = Request::Tag { sim, tag: "old".into(), iteration: 5 };
         scene.world.call_once(scene.follower(), tag, 10 * SECOND);
         scene.world.pass(10 * SECOND);
-        let trace = scene.world.captured_trace();
-        let restarts = trace.iter().filter(|it| it.contains("log: ") && it.contains("Restart"));
-        assert_eq!(restarts.count(), 0);
+        assert_eq!(restarts(&scene.world), 0);
 
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
         scene.world.read(sim, 5).unwrap();
@@ -144,12 +148,7 @@ fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
 fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
-        scene.world.set_budgets(Scene::STATE_BYTES * 6, 1 << 30);
-        for host in scene.world.hosts() {
-            scene.world.kill(host);
-            scene.world.start(host);
-            scene.world.until("it is back", |world| world.is_ready(host));
-        }
+        set_memory(&mut scene, Scene::STATE_BYTES * 6);
         // No iteration ends in this test, so only a restart frees memory.
         scene.world.set_times(SECOND / 100, 10 * SECOND);
         let sim = start_experiment(&mut scene);
@@ -160,5 +159,51 @@ fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
         scene.world.kill(scene.world.hosts().into_iter().last().unwrap());
         scene.world.until("fewer iterations are open", |world| (1..before).contains(&open(world)));
         assert_eq!(scene.world.ledger().simulations[&sim].committed, Some(0));
+    });
+}
+
+#[test]
+fn a_plan_that_needs_more_than_the_one_before_does_not_restart_its_run() {
+    each_seed(|seed| {
+        for states in (20..80).step_by(5) {
+            // Workspaces are large, and only the new plan shows that one node gets all the rows.
+            let mut scene = Scene::new(seed, 3, |it| {
+                (it.model.ordered, it.model.transition[0].fold) = (true, Fold::Ordered);
+                it.model.transition.resize(200, it.model.transition[0].clone());
+            });
+            set_memory(&mut scene, Scene::STATE_BYTES * states);
+            let (sim, rows) = (scene.sim, scene.rows(1).repeat(900));
+            scene.world.run(sim, 1).unwrap();
+            scene.world.observe(sim, "crowd", rows).unwrap();
+            // No iteration ends, and neither the nodes nor the rows change.
+            scene.world.set_times(SECOND / 100, 10 * SECOND);
+            scene.world.capture_trace();
+            scene.start_running(100);
+            scene.world.pass(SECOND);
+            assert_eq!(restarts(&scene.world), 0, "with memory for {states} states");
+        }
+    });
+}
+
+#[test]
+fn a_forecast_that_waits_for_its_batch_does_not_keep_restarting_a_slow_experiment() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 9, |it| it.priority = 1);
+        set_memory(&mut scene, Scene::STATE_BYTES / 2);
+        let holders = (0..).find_map(|number| {
+            scene.observe(&format!("batch-{number}"));
+            let ledger = scene.world.ledger();
+            let holders = ledger.holders(Name::Parcel(*ledger.parcels.keys().last()?));
+            let hosts = Vec::from_iter(holders.into_iter().map(|node| scene.host_of(node)));
+            hosts.iter().any(|host| !ledger.voters.contains(&host.address())).then_some(hosts)
+        });
+        holders.unwrap().into_iter().for_each(|host| scene.world.kill(host));
+        scene.world.pass(10 * SECOND);
+        // An iteration takes longer than a turn.
+        scene.world.set_times(SECOND / 100, SECOND / 2);
+        scene.start_running(1);
+        let sim = start_experiment(&mut scene);
+        scene.world.pass(300 * SECOND);
+        assert!(scene.world.ledger().simulations[&sim].committed > Some(0));
     });
 }
