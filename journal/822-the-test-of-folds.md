@@ -9,7 +9,8 @@ were right, and the layout of blocks had never changed.
 of a split was small, and nodes that were measured as slow could cancel it. A sound cluster may keep its plan then.
 
 **The fix.** The four cycles and three kills are unchanged. A fifth cycle puts 200,000 observations into the largest block, which gives it about two thirds
-of all the work, and kills a fourth node. The test requires that this block's cells end in several blocks, and still compares every bit.
+of all the work, and kills a fourth node. The test requires that this block's cells end in several blocks, and compares every bit after
+the fourth cycle, as before, and after the fifth.
 
 It passed 102 times of 102, half with each model, on the engine of 9c3e70b. Three ran at once on four cores, beside builds and other tests.
 

@@ -122,8 +122,9 @@ def test_a_fold_equals_the_reference_through_splits_and_kills(specimen):
         low, high = max(blocks, key=lambda block: np.prod(block[1] - block[0]))
         pile = batch_at(random.uniform(low, high - 1, (200_000, 3)))
         blocks = cycle(pile, cluster.nodes[3], iterations=3)
-        expected = stratus.reference(model, initial, sent, until=23, periodic=periodic)
-        assert_same_bits(simulation.read(23), expected)
+        for until, batches in (20, sent[:-1]), (23, sent):
+            expected = stratus.reference(model, initial, batches, until=until, periodic=periodic)
+            assert_same_bits(simulation.read(until), expected)
     parts = [block for block in blocks if (block[0] < high).all() and (low < block[1]).all()]
     assert len(parts) > 1, "the crowd must make the plan split some blocks"
 
