@@ -26,6 +26,9 @@ would have stopped `stratus run -o` in most home folders.
 runs, with locks and without. `test_an_interruption_leaves_the_old_or_the_new` does so for a real export. They run on a
 local file system with the exchange turned off; we had no NFS server.
 
+Three processes that overwrote one export with no locks, and were killed at random, found a flaw in the first version: a
+process that another had stopped from settling a stage still deleted it. That has a test too.
+
 ## What it cost
 
 Six more operations on metadata for each file. Where there is no exchange, two overwrites are refused: by an export with

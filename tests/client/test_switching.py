@@ -3,6 +3,7 @@
 import errno
 import itertools
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -129,3 +130,17 @@ def test_a_file_is_not_replaced_by_a_folder(tmp_path):
         switching.switch(written(tmp_path / "draft/new", "new", ["top", "a/c/0/0"]), path)
     assert shown(path) == "old"
     assert is_plain(path)
+
+
+def test_a_process_that_is_stopped_from_settling_a_stage_keeps_it(switcher, tmp_path, monkeypatch):
+    duplicate = switching._duplicate
+
+    def taken_over(file, copy):
+        shutil.rmtree(copy.parent)
+        duplicate(file, copy)
+
+    paths = interrupted(switcher, tmp_path, signal.SIGKILL)
+    path = next(path for path in paths if (path / "top").is_symlink())
+    monkeypatch.setattr(switching, "_duplicate", taken_over)
+    assert not switching.settle_abandoned(path)
+    assert shown(path) == "old"

@@ -54,15 +54,20 @@ def switch(new: Path, path: Path) -> bool:
 
 def settle_abandoned(path: Path, but: Path | None = None) -> bool:
     """Settles the stages that killed processes left. Returns false if another is in use."""
-    is_free = True
-    for stage in set(path.glob(f"{_STAGE}*")) - {but}:
-        with contextlib.suppress(FileNotFoundError), (stage / "lock").open("a") as lock:
+    return all(_settle_if_abandoned(stage) for stage in set(path.glob(f"{_STAGE}*")) - {but})
+
+
+def _settle_if_abandoned(stage: Path) -> bool:
+    try:
+        with (stage / "lock").open("a") as lock:
             if not _take(lock.fileno()):
-                is_free = False
-                continue
+                return False
             _settle(stage)
-        shutil.rmtree(stage, ignore_errors=True)
-    return is_free
+    except FileNotFoundError:
+        # Another process took over, and links may still lead into the stage.
+        return False
+    shutil.rmtree(stage, ignore_errors=True)
+    return True
 
 
 @contextlib.contextmanager
@@ -128,7 +133,13 @@ def _settle(stage: Path) -> None:
 
 
 def _leads_into(stage: Path, link: Path) -> bool:
-    return link.is_symlink() and stage.name in link.readlink().parts
+    try:
+        return stage.name in link.readlink().parts
+    except OSError as error:
+        # It is a plain file, or another process has just removed a link of its own.
+        if error.errno in (errno.EINVAL, errno.ENOENT):
+            return False
+        raise
 
 
 def _entries(folder: Path) -> Iterator[str]:
