@@ -21,9 +21,17 @@ impl World {
     /// Stops or continues the process on `host`.
     pub fn set_paused(&mut self, host: HostId, paused: bool) {
         if let Some(process) = &mut self[host].process {
-            process.paused = paused;
+            (process.paused, process.is_hung) = (paused, false);
             let id = process.id;
             self.wake(id, Duration::ZERO);
+        }
+    }
+
+    /// Stops the main thread of the process on `host`, until [`World::set_paused`] continues it.
+    /// Other threads keep its connections alive, so calls to it neither return nor fail.
+    pub fn hang(&mut self, host: HostId) {
+        if let Some(process) = &mut self[host].process {
+            (process.paused, process.is_hung) = (true, true);
         }
     }
 

@@ -66,6 +66,8 @@ pub(crate) struct Process {
     pub processor: Processor,
     pub disk_queue: DiskQueue,
     pub paused: bool,
+    /// Whether only the main thread is paused, so that the connections still answer pings.
+    pub is_hung: bool,
     pub ready: bool,
     /// Whether the process's files were deleted while it ran.
     pub is_unlinked: bool,
@@ -232,6 +234,7 @@ impl World {
             processor,
             disk_queue: DiskQueue::default(),
             paused: false,
+            is_hung: false,
             ready: false,
             is_unlinked: false,
             has_unseen_damage: false,

@@ -62,6 +62,7 @@ enum Fault {
     TakenMemory,
     ReadErrors,
     HungReads,
+    Hang,
 }
 
 pub(crate) struct Nemesis {
@@ -139,7 +140,7 @@ impl Nemesis {
     fn strike(&mut self, world: &mut World, fault: Fault, host: HostId) {
         use Fault::*;
         match fault {
-            Kill | PowerCut | Blackout | Pause | Election => self.stop(world, fault, host),
+            Kill | PowerCut | Blackout | Pause | Hang | Election => self.stop(world, fault, host),
             Partition | OneWay | Flapping | Neighbours => partition(world, fault, host),
             PartialPartition => links::strike(world, host),
             TakenMemory => {
@@ -177,8 +178,11 @@ impl Nemesis {
     fn stop(&mut self, world: &mut World, fault: Fault, host: HostId) {
         let victims = match fault {
             Fault::Election => return world.elect(),
-            Fault::Pause => {
-                world.set_paused(host, true);
+            Fault::Pause | Fault::Hang => {
+                match fault {
+                    Fault::Hang => world.hang(host),
+                    _ => world.set_paused(host, true),
+                }
                 later(world, move |world| world.set_paused(host, false));
                 return;
             }
@@ -346,7 +350,7 @@ fn swap_addresses(world: &mut World, host: HostId) {
 
 /// Gives `host` a fault that does not end by itself.
 pub(crate) fn afflict(world: &mut World, host: HostId) {
-    let (kind, all) = (world.rng.u32(..13), world.hosts());
+    let (kind, all) = (world.rng.u32(..14), world.hosts());
     let other = Vec::from_iter(world.pick(all.clone()));
     world.trace(format_args!("fault: lasting fault {kind} at {host}, with {other:?}"));
     match kind {
@@ -362,6 +366,7 @@ pub(crate) fn afflict(world: &mut World, host: HostId) {
         10 => world.set_disk_hung(host, true),
         11 => world[host].disk.fail(Some(Failure::Reads)),
         12 => world.set_reads_hung(host, true),
+        13 => world.hang(host),
         _ => world
             .set_slowness(host, Slowness { processor: 100, disk: 100, link: 10, ..Slowness::NONE }),
     }

@@ -39,6 +39,8 @@ pub(crate) struct Network {
     /// Calls whose next message waits for a cut to heal.
     held: BTreeSet<Ticket>,
     last_ticket: u64,
+    /// The size of the largest response so far.
+    largest_response_bytes: usize,
     tampering: Option<(HostId, &'static [u8])>,
     pub(crate) has_tampered: bool,
 }
@@ -121,9 +123,15 @@ impl World {
 
     /// Whether the node on `a` can call the node on `b` right now, with small messages.
     pub(crate) fn linked(&self, a: HostId, b: HostId) -> bool {
-        let awake = self.awake(a).and(self.awake(b)).is_some();
+        self.awake(a).and(self.awake(b)).is_some() && self.answers_pings(a, b)
+    }
+
+    /// Whether the connections from `a` to `b` stay alive, which takes no main thread.
+    fn answers_pings(&self, a: HostId, b: HostId) -> bool {
+        let runs =
+            |host: HostId| self[host].process.as_ref().is_some_and(|it| !it.paused || it.is_hung);
         let is_open = !self.network.losses(a, b).contains(&Loss::Calls);
-        awake && is_open && self.carries(a, b) && self.carries(b, a)
+        runs(a) && runs(b) && is_open && self.carries(a, b) && self.carries(b, a)
     }
 
     fn carries(&self, from: HostId, to: HostId) -> bool {
@@ -139,6 +147,8 @@ impl World {
 
     pub(crate) fn answer(&mut self, ticket: Ticket, parts: &[Bytes]) {
         let mut message = parts.concat();
+        self.network.largest_response_bytes =
+            self.network.largest_response_bytes.max(message.len());
         let asker = self.network.calls.get(&ticket).map(|call| call.from.host);
         if let Some((_, pattern)) = self.network.tampering.as_ref().filter(|it| Some(it.0) == asker)
             && let Some(at) = message.windows(pattern.len()).position(|bytes| bytes == *pattern)
@@ -146,6 +156,11 @@ impl World {
             message[at] ^= 1;
         }
         self.reply(ticket, Ok(message.into()));
+    }
+
+    /// The size of the largest response that any node has sent.
+    pub fn largest_response_bytes(&self) -> usize {
+        self.network.largest_response_bytes
     }
 
     /// Cancels a call. Its request or response may still be in flight.
@@ -190,7 +205,7 @@ impl World {
         let now = self.now;
         for ticket in self.calls_where(|_| true) {
             let call @ &Call { from, to, heard_at, .. } = &self.network.calls[&ticket];
-            if self.linked(from.host, to) && !self.network.is_blocked(call) {
+            if self.answers_pings(from.host, to) && !self.network.is_blocked(call) {
                 self.network.calls.entry(ticket).and_modify(|call| call.heard_at = now);
             } else if now > heard_at + SILENCE {
                 self.end_call(ticket, Some(Err(LinkError::Silent)));

@@ -123,6 +123,7 @@ impl World {
         self.consensus.are_losses_declared = false;
         self.hear_from_every_node();
         if staying_machines(self, &[]) >= 3 {
+            self.perhaps_begin_work();
             let victims = [self.pick(self.hosts()), self.leader()];
             let victim = self.pick(victims).flatten().unwrap_or(self.hosts()[0]);
             self.clients.shunned = vec![victim];
@@ -149,12 +150,26 @@ impl World {
     fn work_through_a_partial_partition(&mut self) {
         self.await_repair();
         self.until("the voters are in place", |world| world.has_all_its_voters());
+        self.perhaps_begin_work();
         self.clients.shunned = afflict_network(self);
         self.exercise_all();
         self.marks.insert("work went on during a partial partition");
         self.clients.shunned.clear();
         self.heal();
         self.hear_from_every_node();
+    }
+
+    /// Half of the time, starts runs and leaves them under way, so that a fault interrupts them.
+    fn perhaps_begin_work(&mut self) {
+        if self.rng.bool() {
+            return;
+        }
+        for sim in self.simulations() {
+            let Ok(until) = self.ledger().simulation(sim).map(|it| it.until) else { continue };
+            let until = until + (1 << self.rng.u32(..5));
+            drop(self.call(Request::Run { sim, until }));
+        }
+        (0..self.rng.u32(..1000)).for_each(|_| self.step());
     }
 
     /// A host that has both a new disk and a new address looks like a second node of its machine,

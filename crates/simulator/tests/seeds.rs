@@ -48,6 +48,7 @@ fn every_promise_is_kept_and_the_rare_paths_are_reached() {
         "scrubbing could not read",
         "scrubbing found rot",
         "the newest commit was recomputed",
+        "two lasting faults overlapped",
         "two machines were damaged",
         "work went on during a partial partition",
     ];

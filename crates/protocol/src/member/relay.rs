@@ -24,7 +24,7 @@ use crate::message::{
     BlockResult, LeaderRequest, PeerRequest, PeerResponse, RelayRequest, RelayedReport, Report,
 };
 use crate::peers::{self, FOLLOW_TIMEOUT, call_leader, feed_gap};
-use crate::runtime::{Signal, cancel_on};
+use crate::runtime::{OnDrop, Signal, cancel_on};
 use crate::{Index, Ledger, NodeId, Term, Time};
 
 /// This node's use of its relay.
@@ -34,6 +34,8 @@ pub(super) struct RelayClient {
     chosen: Cell<Option<NodeId>>,
     choice_changed: Signal,
     failure: Cell<Option<RelayFailure>>,
+    /// Whether this node sends reports, by which alone it notices that its relay has failed.
+    is_reporting: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
@@ -73,6 +75,17 @@ fn merge_period(ledger: &Ledger) -> Duration {
     (feed_gap(ledger) * 2).min(MAX_MERGE_PERIOD)
 }
 
+/// Lets this node use a relay until the guard is dropped, which it must be when the reports end.
+pub(super) fn allow(cx: &Membership) -> impl Drop {
+    cx.relay_client.is_reporting.set(true);
+    OnDrop(|| {
+        let client = &cx.relay_client;
+        client.is_reporting.set(false);
+        client.chosen.set(None);
+        client.choice_changed.notify();
+    })
+}
+
 /// The relay to use now, which may be this node.
 ///
 /// A node that cannot reach the leader uses none. It cannot propose, so it must be seen to be
@@ -88,7 +101,7 @@ fn choose(cx: &Membership) -> Option<NodeId> {
     };
     let me = cx.me.get().filter(is_up).filter(|_| cx.peers.leader_tracker.hint().is_some());
     let relay = me.and_then(|me| ledger.relay_of(me.node, cx.config.relays));
-    let relay = relay.filter(|&relay| !is_avoided(relay));
+    let relay = relay.filter(|&relay| client.is_reporting.get() && !is_avoided(relay));
     if client.chosen.replace(relay) != relay {
         client.choice_changed.notify();
     }

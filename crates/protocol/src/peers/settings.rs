@@ -26,6 +26,11 @@ pub const MAX_LEADER_SILENCE: Duration = Duration::from_millis(2500);
 pub const FEED_GAP: Duration = Duration::from_micros(100);
 /// A request for entries is answered after this long, even if there are none.
 pub const FOLLOW_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that holds a request for the leader this long is given up for the next guess. It is longer
+/// than [`FOLLOW_TIMEOUT`], and doubles with each attempt, so that a slow response arrives at last.
+pub const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// The limit of that doubling.
+pub const MAX_LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 // Used by `links.rs`.
 

@@ -1,7 +1,7 @@
 //! Faults that leave the network half working: closed ports, lost large packets, and cuts between
 //! some nodes or groups and not others.
 
-use super::{later, on_machine_of, staying_machines};
+use super::{afflict, later, on_machine_of, staying_machines};
 use crate::ids::HostId;
 use crate::{Loss, World};
 
@@ -22,9 +22,9 @@ pub(super) fn strike(world: &mut World, host: HostId) {
     });
 }
 
-/// Begins a fault that does not end by itself, and that spares a majority of the voters. Returns
-/// the hosts that it affects. It hides no more machines than may be lost, so some copy of every
-/// batch can still be fetched.
+/// Begins a fault that does not end by itself, and that spares a majority of the voters. One of
+/// several victims may get a fault of any other kind instead. Returns the hosts that are affected.
+/// No more machines are hidden than may be lost, so some copy of every batch can still be fetched.
 pub(crate) fn afflict_network(world: &mut World) -> Vec<HostId> {
     let mut hosts = world.hosts();
     world.rng.shuffle(&mut hosts);
@@ -39,9 +39,15 @@ pub(crate) fn afflict_network(world: &mut World) -> Vec<HostId> {
             (victims, machines) = (more, machines + 1);
         }
     }
+    let mut cut_off = victims.clone();
+    if machines >= 2 && world.rng.bool() {
+        let other = cut_off.remove(world.rng.usize(..cut_off.len()));
+        afflict(world, other);
+        world.marks.insert("two lasting faults overlapped");
+    }
     let cuts = match is_between_groups {
-        true => between_groups(world, victims.clone()),
-        false => around(world, &victims),
+        true => between_groups(world, cut_off),
+        false => around(world, &cut_off),
     };
     begin(world, &cuts);
     victims

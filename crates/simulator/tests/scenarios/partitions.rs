@@ -192,3 +192,44 @@ fn a_new_anchor_whose_two_holders_cannot_be_called_is_computed_again() {
         commit_more(&mut scene, leader);
     });
 }
+
+#[test]
+fn a_request_does_not_wait_for_a_forwarder_that_hangs() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 11, 0);
+        let (leader, workers) = (scene.world.leader().unwrap(), workers(&scene));
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        let read = Request::Read { sim, iteration: 0, region, field: None, if_stored: false };
+        // The reader can call only the leader and two more voters, and finds that out.
+        let mut forwarders = hosts_but(&scene, &[workers.clone(), vec![leader]].concat());
+        forwarders.truncate(2);
+        let others = hosts_but(&scene, &[forwarders.clone(), vec![leader]].concat());
+        scene.world.lose(Loss::Calls, &workers[..1], &others);
+        for _ in 0..10 {
+            scene.world.call_once(workers[0], read.clone(), 120 * SECOND);
+        }
+        forwarders.into_iter().for_each(|host| scene.world.hang(host));
+        scene.world.call_once(workers[0], read, 120 * SECOND).unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_new_node_joins_although_its_first_seed_hangs() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 5, 0);
+        scene.world.hang(HostId(0));
+        let new = scene.world.add_host(5);
+        scene.world.until("it joins", |world| world.is_ready(new));
+    });
+}
+
+#[test]
+fn a_node_that_cannot_be_called_finds_the_successor_of_a_leader_that_hangs() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 7, 0);
+        let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[worker]);
+        scene.world.hang(leader);
+        commit_more(&mut scene, worker);
+    });
+}

@@ -175,3 +175,25 @@ fn a_relays_delay_is_allowed_for_even_at_the_shortest_timeout() {
         assert!(is_noticed, "the cut is too short to show anything: it is forgiven without relays");
     });
 }
+
+#[test]
+fn a_node_that_is_far_behind_rejoins_although_its_relay_hangs() {
+    each_seed(|seed| {
+        let mut scene = idle(seed, 12, RELAYS);
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        scene.world.pass(12 * SECOND);
+        let ((relay, users), leader) = (group(&scene), scene.world.leader().unwrap());
+        let host = users.into_iter().max_by_key(|&it| scene.world.stored_bytes(it)).unwrap();
+        let (node, incarnation) = (scene.member(host).id, scene.member(host).incarnation);
+        scene.world.hang(relay);
+        scene.world.hang(host);
+        // The response to one proposal brings fewer entries than this.
+        for _ in 0..300 {
+            scene.world.call_once(leader, Request::Sync, SECOND);
+        }
+        scene.world.flip_bits(host, 500);
+        scene.world.pass(20 * SECOND);
+        scene.world.set_paused(host, false);
+        scene.world.until("it rejoins", |it| it.ledger().member(node).incarnation != incarnation);
+    });
+}
