@@ -43,6 +43,8 @@ struct Silence {
     nodes: Vec<SocketAddr>,
     /// Whether work waits for them, or may do so because a link to this leader has failed too.
     is_blocking: bool,
+    /// Whether any of them has been silent for so long that it is down.
+    is_lasting: bool,
 }
 
 impl Silence {
@@ -62,14 +64,15 @@ impl Silence {
                 || ledger.active_runs().any(|(_, run)| lacks_inputs(ledger, run)));
         let is_needed = is_blocking || !ledger.simulations.is_empty();
         let missed =
-            unheard().filter(|it| it.is_alive() || is_needed && it.health != NodeHealth::Gone);
-        Silence { nodes: missed.map(|it| it.address).collect(), is_blocking }
+            || unheard().filter(|it| it.is_alive() || is_needed && it.health != NodeHealth::Gone);
+        let is_lasting = missed().any(|it| !it.is_alive());
+        Silence { nodes: missed().map(|it| it.address).collect(), is_blocking, is_lasting }
     }
 
     /// How many nodes must prefer another voter. One failed link is no more the leader's fault
-    /// than the other end's, so it counts only if work waits.
+    /// than the other end's, so it counts only if work waits, or once it has cost a member.
     fn least_witnesses(&self) -> usize {
-        if self.is_blocking { 1 } else { 2 }
+        if self.is_blocking || self.is_lasting { 1 } else { 2 }
     }
 }
 

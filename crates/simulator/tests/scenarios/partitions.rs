@@ -88,6 +88,23 @@ fn a_leader_that_one_voter_cannot_call_and_the_other_cannot_copy_from_hands_over
 }
 
 #[test]
+fn a_node_that_reaches_all_but_the_leader_serves_its_clients_again() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, [3, 5, 8][seed as usize % 3], 2);
+        let leader = scene.world.leader().unwrap();
+        let cut_off = *hosts_but(&scene, &[leader]).last().unwrap();
+        separate(&mut scene, &[leader], &[cut_off]);
+        commit_more(&mut scene, cut_off);
+        scene.world.pass(60 * SECOND);
+        let settled = scene.world.leader();
+        for _ in 0..60 {
+            scene.world.pass(SECOND);
+            assert_eq!(scene.world.leader(), settled);
+        }
+    });
+}
+
+#[test]
 fn leadership_stays_put_while_the_silent_machines_are_really_dead() {
     each_seed(|seed| {
         let mut scene = scene(seed, 11, 24);
