@@ -185,6 +185,11 @@ fn a_node_that_is_heard_but_cannot_hear_is_given_no_more_work() {
         let mut scene = Scene::new(seed, 4, |_| {});
         let (host, leader) = (scene.follower(), scene.world.leader().unwrap());
         scene.world.cut(&[leader], &[host]);
+        let node = scene.member(host).id;
+        scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
+        assert_eq!(scene.world.leader(), Some(leader));
+        // The leader would now hand over to a voter that the node hears.
+        scene.world.cut(&scene.world.hosts(), &[host]);
         scene.world.pass(60 * SECOND);
         assert_eq!(scene.member(host).health, NodeHealth::Down);
     });
