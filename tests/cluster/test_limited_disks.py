@@ -51,7 +51,8 @@ def health(node):
     return ""
 
 
-def test_a_node_is_not_healthy_until_it_has_verified_all_its_records(tmp_path):
+def holding_reads(tmp_path):
+    """A file that holds a node's reads while it exists, and the function that sets up the node."""
     shim, flag = tmp_path / "shim.so", tmp_path / "hold"
     command = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", shim]
     subprocess.run(command, input=HOLD_READS.encode(), check=True)
@@ -59,6 +60,34 @@ def test_a_node_is_not_healthy_until_it_has_verified_all_its_records(tmp_path):
     def configure(node):
         node.environment |= {"LD_PRELOAD": str(shim), "HOLD_IF": str(flag)}
 
+    return flag, configure
+
+
+def test_an_idle_node_whose_reads_hang_takes_no_work(tmp_path):
+    flag, hold = holding_reads(tmp_path)
+
+    def configure(node):
+        if node.index == 2:
+            hold(node)
+
+    def states():
+        return sorted(node["status"] for node in cluster.status()["nodes"])
+
+    with stratus.LocalCluster(3, tmp_path / "cluster", threads=1, configure=configure) as cluster:
+        cluster.simulation("kept", counting, {"n": 5}, shape=(10,))
+        flag.touch()
+        try:
+            eventually(
+                lambda: "a read of the disk does not end" in cluster.nodes[2].log.read_text()
+            )
+            eventually(lambda: states() != ["up"] * 3)
+        finally:
+            flag.unlink()
+        eventually(lambda: states() == ["up"] * 3)
+
+
+def test_a_node_is_not_healthy_until_it_has_verified_all_its_records(tmp_path):
+    flag, configure = holding_reads(tmp_path)
     with stratus.LocalCluster(3, tmp_path / "cluster", threads=1, configure=configure) as cluster:
         node = cluster.nodes[2]
         node.stop()

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
 use stratus_store::{Entry, Error, Record, Scrubbed, Store, Usage};
 
@@ -29,6 +30,9 @@ const SCRUB_STEPS: u64 = 60;
 const MAX_PROMPT_SCAN_BYTES: u64 = 16 << 20;
 const SCAN_DELAY: Duration = Duration::from_secs(1);
 const MIN_SCRUB_BYTES: u64 = 256 << 10;
+/// A read of scrubbing or of the scan counts as failed after this many whole periods of scrubbing.
+/// Periods are counted so that a pause of the process is only one.
+const HUNG_PERIODS: u32 = 3;
 
 enum Change {
     Write(Op, Record),
@@ -53,6 +57,10 @@ pub(crate) struct Disk {
     writer: mpsc::Sender<(Vec<Change>, Duration)>,
     held: Vec<Change>,
     readers: Pool<Reading>,
+    /// Held while a thread scrubs or scans.
+    background: Arc<Mutex<()>>,
+    /// The progress of that thread, and for how many periods it has been the same.
+    stalled: (u64, u32),
     inbox: Inbox,
 }
 
@@ -68,7 +76,18 @@ impl Disk {
         let writer = Writer::new(store.clone(), epochs.clone(), inbox.clone());
         std::thread::Builder::new().name("write".into()).spawn(move || writer.run(&changes))?;
         let readers = Pool::new("read", READERS_MAX, 0);
-        Ok(Self { epochs, store, budget_bytes, writer: sender, held: Vec::new(), readers, inbox })
+        let (held, background, stalled) = Default::default();
+        Ok(Self {
+            epochs,
+            store,
+            budget_bytes,
+            writer: sender,
+            held,
+            readers,
+            background,
+            stalled,
+            inbox,
+        })
     }
 
     /// Holds a write until [`Self::dispatch`].
@@ -108,12 +127,17 @@ impl Disk {
     /// Verifies the records that were left unread at the start.
     pub fn verify_deferred(&self) {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
+        let background = self.background.clone();
         self.readers.run([task(Reading::Deferred, move || {
             if store.unverified_bytes() > MAX_PROMPT_SCAN_BYTES {
                 std::thread::sleep(SCAN_DELAY);
             }
             let records = loop {
-                match store.verify_deferred() {
+                let verified = {
+                    let _turn = background.lock();
+                    store.verify_deferred()
+                };
+                match verified {
                     Ok(entries) => break Vec::from_iter(entries.into_iter().map(found)),
                     Err(error) => tracing::warn!("cannot verify the records yet: {error}"),
                 }
@@ -134,12 +158,15 @@ impl Disk {
 
     /// Verifies the next few records, to find corruption while other copies still exist. Also
     /// measures the file system's free space, which other programs may be using.
-    pub fn scrub(&self) {
+    pub fn scrub(&mut self) {
+        self.report_hung_read();
+        let background = self.background.clone();
         let (store, inbox, budget_bytes) =
             (self.store.clone(), self.inbox.clone(), self.budget_bytes);
         self.readers.run([task(Reading::Scrub, move || {
             let Usage { used_bytes, available_bytes } = store.usage();
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
+            let Some(_turn) = background.try_lock() else { return };
             let bytes = (used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
             let Scrubbed { lost, unreadable, .. } = store.scrub(bytes);
             if !unreadable.is_empty() {
@@ -152,6 +179,17 @@ impl Disk {
                 inbox.report(Event::Corrupted(name));
             }
         })]);
+    }
+
+    /// The protocol times only its own reads, and an idle node makes none.
+    fn report_hung_read(&mut self) {
+        let (progress, name) = self.store.background_progress();
+        let is_waiting = self.background.is_locked() && progress == self.stalled.0;
+        self.stalled = (progress, if is_waiting { self.stalled.1 + 1 } else { 0 });
+        if self.stalled.1 >= HUNG_PERIODS {
+            tracing::warn!("a read of the disk does not end");
+            self.inbox.report(Event::Unreadable(Vec::from_iter(name)));
+        }
     }
 }
 

@@ -23,9 +23,14 @@ impl EpochFile {
     pub const NAME: &str = "epochs";
 
     pub fn load(dir: &Path) -> io::Result<Self> {
-        let bytes = match fs::read(dir.join(Self::NAME)) {
+        let path = dir.join(Self::NAME);
+        let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            other => other?,
+            Err(error) => {
+                let message = format!("cannot read {}: {error}", path.display());
+                return Err(io::Error::new(error.kind(), message));
+            }
+            Ok(bytes) => bytes,
         };
         let mut epochs = Epochs::default();
         bytes.chunks(LINE_BYTES).filter_map(parse_line).for_each(|epoch| epochs.begin(epoch));
@@ -78,6 +83,13 @@ pub(crate) fn parse_line(line: &[u8]) -> Option<EpochId> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_cannot_be_read_is_named() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join(EpochFile::NAME)).unwrap();
+        assert!(EpochFile::load(dir.path()).is_err_and(|it| it.to_string().contains("/epochs")));
+    }
 
     #[test]
     fn no_flipped_bit_changes_the_epochs() {

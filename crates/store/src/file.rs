@@ -7,6 +7,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rustix::process::{Resource, getrlimit};
 
@@ -22,6 +23,8 @@ pub struct FileDisk {
     guarded: GuardedFile,
     /// A second handle on the file, which reads through the page cache.
     cached: File,
+    /// Whether the first handle bypasses the page cache.
+    is_direct: AtomicBool,
 }
 
 impl FileDisk {
@@ -37,8 +40,12 @@ impl FileDisk {
         file.sync_all()?;
         cache::evict(&file)?;
         // Ignore failure: some file systems do not support direct I/O.
-        cache::set_bypassed(&file, true).ok();
-        Ok(FileDisk { guarded: GuardedFile::new(file, path)?, cached: File::open(path)? })
+        let is_direct = cache::set_bypassed(&file, true).is_ok().into();
+        Ok(FileDisk {
+            guarded: GuardedFile::new(file, path)?,
+            cached: File::open(path)?,
+            is_direct,
+        })
     }
 
     /// Runs `call`, and retries without direct I/O if the file system rejects it.
@@ -46,6 +53,7 @@ impl FileDisk {
         match call() {
             Err(error) if error.kind() == io::ErrorKind::InvalidInput => {
                 cache::set_bypassed(self.guarded.file(), false)?;
+                self.is_direct.store(false, Relaxed);
                 cache::evict(self.guarded.file())?;
                 call()
             }
@@ -95,7 +103,13 @@ impl Disk for FileDisk {
     }
 
     fn read_uncached(&self, page: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.with_fallback(|| self.guarded.file().read_exact_at(buffer, page * PAGE_BYTES as u64))
+        let (file, offset) = (self.guarded.file(), page * PAGE_BYTES as u64);
+        self.with_fallback(|| {
+            if !self.is_direct.load(Relaxed) {
+                cache::evict_range(file, offset, buffer.len() as u64)?;
+            }
+            file.read_exact_at(buffer, offset)
+        })
     }
 
     fn write(&self, page: u64, buffer: &[u8]) -> io::Result<()> {
@@ -130,6 +144,10 @@ mod cache {
         Ok(rustix::fs::fadvise(file, 0, None, Advice::DontNeed)?)
     }
 
+    pub fn evict_range(file: &File, offset: u64, bytes: u64) -> io::Result<()> {
+        Ok(rustix::fs::fadvise(file, offset, bytes.try_into().ok(), Advice::DontNeed)?)
+    }
+
     pub fn set_bypassed(file: &File, is_bypassed: bool) -> io::Result<()> {
         let flags = if is_bypassed { OFlags::DIRECT } else { OFlags::empty() };
         Ok(rustix::fs::fcntl_setfl(file, flags)?)
@@ -142,6 +160,10 @@ mod cache {
     use std::io;
 
     pub fn evict(_: &File) -> io::Result<()> {
+        Ok(())
+    }
+
+    pub fn evict_range(_: &File, _: u64, _: u64) -> io::Result<()> {
         Ok(())
     }
 

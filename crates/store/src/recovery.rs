@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::disk::Buffer;
 use crate::fragment::{self, Fragment, Place, Stamp};
@@ -15,7 +16,7 @@ use crate::{Disk, Entry, Error, PAGE_BYTES};
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
-/// This many unreadable pages in one read are not bad sectors, but a part of the disk that is away,
+/// This many unreadable pages in a row, or in one read, are not bad sectors, but a part of the disk that is away,
 /// such as one stripe of a parallel file system.
 const OUTAGE_PAGES: usize = 256;
 
@@ -35,12 +36,14 @@ struct Writing {
 }
 
 /// Finds the records that lie wholly within `extents`, no two of which touch. The caller will reuse
-/// all other pages, so this fails if the disk cannot be read, but for some bad sectors.
+/// all other pages, so this fails if the disk cannot be read, but for some bad sectors. It counts
+/// its reads in `reads`.
 pub fn recover(
     disk: &dyn Disk,
     secret: u128,
     extents: &[Extent],
     max_threads: u64,
+    reads: &AtomicU64,
 ) -> Result<Recovered, Error> {
     let writings = Mutex::new(BTreeMap::<Stamp, Writing>::new());
     let found = |fragment: Fragment, extent| {
@@ -67,6 +70,7 @@ pub fn recover(
                 page(cuts[0])..page(cuts[1]),
                 extent.end(),
                 &mut buffer,
+                reads,
                 found,
             )?;
             before += extent.pages;
@@ -98,6 +102,7 @@ fn each_piece(
     range: Range<u64>,
     end: u64,
     buffer: &mut Buffer,
+    reads: &AtomicU64,
     found: impl Fn(Fragment, Extent),
 ) -> io::Result<()> {
     let mut page = range.start;
@@ -105,6 +110,7 @@ fn each_piece(
         let window = Extent { first: page, pages: WINDOW_PAGES.min(end - page) };
         let bytes = buffer.pages(window.pages);
         read_what_can_be_read(disk, page, bytes)?;
+        reads.fetch_add(1, Relaxed);
         while page < window.end().min(range.end) {
             let rest = &bytes[(page - window.first) as usize * PAGE_BYTES..];
             let claimed = fragment::claimed_pages(secret, rest);
@@ -129,7 +135,7 @@ fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::R
     if disk.read(first, bytes).is_ok() {
         return Ok(());
     }
-    let mut bad_pages = 0;
+    let (mut bad_pages, mut last_bad) = (0, None);
     for (page, bytes) in (first..).zip(bytes.chunks_mut(PAGE_BYTES)) {
         let Err(error) = disk.read(page, bytes) else { continue };
         if error.kind() != io::ErrorKind::UnexpectedEof {
@@ -140,11 +146,24 @@ fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::R
                 continue;
             }
             bad_pages += 1;
-            if !is_bad || bad_pages == OUTAGE_PAGES {
+            let begins_run = last_bad.replace(page).is_none_or(|last| last + 1 < page);
+            if !is_bad || bad_pages == OUTAGE_PAGES || begins_run && is_in_outage(disk, page) {
                 return Err(error);
             }
         }
         bytes.fill(0);
     }
     Ok(())
+}
+
+/// Whether `page` is one of [`OUTAGE_PAGES`] unreadable pages in a row. A scan may cover only a few
+/// of them.
+fn is_in_outage(disk: &dyn Disk, page: u64) -> bool {
+    let mut buffer = Buffer::default();
+    let mut fails = |page: &u64| {
+        let read = disk.read(*page, buffer.pages(1));
+        read.is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof)
+    };
+    let before = (0..page).rev().take(OUTAGE_PAGES).take_while(&mut fails).count();
+    before + (page..).take(OUTAGE_PAGES).take_while(&mut fails).count() >= OUTAGE_PAGES
 }

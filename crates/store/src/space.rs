@@ -1,9 +1,11 @@
 //! Which pages are free, and where the next write goes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// The smallest hole that is filled with a separate write, in preference to growing the file.
 const WORTHWHILE_PAGES: u64 = 64;
+/// The most pages that are set aside. An outage can make any number of sound pages fail.
+const MAX_SET_ASIDE_PAGES: u64 = 4096;
 
 /// Consecutive pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,13 +27,16 @@ pub struct Space {
     /// The length of each hole by its first page. No two touch.
     holes: BTreeMap<u64, u64>,
     free_pages: u64,
+    /// Extents that hold nothing and may have a bad sector, oldest first. They count as used.
+    set_aside: VecDeque<Extent>,
     end: u64,
 }
 
 impl Space {
     /// Pages `start..end`, all free but for `taken`.
     pub fn new(start: u64, end: u64, taken: Vec<Extent>) -> Space {
-        let mut space = Space { holes: BTreeMap::new(), free_pages: 0, end };
+        let mut space =
+            Space { holes: BTreeMap::new(), free_pages: 0, set_aside: VecDeque::new(), end };
         space.give_back_except(&[Extent { first: start, pages: end - start }], taken);
         space
     }
@@ -105,6 +110,25 @@ impl Space {
             }
             _ => drop(self.holes.insert(extent.first, pages)),
         }
+    }
+
+    /// Keeps an extent that could not be read out of use, or the next record would be put there.
+    pub fn set_aside(&mut self, extent: Extent) {
+        self.set_aside.push_back(extent);
+        while self.set_aside_pages() > MAX_SET_ASIDE_PAGES
+            && let Some(oldest) = self.set_aside.pop_front()
+        {
+            self.give_back(oldest);
+        }
+    }
+
+    pub fn set_aside_pages(&self) -> u64 {
+        self.set_aside.iter().map(|extent| extent.pages).sum()
+    }
+
+    /// Frees the extents that were set aside.
+    pub fn take_back_set_aside(&mut self) {
+        std::mem::take(&mut self.set_aside).into_iter().for_each(|extent| self.give_back(extent));
     }
 
     /// Moves the end down as far towards `goal` as the pages in use allow.

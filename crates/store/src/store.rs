@@ -1,8 +1,9 @@
 //! The records of one disk, shared between threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -37,6 +38,8 @@ pub struct Store {
     /// Held while the rest of the disk is read. Taken after `writer` and before `index`.
     deferred: Mutex<Deferred>,
     index: Mutex<Index>,
+    /// How many reads scrubbing and scans have finished.
+    background_reads: AtomicU64,
 }
 
 struct Writer {
@@ -45,6 +48,8 @@ struct Writer {
     buffer: Buffer,
     /// The scan map on the disk, if this opening has flushed it and no write has failed since.
     map: Option<ScanMap>,
+    /// Whether the last generation was that of a group of records.
+    has_written: bool,
 }
 
 struct Deferred {
@@ -59,6 +64,8 @@ struct Index {
     /// The extents of the records that are not deferred, by their first pages.
     covered: BTreeMap<u64, Extent>,
     space: Space,
+    /// The first pages of the extents whose last read failed.
+    suspect: BTreeSet<u64>,
     /// The last name that this round of scrubbing has reached.
     scrubbed: Option<Vec<u8>>,
     /// The most pages in use since `tidy` last looked.
@@ -130,7 +137,8 @@ impl Store {
             None => (vec![Extent { first: FIRST_RECORD_PAGE, pages: end - FIRST_RECORD_PAGE }], 0),
         };
         let is_deferred = deferring.unwrap_or(|_| false);
-        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS)?;
+        let reads = AtomicU64::new(0);
+        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS, &reads)?;
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
@@ -146,9 +154,23 @@ impl Store {
             superblock,
             budget_pages: budget_bytes / PAGE_BYTES as u64,
             is_deferred,
-            writer: Mutex::new(Writer { next, generations, buffer: Buffer::reused(), map: None }),
+            writer: Mutex::new(Writer {
+                next,
+                generations,
+                buffer: Buffer::reused(),
+                map: None,
+                has_written: false,
+            }),
             deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
-            index: Mutex::new(Index { places, covered, space, scrubbed: None, peak_pages: end }),
+            index: Mutex::new(Index {
+                places,
+                covered,
+                space,
+                suspect: BTreeSet::new(),
+                scrubbed: None,
+                peak_pages: end,
+            }),
+            background_reads: reads,
         };
         Ok((store, entries))
     }
@@ -169,7 +191,13 @@ impl Store {
     fn read_the_rest(&self) -> Result<MutexGuard<'_, Deferred>, Error> {
         let mut deferred = lock(&self.deferred);
         // The node is at work by now, and a deep queue of reads would delay its flushes.
-        let recovered = recover(&*self.disk, self.superblock.secret, &deferred.unread, 1)?;
+        let recovered = recover(
+            &*self.disk,
+            self.superblock.secret,
+            &deferred.unread,
+            1,
+            &self.background_reads,
+        )?;
         let unread = std::mem::take(&mut deferred.unread);
         let (mut index, mut taken) = (lock(&self.index), Vec::new());
         for (name, (entry, place)) in recovered.records {
@@ -217,6 +245,7 @@ impl Store {
         // There may be room among the pages that have not been read.
         let layout = lay_out().or_else(|_| {
             drop(self.read_the_rest()?);
+            lock(&self.index).space.take_back_set_aside();
             lay_out()
         })?;
         let placed = records.iter().zip(&layout.places);
@@ -238,6 +267,7 @@ impl Store {
             self.shrink_towards(end, &writer);
             return written;
         }
+        writer.has_written = true;
         let mut index = lock(&self.index);
         index.peak_pages = index.peak_pages.max(index.space.used_pages());
         index.covered.extend(covered.into_iter().map(|extent| (extent.first, extent)));
@@ -274,7 +304,20 @@ impl Store {
     /// Every write checks this; call it now and then, so that an idle node notices too.
     pub fn check(&self) -> Result<(), Error> {
         self.disk.check()?;
-        lock(&self.writer).generations.check(&*self.disk)
+        let mut writer = lock(&self.writer);
+        writer.generations.check(&*self.disk)?;
+        // A copy that was made during the last group has its generation, and may lack its records.
+        if std::mem::take(&mut writer.has_written) {
+            writer.generations.begin_group(&*self.disk)?;
+            writer.generations.end_group(&*self.disk)?;
+        }
+        Ok(())
+    }
+
+    /// A number that rises while [`Store::scrub`] or [`Store::verify_deferred`] makes progress, and
+    /// the record that scrubbing has reached.
+    pub fn background_progress(&self) -> (u64, Option<Vec<u8>>) {
+        (self.background_reads.load(Relaxed), lock(&self.index).scrubbed.clone())
     }
 
     /// The payload of the record called `name`, verified.
@@ -307,7 +350,7 @@ impl Store {
     pub fn usage(&self) -> Usage {
         let limit_pages = self.limit_pages().unwrap_or(0);
         let index = lock(&self.index);
-        let used_pages = index.space.used_pages();
+        let used_pages = index.space.used_pages() - index.space.set_aside_pages();
         let available_pages = limit_pages.max(index.space.end()) - used_pages;
         Usage {
             used_bytes: (used_pages - FIRST_RECORD_PAGE) * PAGE_BYTES as u64,
@@ -329,7 +372,10 @@ impl Store {
                 break;
             };
             step.bytes += place.extents.iter().map(|at| at.pages * PAGE_BYTES as u64).sum::<u64>();
-            let Err(error) = self.each_piece(&name, &place, |_| {}) else { continue };
+            let read =
+                self.each_piece(&name, &place, |_| _ = self.background_reads.fetch_add(1, Relaxed));
+            let Err(error) = read else { continue };
+            self.background_reads.fetch_add(1, Relaxed);
             let is_corrupt = matches!(error, Error::Corrupt);
             if !is_corrupt && !Superblock::is_readable(&*self.disk) {
                 step.unreadable = lock(&self.index).places.keys().cloned().collect();
@@ -388,16 +434,28 @@ impl Store {
         let mut buffer = Buffer::default();
         for extent in &place.extents {
             let bytes = buffer.pages(extent.pages);
-            self.disk.read_uncached(extent.first, bytes).map_err(|error| match error.kind() {
-                io::ErrorKind::UnexpectedEof => Error::Corrupt,
-                _ => Error::Failed(error),
-            })?;
-            let fragment = Fragment::verify(self.superblock.secret, extent.first, bytes);
-            let fragment =
-                fragment.filter(|fragment| fragment.stamp == place.stamp && fragment.name == name);
-            found(fragment.ok_or(Error::Corrupt)?);
+            let fragment = self.read_fragment(extent.first, bytes).and_then(|fragment| {
+                let is_own = fragment.stamp == place.stamp && fragment.name == name;
+                is_own.then_some(fragment).ok_or(Error::Corrupt)
+            });
+            let mut index = lock(&self.index);
+            match fragment.is_err() {
+                true if index.is_current(name, place) => _ = index.suspect.insert(extent.first),
+                true => {}
+                false => _ = index.suspect.remove(&extent.first),
+            }
+            drop(index);
+            found(fragment?);
         }
         Ok(())
+    }
+
+    fn read_fragment<'a>(&self, page: u64, bytes: &'a mut [u8]) -> Result<Fragment<'a>, Error> {
+        self.disk.read_uncached(page, bytes).map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof => Error::Corrupt,
+            _ => Error::Failed(error),
+        })?;
+        Fragment::verify(self.superblock.secret, page, bytes).ok_or(Error::Corrupt)
     }
 }
 
@@ -409,7 +467,10 @@ impl Index {
     fn remove(&mut self, name: &[u8]) {
         for extent in self.places.remove(name).into_iter().flat_map(|place| place.extents) {
             self.covered.remove(&extent.first);
-            self.space.give_back(extent);
+            match self.suspect.remove(&extent.first) {
+                true => self.space.set_aside(extent),
+                false => self.space.give_back(extent),
+            }
         }
     }
 

@@ -340,3 +340,58 @@ fn a_copy_that_lands_before_any_write_of_a_group_fails_that_group_and_the_next()
         }
     }
 }
+
+#[test]
+fn a_copy_that_was_made_during_the_last_group_is_noticed() {
+    let disk = SimulatedDisk::new(1);
+    let store = open(&disk).0;
+    store.write(&[record(0, 100)]).unwrap();
+    let (copy, mut bytes) = (disk.copy(0), Page([0; PAGE_BYTES]));
+    store.write(&[record(1, 100)]).unwrap();
+    // The copy has the group's generation, and lacks its record.
+    for page in [0, 1, disk.pages().unwrap() - 1] {
+        bytes.0.fill(0);
+        if page < 2 {
+            disk.read(page, &mut bytes.0).unwrap();
+        }
+        copy.write(page, &bytes.0).unwrap();
+    }
+    store.check().unwrap();
+    for page in 0..copy.pages().unwrap() {
+        copy.read(page, &mut bytes.0).unwrap();
+        disk.write(page, &bytes.0).unwrap();
+    }
+    assert!(matches!(store.check(), Err(Error::Lost)));
+}
+
+#[test]
+fn pages_that_could_not_be_read_are_used_again_only_when_there_are_no_others() {
+    let disk = SimulatedDisk::new(1);
+    let (store, again) = (open(&disk).0, record(1, 100));
+    store.write(&[record(1, 100)]).unwrap();
+    let end = disk.pages().unwrap();
+    disk.fail(Some(Failure::BadPages(end - 1, end)));
+    assert!(!holds(&store, &again));
+    store.release(&again.name);
+    assert_eq!(store.usage().used_bytes, 0);
+    store.write(&[record(1, 100)]).unwrap();
+    assert!(holds(&store, &again));
+
+    disk.set_capacity(disk.pages().unwrap() * PAGE);
+    store.write(&[record(2, 100)]).unwrap();
+}
+
+#[test]
+fn a_part_of_the_disk_that_is_away_is_noticed_however_few_records_it_holds() {
+    let disk = SimulatedDisk::new(1);
+    let open_deferring =
+        || Store::open_deferring(disk.clone(), CLUSTER, u64::MAX, |label| label.is_empty());
+    let store = open_deferring().unwrap().0;
+    // Record 0 is deferred, so only the page of record 1 is read at the next start.
+    store.write(&[record(0, 2 << 20), record(1, 100)]).unwrap();
+    let end = disk.pages().unwrap();
+    disk.fail(Some(Failure::BadPages(end - 256, end)));
+    assert!(matches!(open_deferring(), Err(Error::Failed(_))));
+    disk.fail(None);
+    assert_eq!(open_deferring().unwrap().1.len(), 1);
+}
