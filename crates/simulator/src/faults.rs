@@ -10,6 +10,9 @@ use crate::World;
 use crate::host::Slowness;
 use crate::ids::{HostId, ProcessId};
 
+/// The offset of the record's name in a fragment's header.
+const NAME_OFFSET: usize = 63;
+
 impl World {
     /// Cuts the power: no connection is closed, and unflushed writes are lost or torn.
     pub fn cut_power(&mut self, host: HostId) {
@@ -106,16 +109,20 @@ impl World {
 
     /// Flips one bit in every copy of the record `name` on the disk of `host`.
     pub fn flip_bit_of(&mut self, host: HostId, name: Name) {
-        /// The offset of the record's name in a fragment's header.
-        const NAME_OFFSET: usize = 63;
         self.leave_ghost(host);
+        for page in self.pages_of(host, name) {
+            self[host].disk.flip_bit((page * PAGE_BYTES as u64 + NAME_OFFSET as u64) * 8);
+        }
+    }
+
+    /// The pages on the disk of `host` at which a fragment of the record `name` begins.
+    pub fn pages_of(&self, host: HostId, name: Name) -> Vec<u64> {
         let name = postcard::to_stdvec(&name).expect("a name can be encoded");
         let (disk, mut bytes) = (self[host].disk.copy(0), [0; PAGE_BYTES]);
-        for page in 0..disk.pages().unwrap_or(0) {
-            if disk.read(page, &mut bytes).is_ok() && bytes[NAME_OFFSET..].starts_with(&name) {
-                self[host].disk.flip_bit((page * PAGE_BYTES as u64 + NAME_OFFSET as u64) * 8);
-            }
-        }
+        let begins = |&page: &u64| {
+            disk.read(page, &mut bytes).is_ok() && bytes[NAME_OFFSET..].starts_with(&name)
+        };
+        (0..disk.pages().unwrap_or(0)).filter(begins).collect()
     }
 
     /// Makes the disk of `host` fail in one way, or work again.
@@ -145,6 +152,13 @@ impl World {
     /// Sets whether every read on `host` hangs, while its writes go on.
     pub fn set_reads_hung(&mut self, host: HostId, hung: bool) {
         self[host].reads_hang = hung;
+    }
+
+    /// Tells the node on `host` that an attempt to verify its deferred records has failed.
+    pub fn fail_scan(&mut self, host: HostId) {
+        if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
+            self.tell(id, Event::Unreadable(Vec::new()));
+        }
     }
 
     /// Slows parts of `host`.

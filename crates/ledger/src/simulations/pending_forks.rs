@@ -74,6 +74,14 @@ impl Ledger {
         }
     }
 
+    /// Stops keeping a commit for the forks that wait for it.
+    pub(crate) fn end_forking(&mut self, parent: SimId, iteration: Iteration) {
+        if let Some(parent) = self.simulations.get_mut(&parent) {
+            parent.forking.remove(&iteration);
+        }
+        self.drop_ended_pending_forks();
+    }
+
     /// Ends the charges for the forks whose commits are no longer kept for them.
     pub(crate) fn drop_ended_pending_forks(&mut self) {
         self.pending_forks.0.retain(|((parent, iteration), _), _| {

@@ -1,6 +1,8 @@
 //! What is admitted to disks of unequal sizes, and what frees them.
 
-use stratus_ledger::{Cause, Command, Decision, Error, NodeHealth};
+use stratus_ledger::{
+    Cause, Command, Decision, Error, Holdings, Name, NodeHealth, NodeIncarnation,
+};
 
 use crate::age::Forecast;
 
@@ -74,4 +76,56 @@ fn untagging_frees_the_batches_that_only_the_tag_kept() {
     assert_eq!((forecast.simulation().oldest(), forecast.cluster.ledger().parcels.len()), (100, 1));
     forecast.cluster.command(Command::Untag { sim, tag }).unwrap();
     assert!(forecast.cluster.ledger().parcels.is_empty());
+}
+
+#[test]
+fn a_retention_is_refused_if_there_is_no_room_to_recompute_its_commits() {
+    let mut forecast = on_disks(&[40.0; 3]);
+    let sim = forecast.sim;
+    forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+    let bytes = forecast.cluster.ledger().reserved_bytes(0) * 2 / 5;
+    for node in forecast.acked_by() {
+        forecast.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+    }
+    let longer = forecast.cluster.command(Command::SetRetention { sim, retention: 10 });
+    assert!(matches!(longer, Err(Error::Unavailable(_))), "{longer:?}");
+    forecast.cluster.command(Command::SetRetention { sim, retention: 0 }).unwrap();
+}
+
+#[test]
+fn successive_tags_cannot_keep_expired_anchors_until_the_disks_are_full() {
+    let mut forecast = Forecast::new(1);
+    let (sim, bytes) = (forecast.sim, 100 * forecast.simulation().commit_bytes() + (9 << 20));
+    for node in forecast.acked_by() {
+        forecast.cluster.command(Command::SetDiskCapacity(node, bytes)).unwrap();
+    }
+    let tag = |number: u64| Command::Tag { sim, tag: number.to_string(), iteration: 1 + number };
+    forecast.cycle(0);
+    forecast.cluster.command(tag(0)).unwrap();
+    let mut is_taken = |number: u64| {
+        forecast.cycle(0);
+        // A tag that waits may be sent again.
+        forecast.cluster.command(tag(number - 1)).unwrap();
+        let outcome = forecast.cluster.command(tag(number));
+        forecast.cluster.command(Command::Untag { sim, tag: (number - 1).to_string() }).unwrap();
+        !matches!(outcome, Err(Error::Expired(_)))
+    };
+    assert!(!(1..40).all(&mut is_taken));
+    assert_eq!(forecast.simulation().oldest(), forecast.simulation().oldest_due());
+}
+
+#[test]
+fn only_one_of_four_holders_gives_up_its_copy_and_no_late_claim_lists_it_again() {
+    let mut forecast = on_disks(&[40.0; 4]);
+    send(&mut forecast).unwrap();
+    let (nodes, ledger) = (forecast.acked_by(), forecast.cluster.ledger());
+    let id = *ledger.parcels.keys().next().unwrap();
+    let claim = Holdings { as_of: ledger.index, parcels: vec![id], ..Holdings::default() };
+    let mut all = |command: &dyn Fn(NodeIncarnation) -> Command| {
+        nodes.iter().for_each(|&node| _ = forecast.cluster.command(command(node)).unwrap());
+        forecast.cluster.ledger().holders(Name::Parcel(id)).len()
+    };
+    assert_eq!(all(&|node| Command::AddReplicas(node, claim.clone())), 4);
+    assert_eq!(all(&|node| Command::DropReplicas(node, vec![Name::Parcel(id)])), 3);
+    assert_eq!(all(&|node| Command::AddReplicas(node, claim.clone())), 3);
 }

@@ -29,5 +29,8 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A read fails after this long without progress. It is long enough for the leader to declare a
 /// holder down.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read also waits while an iteration has taken less than this many times what it took at first.
+/// A replay shares the nodes with other runs, and has several iterations open.
+pub const RECOMPUTATION_SLOWDOWN: u32 = 8;
 /// A node renews a lease at most this often, because each renewal is a command in the log.
 pub const LEASE_RENEWAL_PERIOD: Duration = Duration::from_secs(5);

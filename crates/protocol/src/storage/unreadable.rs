@@ -14,6 +14,7 @@ use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE};
 use crate::{FileId, Name};
 
 /// Handles the disk's report that it has failed to read, with the names of the records concerned.
+/// There are none if it has failed to verify the deferred records.
 pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
     let mut catalog = cx.catalog.borrow_mut();
     for disk_name in disk_names {
@@ -23,6 +24,7 @@ pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
             catalog.withdraw(cx, name);
         }
     }
+    cx.has_failed_verification.update(|before| before || disk_names.is_empty());
     if cx.failed_write.get().is_none() {
         tracing::error!("a read failed; taking no work until the disk recovers");
         cx.failed_write.set(Some(MIN_PROBE_BYTES));

@@ -26,19 +26,25 @@ impl Oracle {
     }
 
     /// Checks that the ledger gives up a copy of a fork's first commit only when the holder has
-    /// gone down or has joined again. A fork cannot recompute that commit.
+    /// gone down or has joined again, or three others keep theirs. A fork cannot recompute that commit.
     pub(super) fn check_fork_copies(&mut self, ledger: &Ledger) {
         let before = std::mem::take(&mut self.fork_copies);
         let is_kept =
             |sim: &&Simulation| sim.base.sim != sim.id && sim.oldest() == sim.base.iteration;
         for fork in ledger.simulations.values().filter(is_kept) {
             let copies = self.fork_copies.entry(fork.base).or_insert_with(|| copies(ledger, fork));
-            let mut lost = before.get(&fork.base).into_iter().flat_map(|it| it.difference(copies));
+            let Some(before) = before.get(&fork.base) else { continue };
             let stands = |&&(_, node, incarnation): &&(Block, NodeId, Incarnation)| {
                 let member = ledger.member(node);
                 member.is_alive() && member.incarnation == incarnation
             };
-            if let Some((block, node, _)) = lost.find(stands) {
+            let given_up = Vec::from_iter(before.difference(copies).filter(stands));
+            let is_needed = |(block, ..): &(Block, NodeId, Incarnation)| {
+                let others = before.union(copies).filter(|it| it.0 == *block);
+                let others = others.filter(|it| !given_up.contains(it)).map(|it| it.1);
+                BTreeSet::from_iter(others.map(|node| ledger.member(node).machine_id)).len() < 3
+            };
+            if let Some((block, node, _)) = given_up.iter().find(|it| is_needed(it)) {
                 let name = &fork.name;
                 Promise::Durable
                     .broken(format_args!("{name} lost the copy of {block:?} on {node}"));

@@ -5,7 +5,7 @@ use stratus_protocol::ledger::{Fork, Table};
 use stratus_protocol::{Error, Request, Response, SimId};
 use stratus_simulator::World;
 
-use crate::scene::{Scene, each_seed};
+use crate::scene::{SECOND, Scene, each_seed};
 
 fn make(scene: &mut Scene, fork: Fork) -> Result<SimId, Error> {
     match scene.world.call(Request::Fork(fork))? {
@@ -138,5 +138,26 @@ fn a_fork_with_an_ordered_model_does_not_inherit_shards() {
         let child = make(&mut scene, fork).unwrap();
         // The simulator's kernel panics if it is given a shard of an ordered model.
         scene.world.run(child, 4).unwrap();
+    });
+}
+
+#[test]
+fn an_abandoned_fork_keeps_no_anchor_for_as_long_as_its_commit_is_read() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let (sim, host) = (scene.sim, scene.follower());
+        scene.world.run(sim, 7).unwrap();
+        scene.world.call_and_forget(host, Request::Fork(scene.fork(7)), 60 * SECOND);
+        scene.world.until("it waits", |it| !it.ledger().simulations[&sim].forking.is_empty());
+        scene.world.kill(host);
+        scene.world.start(host);
+        let lease = Request::TakeLease { sim, iteration: Some(7), reader: None, user: None };
+        for until in (10..=120).step_by(10) {
+            scene.world.run(sim, until).unwrap();
+            scene.world.call(lease.clone()).unwrap();
+            scene.world.pass(10 * SECOND);
+        }
+        assert_eq!(scene.simulation().oldest(), 100);
+        scene.world.read(sim, 7).unwrap();
     });
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stratus_grid::Grid;
 use stratus_protocol::{Error, Iteration, Reader, Request};
+use stratus_simulator::HostId;
 
 fn pin(scene: &mut Scene, reader: Option<u64>) {
     let (sim, reader) = (scene.sim, reader.map(Reader));
@@ -181,5 +182,87 @@ fn a_lease_on_an_expired_commit_outlasts_other_leases_while_the_disks_are_mostly
         scene.world.run(large, 2).unwrap();
         assert_eq!(scene.simulation().oldest(), 50);
         scene.world.read(sim, 10).unwrap();
+    });
+}
+
+/// Six machines, on which only a lease keeps commit 48. Returns the holders of its first block.
+fn with_an_expired_lease(seed: u64) -> (Scene, Vec<HostId>) {
+    let mut scene = Scene::new(seed, 6, |_| {});
+    let sim = scene.sim;
+    scene.world.run(sim, 48).unwrap();
+    pin(&mut scene, None);
+    scene.world.run(sim, 50).unwrap();
+    scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    let hosts = first_holders(&scene, 48);
+    (scene, hosts)
+}
+
+fn first_holders(scene: &Scene, iteration: Iteration) -> Vec<HostId> {
+    let checkpoint = &scene.world.ledger().checkpoints[&scene.simulation().state(iteration)];
+    checkpoint.holders(0).into_iter().map(|node| scene.host_of(node)).collect()
+}
+
+#[test]
+fn the_lost_copies_of_a_commit_that_only_a_lease_keeps_are_made_again() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(seed);
+        for host in holders {
+            let node = scene.member(host).id;
+            scene.world.destroy(host);
+            scene.world.until("it is repaired", |world| {
+                !world.ledger().member(node).is_alive() && world.ledger().lacking_copies() == 0
+            });
+            scene.world.read(scene.sim, 48).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_drain_leaves_two_copies_of_a_commit_that_only_a_lease_keeps() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(seed);
+        scene.world.drain(holders[0]);
+        scene.world.until("it has left", |world| !world.hosts().contains(&holders[0]));
+        scene.world.destroy(holders[1]);
+        scene.world.read(scene.sim, 48).unwrap();
+    });
+}
+
+#[test]
+fn a_leased_commit_that_is_lost_does_not_expire_before_it_is_computed_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let sim = scene.sim;
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        scene.world.run(sim, 4).unwrap();
+        pin(&mut scene, None);
+        scene.world.run(sim, 45).unwrap();
+        // The run goes on from this commit, and so does not compute the leased one on its way.
+        scene.world.call(Request::Tag { sim, tag: "start".into(), iteration: 45 }).unwrap();
+        let state = scene.simulation().state(4);
+        first_holders(&scene, 4).into_iter().for_each(|host| scene.world.destroy(host));
+        scene.world.until("it is lost", |it| it.ledger().checkpoints[&state].holders(0).is_empty());
+        scene.world.run(sim, 51).unwrap();
+        scene.world.pass(3 * SECOND);
+        scene.world.read(sim, 4).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    });
+}
+
+#[test]
+fn a_read_waits_for_a_replay_whose_iterations_are_long() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |it| it.retention = 100);
+        let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+        scene.world.set_times(SECOND / 1000, 2 * SECOND);
+        scene.start_running(3);
+        while scene.simulation().committed < Some(3) {
+            scene.world.pass(10 * SECOND);
+        }
+        let commit = &scene.simulation().history[&2];
+        assert!(commit.busiest_ms > 30_000, "an iteration takes {} ms", commit.busiest_ms);
+        let read = Request::Read { sim, iteration: 2, region, field: None, if_stored: false };
+        let reply = scene.world.call_once(scene.follower(), read, 3600 * SECOND);
+        assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
     });
 }

@@ -1,7 +1,7 @@
 //! Disks whose reads fail or hang, while their writes go on.
 
 use stratus_protocol::ledger::{Cause, NodeHealth};
-use stratus_protocol::{Request, SimId};
+use stratus_protocol::{BlockId, Error, Name, Request, SimId};
 use stratus_simulator::{HostId, World};
 use stratus_store::Failure;
 
@@ -123,5 +123,81 @@ fn nodes_that_drain_while_they_cannot_read_do_not_leave_with_the_last_copies() {
         scene.world.heal();
         scene.world.until("they have left", |world| world.hosts() == new);
         scene.world.run(scene.sim, 3).unwrap();
+    });
+}
+
+/// Leases commits 5 and 6 beyond their retention. Then makes one block of 6 unreadable on both its
+/// holders, and returns when neither is listed for it.
+fn withdraw_a_block_that_only_a_lease_keeps(scene: &mut Scene) {
+    let sim = scene.sim;
+    scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+    for iteration in [5, 6] {
+        scene.world.run(sim, iteration).unwrap();
+        let lease = Request::TakeLease { sim, iteration: None, reader: None, user: None };
+        scene.world.call(lease).unwrap();
+    }
+    scene.world.run(sim, 50).unwrap();
+    scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    // Otherwise one holder repairs the other from its memory.
+    restart(&mut scene.world);
+    let plan = scene.world.ledger().checkpoints[&scene.simulation().state(6)].plan();
+    let name = Name::Block(BlockId { sim, block: plan.assignments[0].block, iteration: 6 });
+    for host in scene.world.hosts() {
+        let page = scene.world.pages_of(host, name)[0];
+        scene.world.fail_disk(host, Some(Failure::BadPages(page, page + 1)));
+    }
+    scene.world.until("it is withdrawn", |world| world.ledger().holders(name).is_empty());
+}
+
+#[test]
+fn a_block_that_cannot_be_read_for_a_while_keeps_the_chain_that_it_was_coded_against() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        withdraw_a_block_that_only_a_lease_keeps(&mut scene);
+        scene.world.pass(3 * SECOND);
+        scene.world.heal();
+        scene.world.pass(5 * SECOND);
+        scene.world.read(scene.sim, 6).unwrap();
+    });
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_has_not_expired_while_it_may_be_read_again() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        withdraw_a_block_that_only_a_lease_keeps(&mut scene);
+        let kept = scene.world.ledger().check_kept(scene.simulation(), 6);
+        assert!(matches!(kept, Err(Error::Unavailable(_))), "{kept:?}");
+    });
+}
+
+#[test]
+fn a_bad_sector_in_free_space_does_not_keep_its_node_out_of_work() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let host = scene.follower();
+        scene.world.pass(5 * SECOND);
+        // The first pages that hold records, which are also the first to be used again.
+        scene.world.fail_disk(host, Some(Failure::BadPages(3, 7)));
+        scene.world.pass(90 * SECOND);
+        assert_eq!(scene.member(host).health, NodeHealth::Up);
+        assert!(is_listed(&scene, host) && scene.world.ledger().lacking_copies() == 0);
+    });
+}
+
+#[test]
+fn a_node_whose_scan_has_failed_takes_no_work_until_it_has_ended() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        let host = scene.follower();
+        scene.world.set_verification_time(30 * SECOND);
+        scene.world.kill(host);
+        scene.world.start(host);
+        scene.world.until("it has joined", |world| world.is_ready(host));
+        scene.world.fail_scan(host);
+        scene.world.pass(10 * SECOND);
+        assert_eq!(scene.member(host).health, NodeHealth::Degraded(Cause::Disk));
+        let node = scene.member(host).id;
+        scene.world.until("it works", |world| world.ledger().member(node).is_schedulable());
     });
 }
