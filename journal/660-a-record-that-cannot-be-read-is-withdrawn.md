@@ -3,8 +3,8 @@
 Status: current
 
 **How it showed.** Reads failed for 3 s on every node, and no byte changed. One client's read made each holder in turn release its
-record, and a tag was lost for good. Seed 910370926 of journal 324 was the same through the scrubber. In the other direction, a disk that
-failed every read and took writes stayed `up`, was refilled, and counted among the three holders of new batches.
+record, and a tag was lost for good. Seed 910370926 of journal 324 was the same through the scrubber. [672](672-a-disk-that-cannot-be-read-takes-no-work.md) is the
+opposite mistake, which the same rule ends.
 
 **Cause.** Any error of a read was taken for damage to that one record, and said nothing about the disk.
 
