@@ -15,4 +15,5 @@ progress series of a simulation with a priority above 0. The sign of a leader an
 **Test.** `tests/cluster/test_monitoring.py`: both tests of the metrics failed before the change. The alerts' expressions were not
 run in a real Prometheus.
 
-**Cost.** One more value of `status` for clients to handle. The name and progress of a forecast are visible to every token.
+**Cost.** One more value of `status` for clients to handle. The name and progress of a forecast were visible to every token,
+until [734](734-a-stalled-forecast-has-no-name.md).

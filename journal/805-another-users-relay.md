@@ -20,12 +20,12 @@ below 1000. A program of the same user can read the token's file anyway.
 xarray, curl and browsers still ask for no proof, which is a known issue. They send the header with their first request,
 so no change in a node can help. TLS on loopback would, but it ends every `http://` URL that users have, and needs
 `ca.pem` in each program. A check inside `storage_options` would have to be a Python object, and those options must stay
-JSON. We tried neither.
+JSON. We tried neither. [732](732-a-login-for-one-account.md) takes another way.
 
 ## The test
 
 `test_another_users_relay_at_a_drained_nodes_url_gets_no_token`, which changes who counts as another user, and starts no
-second account. The script `xarray_sends_the_token_to_whoever_has_the_port.py` shows what remains.
+second account.
 
 ## What it cost
 

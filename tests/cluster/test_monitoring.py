@@ -17,13 +17,29 @@ def series(client):
     return {name: float(value) for name, value in pairs}
 
 
-def test_a_read_token_sees_the_progress_of_a_forecast_and_nothing_else_of_it(cluster, name):
-    forecast = cluster.simulation(name, nudging(), CASE.initial, priority=1)
+def test_any_token_sees_that_a_forecast_is_stalled_and_nothing_else_of_it():
+    stalled = 'stratus_simulation_stalled_seconds{simulation="forecast"}'
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        prometheus = Client(cluster.nodes[0].url, cluster.create_token("prometheus", "read"))
+        forecast = cluster.simulation("tornado", nudging(), CASE.initial, priority=1, retention=0)
+        forecast.run(2)
+        eventually(lambda: series(prometheus).get(stalled) == 0, 60)
+        assert [name for name in series(prometheus) if "simulation=" in name] == [stalled]
+        assert prometheus.send("GET", "/v1/simulations/tornado").status == 403
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        admin.ok("POST", "/v1/simulations/tornado/run", {"until": 10**9})
+        cluster.nodes[1].kill()
+        eventually(lambda: series(prometheus)[stalled] >= 2, 60)
+        cluster.nodes[1].start()
+        eventually(lambda: series(prometheus)[stalled] == 0, 120)
+
+
+def test_a_reader_sees_the_progress_of_a_forecast(cluster, name):
+    forecast = cluster.simulation(name, nudging(), CASE.initial, priority=1, readers=[name])
     forecast.run(2)
     prometheus = Client(cluster.nodes[0].url, cluster.create_token(name, "read"))
     wanted = {f'stratus_simulation_{it}{{simulation="{name}"}}': 2 for it in ("committed", "until")}
     eventually(lambda: wanted.items() <= series(prometheus).items(), 60)
-    assert prometheus.send("GET", f"/v1/simulations/{name}").status == 403
     forecast.delete()
 
 

@@ -3,16 +3,22 @@
 import contextlib
 import hashlib
 import http.client
+import os
+import socket
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import pytest
+import xarray as xr
 
 import stratus
-from cluster.cases import Case, nudging
+from cluster.cases import Case, eventually, nudging
 from http_api.client import Client
+from stratus.client.connections import Attempt
 
 
 @contextlib.contextmanager
@@ -37,6 +43,8 @@ def listening(port, node=None, *, lies=False):
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
             self.wfile.write(body)
+
+        do_POST = do_GET
 
         def log_message(self, *_):
             pass
@@ -150,3 +158,68 @@ def test_strangers_at_most_addresses_do_not_end_a_wait_for_the_clients_own_nodes
             stack.enter_context(listening(node.http_port))
         with pytest.raises(stratus.UnavailableError, match="did not prove"):
             client._transport.json("GET", "/v1/simulations", timeout_s=3)
+
+
+def test_a_stranger_who_gives_the_port_back_cannot_have_the_restarted_node_vouch_for_it():
+    with stratus.LocalCluster(3, threads=1) as cluster, ThreadPoolExecutor() as pool:
+        node = cluster.nodes[2]
+        node.kill()
+        attempt = Attempt(cluster._transport.pool, node.url)
+        with socket.create_server(("127.0.0.1", node.http_port)) as stranger:
+            asking = "GET", "/v1/whoami", cluster._transport.headers, None
+            outcome = pool.submit(attempt.send, *asking, reuse=False)
+            # The cluster's own client may call too.
+            while (victim := stranger.accept()[0]).getpeername() != own_address(attempt):
+                victim.close()
+        with victim:
+            challenge = victim.recv(1 << 16).split()[1].decode()
+            node.start()
+            proof = Client(node.url, None).send("GET", challenge).body
+            victim.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s" % (len(proof), proof))
+            assert victim.recv(1 << 16) == b""
+        assert "passes requests on" in str(outcome.exception())
+
+
+def own_address(attempt):
+    return eventually(lambda: attempt._socket).getsockname()
+
+
+def test_a_declaration_of_lost_voters_gives_a_stranger_no_token(wounded):
+    with listening(wounded.nodes[2].http_port) as (url, heard):
+        command = [sys.executable, "-m", "stratus", "declare-lost", url, "0", "0:1.1"]
+        done = subprocess.run([*command, "--cluster", wounded.dir], capture_output=True, text=True)
+    assert "did not prove" in done.stderr
+    assert wounded.token not in str(heard)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_what_xarray_sends_to_a_stranger_works_from_no_other_account(wounded, name):
+    ada = stratus.connect(wounded.dir, wounded.create_token(name))
+    store = urlsplit(ada.simulation(name, nudging(), Case().initial).url()).path
+    options, running = ada.storage_options, wounded.nodes[0].url
+    with listening(wounded.nodes[2].http_port) as (url, heard), contextlib.suppress(Exception):
+        xr.open_zarr(url + store, storage_options=options)
+    login = options["headers"]["Authorization"].split()[1]
+    assert login in str(heard)
+    assert ada.token not in str(heard)
+    assert Client(running, login).ok("GET", "/v1/whoami")["name"] == name
+    assert stratus.connect(running, login, discover=False).open(name).committed == 0
+
+    # A thief can present another account's login as it is, or put its own account into it.
+    ada._transport.pool.verifier.accounts = {str(os.geteuid() + 1)}
+    stolen = ada.storage_options["headers"]["Authorization"].split()[1]
+    for attempt in stolen, stolen.replace(f".{os.geteuid() + 1}.", f".{os.geteuid()}."):
+        assert Client(running, attempt).send("GET", "/v1/whoami").status == 401
+    if os.geteuid() == 0:
+        curl = ["curl", "-s", "-H", "@-", f"{running}/v1/whoami"]
+        header = f"Authorization: Bearer {login}".encode()
+        assert b"only on loopback" in subprocess.check_output(curl, input=header, user=65534)
+    wounded.revoke_token(name)
+    assert Client(running, login).send("GET", "/v1/simulations").status == 401
+
+
+def test_the_command_prints_a_login_for_curl_and_browsers(cluster):
+    command = [sys.executable, "-m", "stratus", "token", "login", "--cluster", cluster.dir]
+    login = subprocess.check_output(command, text=True).strip()
+    assert cluster.token not in login
+    assert Client(cluster.url, login).ok("GET", "/v1/whoami")["role"] == "admin"

@@ -143,6 +143,7 @@ def test_a_role_reaches_no_higher_than_its_own_routes(admin, ada, private):
 
 def test_another_users_simulation_is_refused_and_is_not_listed(admin, private):
     grace = admin.grant("grace", "write")
+    admin.simulation("private-forecast", priority=1)
     for route in needing("read", "write", under=SIM):
         assert send(grace, route, "private").error == FORBIDDEN, route
         if route != ("PUT", SIM):

@@ -1,10 +1,14 @@
 """The log says who asked for each change, and other accounts can read nothing of a node's."""
 
+import contextlib
 import os
 import socket
 import time
 
+import pytest
+
 import stratus
+from cluster.cases import eventually
 from http_api.client import Client, definition
 
 
@@ -39,6 +43,67 @@ def test_refusals_are_logged_and_secrets_are_not(cluster, admin):
     wait_for_line(node, '"eve"', "/v1/simulations/private", "status=403")
     wait_for_line(node, "/v1/status", "status=401")
     assert not any(secret in node.log.read_text() for secret in (eve.token, "a-wrong-secret"))
+
+
+def test_a_wrong_token_is_logged_though_it_is_never_sent_or_its_client_hangs_up(cluster):
+    node = cluster.nodes[1]
+    with pytest.raises(stratus.AccessError):
+        stratus.connect(node.url, "a-wrong-secret")
+    wait_for_line(node, "/v1/proof", "status=401")
+    # An unknown token is refused only after a delay, so a guesser need not wait for that.
+    guess = b"GET /v1/whoami HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer guess\r\n\r\n"
+
+    def guess_and_look():
+        with socket.create_connection(("127.0.0.1", node.http_port)) as connection:
+            connection.sendall(guess)
+            time.sleep(0.1)
+        return "/v1/whoami" in node.log.read_text()
+
+    eventually(guess_and_look, 60)
+
+
+def test_a_change_cannot_hide_its_simulation_beyond_the_logged_part_of_its_path(admin):
+    made = admin.ok("PUT", "/v1/simulations/padded", definition())
+    assert admin.send("DELETE", f"/v1/simulations/~{made['id']:02000}").error == (400, "invalid")
+    admin.ok("GET", "/v1/simulations/padded")
+
+
+def test_a_change_is_logged_or_refused_however_far_the_log_is_behind(tmp_path):
+    os.mkfifo(pipe := tmp_path / "log")
+
+    def log_to_the_pipe(node):
+        if node.index == 0:
+            node.wrapper = ["sh", "-c", f'exec "$@" 2>"{pipe}"', "sh"]
+
+    with (
+        os.fdopen(os.open(pipe, os.O_RDWR | os.O_NONBLOCK), "rb", buffering=0) as ends,
+        stratus.LocalCluster(2, threads=1, configure=log_to_the_pipe) as cluster,
+    ):
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        eve = admin.grant("eve", "write")
+        cluster.set_limits("eve", requests_per_s=10**6)
+        for name in "first", "second":
+            eve.ok("PUT", f"/v1/simulations/{name}", definition())
+
+        def flood(method, path, count):
+            """Sends requests that are refused, each of which logs a kilobyte or two."""
+            with contextlib.closing(eve.connect()) as link:
+                for _ in range(count):
+                    link.request(method, path, headers={"Authorization": f"Bearer {eve.token}"})
+                    with link.getresponse() as answer:
+                        answer.read()
+                    if answer.status == 503:
+                        return
+
+        flood("GET", f"/v1/users/{'a' * 1000}/limits", 4500)
+        eve.ok("DELETE", "/v1/simulations/first")
+        flood("DELETE", f"/v1/tokens/{'a' * 1000}", 4000)
+        assert b"cannot write its log" in eve.send("DELETE", "/v1/simulations/second").body
+        admin.ok("DELETE", "/v1/tokens/eve")
+        log = bytearray()
+        eventually(lambda: log.extend(ends.read() or b"") or b"lines were dropped" in log, 120)
+        outcomes = [line for line in log.splitlines() if b"DELETE" in line and b"=200" in line]
+        assert [b"/first" in line for line in outcomes] == [True, False]
 
 
 def test_a_nodes_files_are_private_even_if_they_were_not_before(tmp_path):

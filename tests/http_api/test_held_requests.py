@@ -42,3 +42,14 @@ def test_a_body_that_is_held_back_until_the_revocation_has_no_effect(
                 held.sendall(body)
                 assert held.recv(12) in (b"", b"HTTP/1.1 401")
         assert state() == before
+
+
+def test_a_declaration_of_lost_voters_that_is_held_back_is_refused_for_its_token(cluster, admin):
+    body = json.dumps({"code": "0", "voters": ["0:1.1"]}).encode()
+    for name in (f"operator{attempt}" for attempt in range(3)):
+        held, status = admin.grant(name, "admin").announce("/v1/lost-voters", len(body))
+        assert status.startswith(b"HTTP/1.1 100")
+        admin.ok("DELETE", f"/v1/tokens/{name}")
+        with held, contextlib.suppress(ConnectionError):
+            held.sendall(body)
+            assert held.recv(12) in (b"", b"HTTP/1.1 401")

@@ -98,3 +98,36 @@ def test_stored_metadata_is_charged_while_it_is_parsed(cluster):
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda _: admin.ok("GET", "/v1/simulations/described"), range(16)))
     assert memory_mib(node) < MEMORY_MIB
+
+
+def test_a_refusal_that_is_never_read_holds_little(cluster):
+    node = cluster.nodes[1]
+    ada = Client(node.url, cluster.create_token("ada"))
+    body = json.dumps(definition(metadata={"fields": {"a" * 15_000_000: {}}}))
+    headers = {"Authorization": f"Bearer {ada.token}"}
+    with contextlib.ExitStack() as stack:
+        for _ in range(40):
+            link = stack.enter_context(contextlib.closing(ada.connect()))
+            link.request("PUT", "/v1/simulations/none", body, headers)
+            assert stack.enter_context(link.getresponse()).status == 400
+        assert memory_mib(node) < MEMORY_MIB
+
+
+def test_lists_of_simulations_with_many_fields_are_built_one_entry_at_a_time(cluster):
+    node = cluster.nodes[1]
+    ada = Client(node.url, cluster.create_token("ada"))
+    cluster.set_limits("ada", requests_per_s=10**6)
+    body, names = definition(shape=[1]), [f"f{number}" for number in range(250)]
+    for schema in "state", "observation":
+        body["model"][schema] += [{"name": name, "dtype": "f4"} for name in names]
+    body["model"]["statistics"] = [{"name": name, "quantum": 1.0} for name in names]
+    ada.ok("PUT", "/v1/simulations/wide", body)
+    ada.ok("PUT", "/v1/simulations/wide/pieces/0", bytes(12 + 4 * len(names)))
+    ada.run("/v1/simulations/wide", 0)
+    for number in range(200):
+        ada.ok("POST", "/v1/simulations/wide/fork", {"name": f"fork-{number}"})
+    before = memory_mib(node)
+    with ThreadPoolExecutor(2) as pool:
+        for listing in pool.map(ada.ok, ["GET"] * 2, ["/v1/simulations", "/v1/status"]):
+            assert len(listing["simulations"]) == 201
+    assert memory_mib(node) - before < 64

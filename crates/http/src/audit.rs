@@ -2,7 +2,8 @@
 //!
 //! A change is logged when it arrives, in case the node dies, and again with its outcome. Its
 //! handler runs as a task of its own, which outlives a client that hangs up after the change has
-//! been submitted. So the outcome in the log is the true one.
+//! been submitted. So the outcome in the log is the true one. The log never drops these two lines,
+//! so a change is refused while too much waits to be written.
 
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -12,17 +13,25 @@ use axum::http::{Method, StatusCode};
 use axum::response::{IntoResponse, Response};
 use tokio::task::AbortHandle;
 
-use crate::caller::Submission;
+use crate::caller::{Caller, Submission};
 use crate::connections::Connection;
-use crate::error::Kind;
+use crate::error::{Kind, Result};
 
-/// No route has a longer path that it would accept.
+/// The target of the log's lines about changes, which must not be dropped.
+pub const CHANGES_TARGET: &str = "stratus_http::audit::changes";
+
+/// A longer path is cut. No change needs one, even with its names percent-encoded.
 const MAX_PATH_CHARS: usize = 1024;
+/// The backlog of the log at which ordinary users' changes are refused, and at which all are. Other
+/// lines are dropped well before the first.
+const MAX_ORDINARY_BACKLOG_BYTES: usize = 8 << 20;
+const MAX_BACKLOG_BYTES: usize = 12 << 20;
 /// Nothing limits the rate of some refusals, so their lines could otherwise fill the disk.
 const MAX_UNPACED_LINES: u64 = 20;
 const UNPACED_PERIOD: Duration = Duration::from_secs(1);
 
 /// What the log says of a request.
+#[derive(Clone)]
 pub(crate) struct Record {
     /// The name of its token, once that is known.
     pub token: Option<String>,
@@ -35,6 +44,14 @@ pub(crate) struct Record {
 #[derive(Default)]
 pub(crate) struct RefusalBudget(Mutex<Option<(Instant, u64)>>);
 
+/// A request whose token is being checked. An unknown token is refused only after a delay, so this
+/// logs the request if its client hangs up before that.
+pub(crate) struct Arrival<'a> {
+    pub record: Record,
+    /// `None` once the request has been admitted or refused.
+    budget: Option<&'a RefusalBudget>,
+}
+
 /// Ends a change's task when its client hangs up, unless the change has been submitted.
 struct Waiting(AbortHandle, Submission);
 
@@ -42,10 +59,10 @@ struct Waiting(AbortHandle, Submission);
 struct Unfinished(Option<Record>);
 
 impl Record {
-    pub fn of(request: &Request) -> Record {
+    fn of(request: &Request) -> Record {
         Record {
             token: None,
-            peer: request.extensions().get::<Connection>().map(|it| it.peer.to_string()),
+            peer: request.extensions().get::<Connection>().map(|it| it.peer().to_string()),
             method: request.method().clone(),
             path: request.uri().path().chars().take(MAX_PATH_CHARS).collect(),
         }
@@ -69,6 +86,25 @@ impl Record {
         tracing::info!(token, peer, %method, path, status = status.as_u16(), "request");
     }
 
+    /// Refuses a change that could not be logged in full.
+    pub fn check_loggable(&self, caller: &Caller, backlog_bytes: usize) -> Result<()> {
+        if self.path.chars().count() == MAX_PATH_CHARS {
+            let message = format!("the path of a change has under {MAX_PATH_CHARS} characters");
+            return Err(Kind::Invalid.with_message(message));
+        }
+        let limit = if caller.is_exempt() { MAX_BACKLOG_BYTES } else { MAX_ORDINARY_BACKLOG_BYTES };
+        if backlog_bytes >= limit {
+            let message = "this node cannot write its log, so it takes no changes; try another";
+            return Err(Kind::Unavailable.with_message(message));
+        }
+        Ok(())
+    }
+
+    fn log_abandoned(&self) {
+        let Record { token, peer, method, path } = self;
+        tracing::info!(token, peer, %method, path, status = "abandoned", "request");
+    }
+
     /// Runs the `handler` of a change, and logs its arrival and its outcome.
     pub async fn log_change(
         self,
@@ -76,7 +112,7 @@ impl Record {
         handler: impl Future<Output = Response> + Send + 'static,
     ) -> Response {
         let Record { token, peer, method, path } = &self;
-        tracing::info!(token, peer, %method, path, "a change arrived");
+        tracing::info!(target: CHANGES_TARGET, token, peer, %method, path, "a change arrived");
         let mut unfinished = Unfinished(Some(self));
         let task = tokio::spawn(async move {
             let response = handler.await;
@@ -90,16 +126,39 @@ impl Record {
 }
 
 impl RefusalBudget {
-    /// Logs a refusal. Beyond the budget of a period, one line says that the rest are left out.
-    pub fn log(&self, record: &Record, status: StatusCode) {
+    pub fn arrive(&self, request: &Request) -> Arrival<'_> {
+        Arrival { record: Record::of(request), budget: Some(self) }
+    }
+
+    /// Logs a line. Beyond the budget of a period, one line says that the rest are left out.
+    fn log(&self, line: impl FnOnce()) {
         let mut period = self.0.lock().expect("a panic stops the node");
         period.take_if(|(began, _)| began.elapsed() >= UNPACED_PERIOD);
         let (_, lines) = period.get_or_insert((Instant::now(), 0));
         *lines += 1;
         if *lines <= MAX_UNPACED_LINES {
-            record.log_outcome(status);
+            line();
         } else if *lines == MAX_UNPACED_LINES + 1 {
             tracing::warn!("more requests are being refused than are logged; see the metrics");
+        }
+    }
+}
+
+impl Arrival<'_> {
+    pub fn admit(mut self) -> Record {
+        self.budget = None;
+        self.record.clone()
+    }
+
+    pub fn refuse(mut self, status: StatusCode) {
+        self.budget.take().inspect(|budget| budget.log(|| self.record.log_outcome(status)));
+    }
+}
+
+impl Drop for Arrival<'_> {
+    fn drop(&mut self) {
+        if let Some(budget) = self.budget.filter(|_| self.record.token.is_none()) {
+            budget.log(|| self.record.log_abandoned());
         }
     }
 }
@@ -114,14 +173,18 @@ impl Drop for Waiting {
 
 impl Unfinished {
     fn finish(&mut self, status: StatusCode) {
-        self.0.take().inspect(|record| record.log_outcome(status));
+        if let Some(Record { token, peer, method, path }) = self.0.take() {
+            let status = status.as_u16();
+            tracing::info!(target: CHANGES_TARGET, token, peer, %method, path, status, "request");
+        }
     }
 }
 
 impl Drop for Unfinished {
     fn drop(&mut self) {
         if let Some(Record { token, peer, method, path }) = &self.0 {
-            tracing::info!(token, peer, %method, path, status = "abandoned", "request");
+            let status = "abandoned";
+            tracing::info!(target: CHANGES_TARGET, token, peer, %method, path, status, "request");
         }
     }
 }

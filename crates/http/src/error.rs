@@ -9,6 +9,10 @@ use stratus_protocol::{Error as ProtocolError, Index};
 
 use crate::batch::{BadRows, Refusal};
 
+/// A message can quote any amount of a request, and no permit covers a refusal while it is sent.
+const MAX_MESSAGE_BYTES: usize = 8 << 10;
+const MAX_REASONS: usize = 256;
+
 /// The kind of an error. Each variant's value is its HTTP status code.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -85,7 +89,9 @@ impl From<Refusal> for Error {
 }
 
 impl IntoResponse for Error {
-    fn into_response(self) -> Response {
+    fn into_response(mut self) -> Response {
+        self.message.truncate(self.message.floor_char_boundary(MAX_MESSAGE_BYTES));
+        self.reasons.truncate(MAX_REASONS);
         let status = StatusCode::from_u16(self.kind as u16).expect("each kind is a status code");
         let advice = match self.kind {
             Kind::Unauthenticated => Some((header::WWW_AUTHENTICATE, "Bearer")),

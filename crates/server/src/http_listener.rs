@@ -9,6 +9,8 @@ use stratus_http::{Identity, Tls};
 use stratus_rpc::Authority;
 use tokio::net::{TcpListener, TcpSocket};
 
+use crate::logs;
+
 /// The hidden subcommand on which this program decodes one batch.
 pub const DECODE: &str = "decode-batch";
 
@@ -66,11 +68,11 @@ impl Options {
         let address = listener.local_addr()?;
         let url = format!("{scheme}://{host}:{}", address.port());
         let identity = Identity { cluster: authority.cluster_id()?, folder, address };
-        let decoder = Decoder::this_program(DECODE);
+        let (decoder, log_backlog_bytes) = (Decoder::this_program(DECODE), logs::backlog_bytes);
         Ok(HttpListener {
             listener,
             url,
-            config: stratus_http::Config { admin_token, tls, decoder, identity },
+            config: stratus_http::Config { admin_token, tls, decoder, identity, log_backlog_bytes },
         })
     }
 

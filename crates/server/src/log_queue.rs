@@ -5,21 +5,30 @@
 //! that it did.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-/// Lines are dropped while this much waits to be written.
+/// Lines that are not essential are dropped while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 4 << 20;
 /// In each `WAIT_PERIOD`, all threads together wait about this long for their lines.
 const MAX_WAIT: Duration = Duration::from_millis(50);
 const WAIT_PERIOD: Duration = Duration::from_secs(1);
+/// How soon a write is tried again, if the disk or the pipe had no room.
+const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct LogQueue {
     state: Mutex<State>,
     queued: Condvar,
     written: Condvar,
+}
+
+/// Each write is one whole line.
+pub struct LineWriter<'a> {
+    pub queue: &'a LogQueue,
+    /// Such a line is never dropped, so its writer has to watch the backlog.
+    pub is_essential: bool,
 }
 
 #[derive(Default)]
@@ -43,7 +52,7 @@ impl LogQueue {
             let state = self.queued.wait_while(self.lock(), |state| state.lines.is_empty());
             let line = state.unwrap_or_else(PoisonError::into_inner).lines.pop_front();
             let line = line.unwrap_or_default();
-            sink.write_all(&line).ok();
+            write_when_there_is_room(&mut sink, &line);
             let mut state = self.lock();
             (state.bytes, state.written) = (state.bytes - line.len(), state.written + 1);
             let dropped = if state.bytes == 0 { std::mem::take(&mut state.dropped) } else { 0 };
@@ -62,9 +71,14 @@ impl LogQueue {
         drop(self.written.wait_timeout_while(state, limit, |state| state.written < last));
     }
 
-    fn push(&self, line: &[u8]) {
+    /// How many bytes wait to be written.
+    pub fn backlog_bytes(&self) -> usize {
+        self.lock().bytes
+    }
+
+    fn push(&self, line: &[u8], is_essential: bool) {
         let (mut state, began) = (self.lock(), Instant::now());
-        if state.bytes >= MAX_QUEUED_BYTES {
+        if state.bytes >= MAX_QUEUED_BYTES && !is_essential {
             state.dropped += 1;
             return;
         }
@@ -85,10 +99,23 @@ impl LogQueue {
     }
 }
 
-/// Each write is one whole line.
-impl Write for &LogQueue {
+/// Gives up only if the sink is gone or broken.
+fn write_when_there_is_room(sink: &mut impl Write, mut line: &[u8]) {
+    while !line.is_empty() {
+        match sink.write(line).map_err(|error| error.kind()) {
+            Ok(bytes @ 1..) => line = &line[bytes..],
+            Err(ErrorKind::Interrupted) => {}
+            Err(ErrorKind::WouldBlock | ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                std::thread::sleep(RETRY_DELAY);
+            }
+            Ok(0) | Err(_) => return,
+        }
+    }
+}
+
+impl Write for LineWriter<'_> {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
-        self.push(line);
+        self.queue.push(line, self.is_essential);
         Ok(line.len())
     }
 
@@ -110,8 +137,27 @@ mod tests {
         let ((mut reader, writer), (report, reported)) = (io::pipe().unwrap(), mpsc::channel());
         std::thread::spawn(move || queue.drain_into(writer, |count| report.send(count).unwrap()));
         let line = vec![b'x'; MAX_QUEUED_BYTES / 2];
-        (0..5).for_each(|_| queue.push(&line));
+        (0..5).for_each(|_| queue.push(&line, false));
         reader.read_exact(&mut vec![0; MAX_QUEUED_BYTES]).unwrap();
         assert_eq!(reported.recv(), Ok(3));
+    }
+
+    #[test]
+    fn a_line_is_written_whole_once_a_full_disk_has_room() {
+        /// Has room for one byte in every other write.
+        struct Crowded(Vec<u8>, bool);
+        impl Write for Crowded {
+            fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+                self.1 = !self.1;
+                if self.1 { Err(ErrorKind::StorageFull.into()) } else { self.0.write(&bytes[..1]) }
+            }
+
+            fn flush(&mut self) -> io::Result<()> {
+                Ok(())
+            }
+        }
+        let mut disk = Crowded(Vec::new(), false);
+        write_when_there_is_room(&mut disk, b"ab");
+        assert_eq!(disk.0, b"ab");
     }
 }

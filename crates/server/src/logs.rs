@@ -5,11 +5,12 @@ use std::io::{self, IsTerminal, Write, stderr};
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use tracing::Level;
+use tracing::{Level, Metadata};
 use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::MakeWriter;
 use tracing_subscriber::prelude::*;
 
-use crate::log_queue::LogQueue;
+use crate::log_queue::{LineWriter, LogQueue};
 
 /// How long a process that is ending waits for its last lines to be written.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
@@ -25,6 +26,21 @@ pub enum Format {
     Json,
 }
 
+/// Sends each line to the queue, and says whether it may be dropped.
+struct Writers(&'static LogQueue);
+
+impl MakeWriter<'_> for Writers {
+    type Writer = LineWriter<'static>;
+
+    fn make_writer(&self) -> Self::Writer {
+        LineWriter { queue: self.0, is_essential: false }
+    }
+
+    fn make_writer_for(&self, line: &Metadata<'_>) -> Self::Writer {
+        LineWriter { queue: self.0, is_essential: line.target() == stratus_http::CHANGES_TARGET }
+    }
+}
+
 /// Starts the log, at the levels in `STRATUS_LOG`, such as `info,stratus_rpc=debug`.
 pub fn init(format: Format) -> io::Result<()> {
     let queue = start_writer()?;
@@ -36,7 +52,7 @@ pub fn init(format: Format) -> io::Result<()> {
     // Hide libraries' logs: they log routine events, such as a voter being down, as errors.
     let levels = levels.unwrap_or_else(|| Targets::new().with_target("stratus", Level::INFO));
     let lines =
-        tracing_subscriber::fmt::layer().with_writer(move || queue).log_internal_errors(false);
+        tracing_subscriber::fmt::layer().with_writer(Writers(queue)).log_internal_errors(false);
     let lines = match format {
         Format::Text => lines.with_ansi(stderr().is_terminal()).boxed(),
         Format::Json => lines.json().flatten_event(true).boxed(),
@@ -53,10 +69,15 @@ pub fn flush() {
     QUEUE.get().into_iter().for_each(|queue| queue.await_written(FLUSH_TIMEOUT));
 }
 
+/// How many bytes wait to be written.
+pub fn backlog_bytes() -> usize {
+    QUEUE.get().map_or(0, LogQueue::backlog_bytes)
+}
+
 /// Writes why the process ends. A node does so even if that line cannot be written.
 pub fn write_last(line: &str) {
     match QUEUE.get() {
-        Some(mut queue) => queue.write_all(line.as_bytes()).ok(),
+        Some(queue) => LineWriter { queue, is_essential: true }.write_all(line.as_bytes()).ok(),
         None => stderr().write_all(line.as_bytes()).ok(),
     };
     flush();

@@ -9,6 +9,7 @@ from typing import Any
 import click
 
 from stratus.client.cluster import Cluster, connect
+from stratus.client.proof import verifier_for
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Transport
 from stratus.errors import InvalidError
 from stratus.folder import ClusterFolder, read_token
@@ -65,7 +66,9 @@ def one_node(url: str, where: str, token_file: Path | None, ca: str | None) -> T
     folder = ClusterFolder(where)
     token = read_token(token_file) if token_file else os.environ.get("STRATUS_TOKEN")
     trusted = Path(ca) if ca else folder.ca
-    return Transport([url], token or folder.token(), trusted, IMPATIENT_S, discover=False)
+    token = token or folder.token()
+    verifier = verifier_for(token, tunnels=[url], home=None)
+    return Transport([url], token, trusted, IMPATIENT_S, discover=False, verifier=verifier)
 
 
 def _seems_stopped(where: str) -> bool:

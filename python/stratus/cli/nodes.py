@@ -44,7 +44,7 @@ def up(
     click.echo(
         f"{len(cluster.nodes)} nodes are up, on loopback only. Their {len(labels)} machines are "
         "simulated: all copies share this disk.\n"
-        f"  dashboard   {url}  (the token is in {where.rstrip('/')}/token)\n"
+        f"  dashboard   {url}  (to log in: stratus token login{option})\n"
         f"  in Python   stratus.connect({where!r})\n"
         f"  to stop     stratus down{option}"
     )

@@ -10,7 +10,7 @@ from types import EllipsisType
 from typing import TYPE_CHECKING, Any, Self
 
 from stratus import errors
-from stratus.client.proof import Verifier
+from stratus.client.proof import verifier_for
 from stratus.client.transport import DEFAULT_TIMEOUT_S, Request, Transport, segment
 from stratus.folder import ClusterFolder, StrPath, read_token
 
@@ -66,7 +66,7 @@ def connect(
     record = folder.read() if folder else {}
     # A launcher records the nodes' own addresses. Any other URL is the user's choice.
     tunnels = () if {"founded", "disks"} & record.keys() else urls
-    verifier = Verifier(token, tunnels, folder.path if folder and "founded" in record else None)
+    verifier = verifier_for(token, tunnels, folder.path if folder and "founded" in record else None)
     trusted = Path(ca) if ca else None
     transport = Transport(urls, token, trusted, timeout_s, discover, folder, verifier)
     try:
@@ -107,9 +107,13 @@ class Cluster:
 
     @property
     def storage_options(self) -> dict[str, Any]:
-        """What `xarray.open_zarr(sim.url(k), storage_options=...)` needs to log in."""
+        """What `xarray.open_zarr(sim.url(k), storage_options=...)` needs to log in.
+
+        Over plain HTTP on loopback it has a login that works only from this account, in place of
+        the token, because xarray sends it to whoever listens at the URL.
+        """
         trust = {"ssl": self._transport.tls} if self._transport.tls else {}
-        return {"headers": dict(self._transport.headers), **trust}
+        return {"headers": {"Authorization": f"Bearer {self._transport.login()}"}, **trust}
 
     def simulation(
         self,

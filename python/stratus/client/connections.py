@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from typing import Any
 from urllib.parse import urlsplit
 
-from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier, check_tunnel
+from stratus.client.proof import CLUSTER_HEADER, RejectedError, Verifier, check_tunnel, ends_of
 
 MAX_IDLE = 64
 AVOID_HEADER = "Stratus-Avoid"
@@ -154,9 +154,8 @@ class Attempt:
         is_proved = False
         try:
             self._use(connection)
-            host, port = connection.sock.getpeername()[:2]
-            dialled = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
-            nonce, path = verifier.challenge(dialled)
+            ends = ends_of(connection.sock)
+            nonce, path = verifier.challenge(dialled=ends[1])
             connection.request("GET", urlsplit(self.url).path + path)
             response = connection.getresponse()
             answer = Answer(response.status, response.read(MAX_PROOF_BYTES))
@@ -167,11 +166,14 @@ class Attempt:
                 is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
                 message = f"{self.url} says: {answer.complaint['message']}"
                 raise RejectedError(message, by_own_cluster=is_ours)
-            if verifier.check(self.url, nonce, dialled, answer.body):
-                if response.will_close:
-                    verifier.proxies.add(self.url)
-                else:
+            is_indirect, account = verifier.check(self.url, nonce, ends, answer.body)
+            if is_indirect and response.will_close:
+                verifier.proxies.add(self.url)
+            else:
+                if is_indirect:
                     check_tunnel(self.url, connection.sock)
+                # Only now is it known that the account is not that of a stranger's relay.
+                verifier.accounts.add(account)
             verifier.cluster, is_proved = cluster, True
             return None
         finally:

@@ -1,6 +1,7 @@
 """Has a node prove itself on each new connection, before the token is sent on that connection.
 
-Anybody can listen on the port of a stopped node. `docs/http.md` describes the exchange.
+Anybody can listen on the port of a stopped node. `docs/http.md` describes the exchange. Programs
+that cannot ask for a proof get a login in place of the token, which no other account can use.
 """
 
 import base64
@@ -15,11 +16,13 @@ import socket
 import sys
 from collections.abc import Collection, Iterator
 from pathlib import Path
+from typing import Any
 from urllib.parse import urlencode
 
 CLUSTER_HEADER = "Stratus-Cluster"
 #: Lower user ids are those of root and of system services, such as a web proxy.
 FIRST_USER = 1000
+LOGIN_PREFIX = "stratus-login."
 
 
 class RejectedError(Exception):
@@ -40,25 +43,44 @@ class Verifier:
 
     def __init__(self, token: str, tunnels: Collection[str], home: Path | None) -> None:
         self._hash = hashlib.sha256(token.encode()).digest()
+        self._key = int.from_bytes(self._hash[:8])
         self._tunnels, self._home = {url.rstrip("/") for url in tunnels}, home
         #: The id of the cluster that has proved itself.
         self.cluster: str | None = None
         #: Proxies that have proved themselves, and that close a connection after each response.
         self.proxies: set[str] = set()
+        #: The accounts that nodes see this client connect from. "-" is for an unknown one.
+        self.accounts: set[str] = set()
+
+    def __getstate__(self) -> dict[str, Any]:
+        # A copy may be used on another machine.
+        return self.__dict__ | {"accounts": set()}
+
+    def login(self, token: str) -> str:
+        """The token in a form that works only from this account, if the nodes can tell accounts."""
+        if len(accounts := self.accounts.copy()) != 1 or (account := accounts.pop()) == "-":
+            return token
+        secret, salt = token.encode(), f"login-{account}".encode()
+        mask = hashlib.pbkdf2_hmac("sha256", self._hash, salt, 1, len(secret))
+        masked = base64.urlsafe_b64encode(bytes(a ^ b for a, b in zip(secret, mask, strict=True)))
+        return f"{LOGIN_PREFIX}{self._key}.{account}.{masked.decode().rstrip('=')}"
 
     def challenge(self, dialled: str) -> tuple[str, str]:
         """A new nonce, and the path that asks the node at the address `dialled` to sign it."""
-        nonce, key = secrets.token_hex(16), int.from_bytes(self._hash[:8])
+        nonce, key = secrets.token_hex(16), self._key
         return nonce, "/v1/proof?" + urlencode({"key": key, "nonce": nonce, "dialled": dialled})
 
-    def check(self, url: str, nonce: str, dialled: str, body: bytes) -> bool:
-        """Raises unless `body` is a proof. Returns whether `url` may be a tunnel or a proxy."""
-        facts = self._signed_facts(body)
-        if len(facts) != 4 or facts[:2] != [nonce, dialled]:
+    def check(self, url: str, nonce: str, ends: tuple[str, str], body: bytes) -> tuple[bool, str]:
+        """Raises unless `body` is a proof for the connection between these two `ends`.
+
+        Returns whether `url` may be a tunnel or a proxy, and the account that the node sees.
+        """
+        facts, (own, dialled) = self._signed_facts(body), ends
+        if len(facts) != 6 or facts[:2] != [nonce, dialled]:
             raise RejectedError(f"{url} did not prove that it is a node of this cluster")
-        address, folder = facts[2:]
+        address, folder, client, account = facts[2:]
         # With HTTPS, the certificate has shown that the address is the node's.
-        is_indirect = url.startswith("https:") or address != dialled
+        is_indirect = url.startswith("https:") or (client, address) != (own, dialled)
         if is_indirect and url.startswith("http:") and url not in self._tunnels:
             raise RejectedError(f"{url} is not a node, but passes requests on to {address}")
         if self._home is not None and folder != _identity(self._home):
@@ -66,7 +88,7 @@ class Verifier:
                 f"{url} is a node that runs from another folder than {self._home}, which is a "
                 "copy. Name the other folder, or stop its cluster and start this one"
             )
-        return is_indirect
+        return is_indirect, account
 
     def _signed_facts(self, body: bytes) -> list[str]:
         with contextlib.suppress(ValueError, LookupError, TypeError, AttributeError):
@@ -75,6 +97,20 @@ class Verifier:
             if hmac.compare_digest(base64.urlsafe_b64decode(answer["proof"] + "="), expected):
                 return answer["signed"].split()
         return []
+
+
+def verifier_for(token: str, tunnels: Collection[str], home: Path | None) -> Verifier | None:
+    """A verifier, unless `token` is a login, which cannot check a proof and needs none."""
+    return None if token.startswith(LOGIN_PREFIX) else Verifier(token, tunnels, home)
+
+
+def ends_of(link: socket.socket) -> tuple[str, str]:
+    """This end of a connection and the other, as a node writes addresses."""
+    own, other = (
+        f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+        for host, port, *_ in (link.getsockname(), link.getpeername())
+    )
+    return own, other
 
 
 def check_tunnel(url: str, link: socket.socket) -> None:

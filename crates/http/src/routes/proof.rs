@@ -2,23 +2,23 @@
 //!
 //! Anybody can listen on the port of a stopped node. Only the cluster knows a token's hash, so a
 //! node proves itself by signing the client's challenge with that hash. Whoever has the port could
-//! pass the challenge on to a running node, so the node also signs where it listens.
+//! pass the challenge on to a running node, or to the same node once it has restarted. So the node
+//! also signs both ends of the connection on which it was asked.
 
 use std::net::{Ipv6Addr, SocketAddr};
-use std::time::Instant;
 
 use aws_lc_rs::hmac;
-use axum::Json;
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use serde::Deserialize;
 use serde_json::json;
 
 use super::HttpResult;
-use crate::access::{STRANGERS_WAIT, unknown_token};
-use crate::caller::Hash;
+use crate::access::find_hash;
+use crate::connections::Connection;
 use crate::error::{Kind, Result};
 use crate::extract::Query;
 use crate::{Identity, Server, Shared};
@@ -38,43 +38,42 @@ pub(super) struct Challenge {
 
 pub(super) async fn prove(
     State(server): State<Shared>,
+    Extension(connection): Extension<Connection>,
     Query(challenge): Query<Challenge>,
+    request: Request,
 ) -> Response {
+    let arrival = server.refusals.arrive(&request);
     let cluster = [(CLUSTER_HEADER, HeaderValue::from(server.identity.cluster))];
-    (cluster, answer(&server, challenge).await).into_response()
+    let response = (cluster, answer(&server, &connection, challenge).await).into_response();
+    // A client whose token is wrong gets no further than this.
+    match response.status().is_client_error() {
+        true => arrival.refuse(response.status()),
+        false => drop(arrival.admit()),
+    }
+    response
 }
 
-async fn answer(server: &Server, Challenge { key, nonce, dialled }: Challenge) -> HttpResult {
-    server.cluster.check_ready()?;
+async fn answer(
+    server: &Server,
+    connection: &Connection,
+    Challenge { key, nonce, dialled }: Challenge,
+) -> HttpResult {
+    // With spaces in it, a nonce could pose as the facts that follow it.
+    if nonce.is_empty() || !nonce.bytes().all(|letter| letter.is_ascii_graphic()) {
+        return Err(Kind::Invalid.with_message("a nonce is one word of ASCII"));
+    }
     let hash = find_hash(server, key).await?;
     let Identity { address, folder, .. } = &server.identity;
     if dialled != *address && is_a_members_plain_address(server, dialled).await? {
         let message = format!("{dialled} is another node's address, and not this node's");
         return Err(Kind::Forbidden.with_message(message));
     }
-    let signed = format!("{nonce} {dialled} {address} {folder}");
+    let (client, account) = (connection.client, connection.account());
+    let account = account.map_or("-".into(), |id| id.to_string());
+    let signed = format!("{nonce} {dialled} {address} {folder} {client} {account}");
     let proof = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &hash), signed.as_bytes());
     let proof = BASE64_URL_SAFE_NO_PAD.encode(proof);
     Ok(Json(json!({"signed": signed, "proof": proof})).into_response())
-}
-
-async fn find_hash(server: &Server, key: u64) -> Result<Hash> {
-    let (arrived, prefix) = (Instant::now(), key.to_be_bytes());
-    if server.admin_hash.starts_with(&prefix) {
-        return Ok(server.admin_hash);
-    }
-    let find = || {
-        server.cluster.look(move |ledger| {
-            let mut hashes = ledger.tokens.values().map(|token| token.hash);
-            hashes.find(|hash| hash.starts_with(&prefix)).ok_or_else(unknown_token)
-        })
-    };
-    if let Ok(hash) = find().await {
-        return Ok(hash);
-    }
-    tokio::time::sleep(STRANGERS_WAIT).await;
-    server.cluster.sync(arrived).await?;
-    find().await
 }
 
 /// Whether some member serves plain HTTP at `address`. If so, no tunnel can be listening there.
