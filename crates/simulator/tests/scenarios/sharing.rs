@@ -117,7 +117,8 @@ fn a_readers_lease_does_not_lower_the_priority_of_a_replay_for_a_tag() {
 #[test]
 fn a_readers_cones_do_not_outrank_other_users() {
     each_seed(|seed| {
-        for (user, expected) in [(None, 1), (Some("bob".to_owned()), 0)] {
+        let bob = || Some("bob".to_owned());
+        for (user, is_shared, expected) in [(None, false, 1), (bob(), false, 0), (bob(), true, 0)] {
             let mut scene = Scene::new(seed, 3, |it| {
                 it.grid = Grid::new([1, 64, 64], [false; 3]).unwrap();
                 (it.priority, it.retention) = (1, 50);
@@ -125,6 +126,11 @@ fn a_readers_cones_do_not_outrank_other_users() {
             let (sim, region) = (scene.sim, Region { low: [0, 30, 30], high: [1, 32, 32] });
             scene.world.run(sim, 8).unwrap();
             scene.world.pass(SECOND);
+            if is_shared {
+                let lease =
+                    Request::TakeLease { sim, iteration: Some(6), reader: None, user: None };
+                scene.world.call(lease).unwrap();
+            }
             let read = Request::TryRead { sim, iteration: 6, region, field: None };
             scene.world.send_as(scene.follower(), Requester { user, ..Requester::default() }, read);
             let highest = std::cell::Cell::new(None);
