@@ -183,6 +183,16 @@ fn every_call_of_the_host_is_a_safepoint() {
 }
 
 #[test]
+fn every_operation_on_much_memory_is_a_safepoint() {
+    for operation in ["memory.fill", "memory.copy"] {
+        let once = format!("({operation} (i32.const 0) (i32.const 1) (i32.const 1000000))");
+        let model = module("", &(once.repeat(30) + "unreachable"), "");
+        let failure = stopped_by(&model, fail_when_interrupted_often);
+        assert!(failure.message.contains("was cancelled"), "{operation}: {failure:?}");
+    }
+}
+
+#[test]
 fn ordered_transitions_are_counted_as_they_grow_within_one_call() {
     // The word 1 is the header of a spread, and also serves as its value and its weights.
     let record_bytes = 8 * (1 + storm().transition.len() + 3 * 5);
@@ -230,6 +240,19 @@ fn the_arrays_that_a_module_makes_are_counted() {
 fn a_module_cannot_repeat_an_import_until_memory_runs_out() {
     let exp = r#"(import "env" "exp" (func (param f64) (result f64)))"#;
     assert_fails(&module(&exp.repeat(1000), "", ""), true, "imports");
+}
+
+#[test]
+fn a_module_cannot_have_long_lists_that_grow_when_it_is_loaded() {
+    let signature = |n: usize| format!("(type (func (param {})))", "i32 ".repeat(900 + n));
+    let export = |n: usize| format!(r#"(export "{n}" (func $trigger))"#);
+    for (extra, list) in [
+        (String::from_iter((0..10).map(signature)), "signatures"),
+        (String::from_iter((0..2000).map(export)), "exports"),
+        (format!("(elem func {})", "$trigger ".repeat(9000)), "tables of functions"),
+    ] {
+        assert_fails(&module(&extra, "", ""), true, list);
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Validates a module from a client, before it is compiled.
 
+use std::ops::Range;
+
 use wasmtime::wasmparser::{Parser, Payload, TypeRef};
 
 use super::abi::VERSION;
@@ -11,6 +13,9 @@ pub(super) const MAX_TABLE_ENTRIES: u64 = 1024;
 /// Each import takes memory in every instance. A node offers fewer than half as many.
 const MAX_IMPORTS: usize = 256;
 const MAX_CODE_BYTES: u32 = 1 << 20;
+/// A loaded module's signatures take 150 times their size, which nothing counts. Its exports and
+/// its tables' entries also take more than in the module.
+const MAX_LIST_BYTES: usize = 8 << 10;
 
 /// Checks that a module is valid, defines no memory or globals, and imports only what the host
 /// offers.
@@ -20,6 +25,8 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     let mut exported = Vec::new();
     for payload in Parser::new(0).parse_all(module) {
         match payload.map_err(|error| error.to_string())? {
+            Payload::TypeSection(list) => check_size("signatures", list.range())?,
+            Payload::ElementSection(list) => check_size("tables of functions", list.range())?,
             Payload::ImportSection(imports) => {
                 for (earlier, import) in imports.into_imports().flatten().enumerate() {
                     if earlier == MAX_IMPORTS {
@@ -31,6 +38,7 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
                 }
             }
             Payload::ExportSection(exports) => {
+                check_size("exports", exports.range())?;
                 exported.extend(exports.into_iter().flatten().map(|export| export.name));
             }
             Payload::MemorySection(_)
@@ -48,6 +56,13 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     match ["trigger", "aggregate"].iter().find(|name| !exported.contains(name)) {
         Some(name) => Err(format!("it has no {name}")),
         None => Ok(()),
+    }
+}
+
+fn check_size(list: &str, bytes: Range<usize>) -> Result<(), String> {
+    match bytes.len() <= MAX_LIST_BYTES {
+        true => Ok(()),
+        false => Err(format!("its {list} take over {} KiB", MAX_LIST_BYTES >> 10)),
     }
 }
 

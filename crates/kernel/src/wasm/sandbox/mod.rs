@@ -232,8 +232,7 @@ impl<'a> Sweep<'a> {
         if self.staged == 0 {
             return Ok(());
         }
-        self.instance.set(slot::COUNT, [std::mem::take(&mut self.staged) as i64]);
-        let triggered = self.instance.trigger();
+        let triggered = self.instance.trigger(std::mem::take(&mut self.staged));
         let collector = self.instance.parts().1;
         let name = |item| format!("the trigger of {}", name_observation(collector.origin(item)));
         triggered.map_err(|stop| blame(stop, name))?;
@@ -275,7 +274,7 @@ impl<'a> Sweep<'a> {
         // The memory for the new cells is not in the cache, and is fetched while the module runs.
         let patch_bytes = patch.volume() * self.model.state.bytes();
         prefetch(cells.as_ptr_range().end, patch_bytes);
-        self.instance.aggregate().map_err(|stop| blame(stop, name))?;
+        self.instance.aggregate(patch.volume()).map_err(|stop| blame(stop, name))?;
 
         let made = &self.instance.parts().0[self.output..];
         let made = &made[..patch_bytes];
