@@ -44,12 +44,7 @@ def run(client, rng, form, name):
     commits = client.ok("GET", f"{path}/history")["commits"][1:]
     assert [commit["digest"] for commit in commits] == wanted.attrs["digests"]
     assert commits[-1]["statistics"] == {k: v[-1] for k, v in wanted.attrs["statistics"].items()}
-    # A tag keeps another state, for which the largest simulations may leave no room.
-    tagged = client.send("PUT", f"{path}/tags/{'t' * 128}", {"iteration": 2})
-    is_largest = math.prod(shape) >= 70_000 and form.state == extremes.MAX_FIELDS
-    is_refused = tagged.status == 507 and b"over their shared limit" in tagged.body
-    # The first two simulations of a round always fit.
-    assert tagged.status == 200 or (is_refused and is_largest and name[0] >= "2"), tagged.body
+    client.ok("PUT", f"{path}/tags/{'t' * 128}", {"iteration": 2})
     return path
 
 
@@ -65,7 +60,8 @@ def read_back(client, path):
 
 def test_no_definition_that_is_accepted_stops_a_node():
     counts = Counter()
-    with live_cluster() as (cluster, seed):
+    # The disks hold four of the largest simulations, each with its tag.
+    with live_cluster(disk="8GiB") as (cluster, seed):
         rng, token = random.Random(seed), cluster.create_token("mallory")
         # The longest axis with the most fields would pass the default quota.
         cluster.set_limits("mallory", disk_bytes=1 << 40)

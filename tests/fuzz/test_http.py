@@ -8,8 +8,10 @@ values.
 import base64
 import contextlib
 import copy
+import hashlib
 import json
 import math
+import os
 import random
 import socket
 import time
@@ -38,6 +40,7 @@ class Fuzzer:
         self.bombs = seeds.hostile_tables()
         self.modules = seeds.hostile_modules([*seeds.DEEDS, seeds.ENDLESS])
         self.hostile = Counter()
+        self.key = int.from_bytes(hashlib.sha256(clients[0].token.encode()).digest()[:8])
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
@@ -74,6 +77,7 @@ class Fuzzer:
         commit = f"{sim}/iterations/{maybe(small)}"
         window = f"low={maybe(0)},{maybe(1)}&high={maybe(5)},{maybe(9)}&field={maybe('t')}"
         key = pick(["zarr.json", "t/zarr.json", "x/c/0", f"t/c/{maybe(0)}/{maybe(0)}"])
+        challenge = f"nonce={maybe('a')}&dialled={maybe('127.0.0.1:1')}"
         fork = {"name": f"fork-{small}", "iteration": small, "without": pick([[], ["0"]])}
         method, path, body = pick(
             [
@@ -89,6 +93,9 @@ class Fuzzer:
                 (pick(["PUT", "DELETE"]), f"{sim}/tags/{maybe('a')}", {"iteration": small}),
                 ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
                 ("GET", sim + pick(["", "/history", "/blocks", "/pieces"]), None),
+                ("GET", f"{sim}/acknowledgments/{maybe(self.random.randrange(99))}", None),
+                ("GET", f"/v1/proof?key={maybe(self.key)}&{challenge}", None),
+                ("POST", "/v1/lost-voters", {"code": "0", "voters": ["0:1.1"]}),
                 ("POST", f"{commit}/pin", None),
                 ("POST", f"{commit}/pin?reader={maybe(small)}", None),
                 ("POST", f"{sim}/release", {"readers": [small]}),
@@ -113,9 +120,9 @@ class Fuzzer:
     def garble(self):
         """Sends malformed HTTP, from a client with no token."""
         place = urlsplit(self.random.choice(self.clients).url)
-        sound = (
-            b"POST /v1/tokens HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
-        )
+        login = f"Authorization: Bearer stratus-login.{self.key}.{os.geteuid()}.AAAA\r\n"
+        head = f"POST /v1/tokens HTTP/1.1\r\n{self.random.choice(['', login])}".encode()
+        sound = head + b"Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"
         raw = socket.create_connection((place.hostname, place.port))
         with raw, contextlib.suppress(ConnectionError):
             raw.sendall(self.scramble(sound))

@@ -111,7 +111,11 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     blocks = len(admin.ok("GET", f"/v1/simulations/~{empty['id']}/pieces")["pieces"])
     state = STATE_BYTES + blocks * PAGE_BYTES
     module = used(other, "disk_bytes") - 11 * state
-    assert 0 < module - 3 * (len(model.compile(len(SHAPE)).module) + PAGE_BYTES) < STATE_BYTES
+    compiled = definition()["model"]
+    lines = compiled["source"]["sites"] + compiled["source"]["assignments"]
+    content = len(base64.b64decode(compiled["module"])) + sum(len(it.encode()) for it in lines)
+    # The module, the two lists and each line have a length, of up to three bytes.
+    assert 0 < module - 3 * (content + PAGE_BYTES) <= 3 * 3 * (4 + len(lines))
     # The records of 300 expired commits take less than two states.
     ada = user(disk_bytes=19 * state + module)
     path = ada.simulation("growing", retention=None)
