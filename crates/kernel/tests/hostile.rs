@@ -184,10 +184,16 @@ fn every_call_of_the_host_is_a_safepoint() {
 
 #[test]
 fn every_operation_on_much_memory_is_a_safepoint() {
+    thread_local!(static COUNT: std::cell::Cell<u32> = const { std::cell::Cell::new(0) });
     for operation in ["memory.fill", "memory.copy"] {
-        let once = format!("({operation} (i32.const 0) (i32.const 1) (i32.const 1000000))");
-        let model = module("", &(once.repeat(30) + "unreachable"), "");
-        let failure = stopped_by(&model, fail_when_interrupted_often);
+        // This would write 100 GB. The start of the function can meet only one interruption.
+        let once = format!("({operation} (i32.const 0) (i32.const 1) (i32.const 33000000))");
+        let model = module("", &(once.repeat(3000) + "unreachable"), "");
+        COUNT.set(0);
+        let failure = stopped_by(&model, |was_interrupted, _| {
+            COUNT.set(COUNT.get() + u32::from(was_interrupted));
+            if COUNT.get() < 2 { Ok(()) } else { Err(Failure::uncertain("was cancelled")) }
+        });
         assert!(failure.message.contains("was cancelled"), "{operation}: {failure:?}");
     }
 }
