@@ -210,3 +210,14 @@ def test_unfolded_velocities_are_kept_beyond_the_range_of_the_folded_ones():
     assert radar.read(volume, OKLAHOMA).without_velocity == 0
     volume["sweep_0/VRADH"].values = np.where(abs(wind) > 10, -999, wind)
     assert columns(radar.read(volume, OKLAHOMA))["vr"].min() >= -10
+
+
+@pytest.mark.parametrize("change", [lambda vr: vr + 40, lambda vr: -vr])
+def test_velocities_that_were_changed_in_place_with_their_codes_are_refused(change):
+    volume = nexrad_with_wind()
+    moment, expected = volume["sweep_0/VRADH"], radar.read(volume, SEATTLE).without_velocity
+    volume["sweep_0/VRADH"] = moment.copy(data=change(moment.data))
+    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
+        radar.read(volume, SEATTLE)
+    volume["sweep_0/VRADH"] = moment.copy(data=change(moment.where(moment > -64).data))
+    assert radar.read(volume, SEATTLE).without_velocity == expected
