@@ -31,4 +31,5 @@ and requires one hash for each client.
 ## What it cost
 
 Each client of a load in parts reads the whole state once, so only the uploads are shared. A function of over 64 MiB is
-called twice for each cell, as a smaller one always was. No cycle is slower.
+called twice for each cell, as a smaller one always was. The benchmark's state takes 1.2 s of one core for 20 million
+cells, so about two minutes for two billion. The cycles do not change.
