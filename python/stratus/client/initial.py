@@ -282,7 +282,7 @@ def _opened(source: Any, model: "Model") -> Any:
     where: Any = source if is_path else getattr(source, "encoding", {}).get("source")
     is_export = bool(where) and exports.is_export(Path(where))
     if is_export:
-        exports.check(Path(where), list(model.state), read=is_path)
+        exports.check(Path(where), list(model.state))
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened
