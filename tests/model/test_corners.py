@@ -224,6 +224,17 @@ def makes_arrays_whose_types_are_as_assumed(x, n):
     return (np.array(values) * 2)[0] + indices.sum() + np.append(indices, x).sum()
 
 
+@agrees
+def reduces_the_rows_that_a_mask_selects(x, n):
+    counts = np.count_nonzero(DIRECTIONS[DIRECTIONS[:, 0] > x] > 0, axis=1)
+    return np.append(counts, n).sum() + (counts.dtype == np.int64)
+
+
+@stopped("one dimension")
+def finds_the_greatest_along_two_axes(x, n):
+    return np.argmax(DIRECTIONS * x, axis=(0, 1))
+
+
 # Iterators
 
 
