@@ -189,11 +189,12 @@ class Cluster:
         definition = define(model, source, existing, grid, shape, periodic, options, notes)
         definition = retained(definition, existing, retention)
         definition = fingerprinted(definition, existing, source, is_shared)
-        description = created(self._transport, "PUT", path, definition, model, shape)
+        description, is_current = created(self._transport, "PUT", path, definition, model, shape)
         simulation = Simulation(self._transport, description)
         if source is not None and description["committed"] is None:
             simulation._load(source, part, is_fully_hashed(definition), progress)
-        simulation._check_before_running(model)
+        if is_current:
+            simulation._check_before_running(model)
         return simulation
 
     def open(self, name: str) -> "Simulation":
