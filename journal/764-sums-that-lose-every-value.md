@@ -1,6 +1,6 @@
 # 764. A `Sum()` that would lose all its values is refused
 
-Status: current
+Status: current for values that depend on the state or the iteration. [Journal 765](765-gauges-of-small-sums.md) has the others.
 
 ## How it showed
 

@@ -1,7 +1,5 @@
 """Stencils and ordered folds keep their bits on real nodes, across blocks and through kills."""
 
-import math
-
 import numpy as np
 import pytest
 
@@ -170,20 +168,61 @@ def test_a_source_that_the_default_quantum_would_lose_is_refused_before_it_start
     cluster.simulation(name, accepting).run(6)
 
 
-def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name):
+@pytest.mark.parametrize("trigger", [small_sums.late, small_sums.late_and_weighted])
+def test_a_lost_source_from_another_handle_stops_a_cluster_as_it_does_the_reference(
+    cluster, name, trigger
+):
+    model, initial = small_sums.model_of(trigger, reach=2), {"q": np.zeros(5000), "density": 1}
+    batch = {"x": np.linspace(0, 4999, 300), "rate": np.linspace(1e-9, 4e-8, 300)}
+    with pytest.raises(stratus.ModelError, match=r"in iteration (6|91), .*too small") as wanted:
+        stratus.reference(model, initial, [(1, batch)], 100)
+    cluster.simulation(name, model, initial)
+    other = cluster.open(name)
+    other.observe(batch)
+    with pytest.raises(stratus.ModelError) as found:
+        other.run(100)
+    assert str(wanted.value).removeprefix("The model failed ") in str(found.value)
+    assert other.status()["committed"] in (5, 90)
+    assert not other.statistics()
+    assert not any(":" in column for column in other.history().to_pandas())
+
+    finer = small_sums.model_of(trigger, stratus.Sum(2**-60), reach=2)
+    state = other.fork(f"{name}-finer", model=finer).run(100)
+    assert np.array_equal(state["q"], stratus.reference(finer, initial, [(1, batch)], 100)["q"])
+
+
+def test_small_values_stay_legal_after_large_ones_and_in_a_fork(cluster, name):
+    model = small_sums.model_of(small_sums.steady, lifetime=1)
+    simulation = cluster.simulation(name, model, small_sums.INITIAL)
+    for iteration, rate in (1, 1.0), (2, 1e-8):
+        simulation.observe({"x": [4.0], "rate": [rate]})
+        simulation.run(iteration)
+    fork = simulation.fork(f"{name}-fork")
+    fork.observe({"x": [4.0], "rate": [2e-8]})
+    assert fork.run(3)["q"].values[4] == 1
+
+
+@pytest.mark.parametrize("number", [float, np.float32])
+def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name, number):
     def decaying(days):
-        model = stratus.Model({"t": "f8"})
-        model.aggregate(lambda cell, total: setattr(cell, "t", cell.t / math.log(days)))
+        model, days = stratus.Model({"t": "f8"}), number(days)
+        model.aggregate(lambda cell, total: setattr(cell, "t", cell.t / float(np.log(days))))
         return model
 
     model, older = decaying(3), decaying(3)
     older.compile, older.cross_check = older._compile_as_in_0_2, False
-    assert older.compile(1).module != model.compile(1).module
+    if number is float:
+        assert older.compile(1).module != model.compile(1).module
+    else:
+        with pytest.raises(stratus.ModelError, match="float32"):
+            cluster.simulation(name, model, {"t": np.ones(4)})
     begun = cluster.simulation(name, older, {"t": np.ones(4)})
     begun.fork(f"{name}-fork", 0, model=older)
 
-    resumed = cluster.simulation(name, model, {"t": np.ones(4)})
-    resumed.fork(f"{name}-fork", 0, model=model).delete()
+    with pytest.warns(stratus.CrossCheckWarning, match="release 0.2"):
+        resumed = cluster.simulation(name, model, {"t": np.ones(4)})
+    with pytest.warns(stratus.CrossCheckWarning, match="release 0.2"):
+        resumed.fork(f"{name}-fork", 0, model=model).delete()
     assert_same_bits(resumed.run(2), stratus.reference(older, {"t": np.ones(4)}, until=2))
     with pytest.raises(stratus.ConflictError, match="another model"):
         cluster.simulation(name, decaying(4))

@@ -12,9 +12,9 @@ from stratus import Model, ModelError, Sum, nearby
 pytestmark = pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
 
 
-def model_of(trigger, fold=None, reach=0):
+def model_of(trigger, fold=None, reach=0, lifetime=None):
     folds = {"q": fold or Sum(), "other": Sum()}
-    model = Model({"q": "f8", "density": "f8"}, {"rate": "f8"}, folds, reach, lifetime=None)
+    model = Model({"q": "f8", "density": "f8"}, {"rate": "f8"}, folds, reach, lifetime=lifetime)
     model.trigger(trigger)
 
     @model.aggregate
@@ -113,3 +113,79 @@ def test_small_values_beside_large_ones_are_legal():
 def test_the_misfit_of_a_converged_state_is_legal():
     converged = INITIAL | {"q": np.full(9, 290 + 1e-8)}
     released(model_of(nudging_unless_far), [290.0], converged)
+
+
+def fading(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * math.exp(-state.iteration / 10))
+
+
+def test_a_pulse_is_legal_before_and_after_the_batches_that_see_its_peak():
+    batch = {"x": [4.0], "rate": [1.0]}
+    stratus.reference(model_of(pulse, lifetime=1), INITIAL, [(1, batch)], 1)
+    stratus.reference(model_of(fading), INITIAL, [(201, batch)], 210, start=200)
+
+
+def briefly(obs, state, emit):
+    if state.iteration == 1234:
+        emit(int(obs.x), q=obs.rate)
+
+
+def from_one_row(obs, state, emit):
+    if obs.rate == 3e-9:
+        for i in nearby(obs):
+            emit(i, q=obs.rate / (1 + (i - obs.x) ** 2 + i * obs.rate))
+
+
+def large_in_one_row(obs, state, emit):
+    emit(int(obs.x), q=1.0 if obs.rate == 3e-9 else obs.rate)
+
+
+def large_only_at_first(obs, state, emit):
+    if obs.rate < 1 or state.iteration == 1:
+        emit(int(obs.x), q=obs.rate)
+
+
+def test_a_steady_source_is_judged_in_every_iteration_and_every_row():
+    rates = [n / 1e9 for n in range(1, 100)]
+    with pytest.raises(ModelError, match=r"in iteration 1234, the values of `q` are too small"):
+        released(model_of(briefly), [1e-8], until=3000)
+    with pytest.raises(ModelError, match=r"in iteration 1, the values of `q` are too small"):
+        released(model_of(from_one_row, reach=1), rates)
+    released(model_of(large_in_one_row), rates)
+    released(model_of(large_only_at_first), [1.0, 1e-8])
+
+
+def through_a_list(obs, state, emit):
+    levels = np.zeros(3)
+    levels[int(obs.x) % 3] = state[int(obs.x)].density
+    emit(int(obs.x), q=levels[1], other=obs.rate)
+
+
+def through_a_window(obs, state, emit):
+    emit.spread(obs, lambda distance: math.exp(-distance * state.iteration), q=obs.rate)
+
+
+def _halved(value, times):
+    return _halved(value / 2, times - 1) if times else value
+
+
+def through_a_recursion(obs, state, emit):
+    emit(int(obs.x), q=_halved(obs.rate, state.iteration), other=1)
+
+
+@pytest.mark.parametrize(
+    ("trigger", "gauged"),
+    [
+        (late_and_weighted, ["q", "other"]),
+        (narrow_gaussian, ["q"]),
+        (once_beside_a_misfit, ["q"]),
+        (scaled_by_the_state, []),
+        (nudging_unless_far, []),
+        (pulse, []),
+        (through_a_list, ["other"]),
+        (through_a_window, []),
+        (through_a_recursion, ["other"]),
+    ],
+)
+def test_nodes_judge_only_values_that_cannot_converge_or_grow(trigger, gauged):
+    assert model_of(trigger, reach=2).compile(1).gauged == gauged

@@ -87,7 +87,8 @@ impl Source {
 
 /// A model, compiled.
 ///
-/// Equality leaves out `source`, so that moving a file or adding a comment makes no new model.
+/// Equality leaves out `source`, so that moving a file or adding a comment makes no new model. It
+/// also leaves out the gauges, which change no bits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Model {
     /// A cell's fields.
@@ -103,7 +104,7 @@ pub struct Model {
     /// Whether its fold depends on the order of transitions. If not, a block's observations can
     /// be divided among nodes.
     pub ordered: bool,
-    /// The statistics that it declares.
+    /// The statistics that it emits, and then those of its [gauges](crate::Gauge).
     pub statistics: Vec<Statistic>,
     /// The WebAssembly module.
     #[serde(with = "base64_in_text")]
@@ -118,7 +119,8 @@ impl PartialEq for Model {
         let Model { state, observation, transition, reach, lifetime, ordered, .. } = self;
         (state, observation, transition) == (&other.state, &other.observation, &other.transition)
             && (*reach, *lifetime, *ordered) == (other.reach, other.lifetime, other.ordered)
-            && (&self.statistics, &self.module) == (&other.statistics, &other.module)
+            && self.emitted_statistics() == other.emitted_statistics()
+            && self.module == other.module
     }
 }
 

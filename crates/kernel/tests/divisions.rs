@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratus_grid::{Block, Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
-use stratus_kernel::{Failure, Input, Kernel, Model, Observations, Outcome, load, load_sandbox};
+use stratus_kernel::{
+    Failure, Fold, Input, Kernel, Model, Observations, Outcome, Statistic, load, load_sandbox,
+};
 
 struct Specimen {
     model: Model,
@@ -89,7 +91,22 @@ impl Specimen {
     fn named(name: &str) -> Specimen {
         let path = format!("{}/tests/specimens/{name}.json", env!("CARGO_MANIFEST_DIR"));
         let json = std::fs::read(path).expect("the specimen exists");
-        let model: Model = serde_json::from_slice(&json).expect("the specimen is a model");
+        Specimen::of(serde_json::from_slice(&json).expect("the specimen is a model"))
+    }
+
+    /// The same model, with a gauge for every sum.
+    fn with_gauges(self) -> Specimen {
+        let mut model = self.model;
+        model.statistics.truncate(model.emitted_statistics().len());
+        for field in model.transition.iter().filter(|it| matches!(it.fold, Fold::Sum(_))) {
+            let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
+            model.statistics.extend(["large", "small", "rounded"].map(named));
+        }
+        assert_ne!(model.gauges().count(), 0);
+        Specimen::of(model)
+    }
+
+    fn of(model: Model) -> Specimen {
         let [kernel, sandbox] = [load, load_sandbox].map(|load| load(&model).expect("it is valid"));
         Specimen { kernel, sandbox, model }
     }
@@ -179,6 +196,17 @@ fn every_form_of_loop_gives_the_bits_of_a_spread() {
     for form in ["storm_in_a_loop", "storm_in_ranges", "storm_in_a_helper"].map(Specimen::named) {
         proptest!(|(case in cases(60))| {
             prop_assert_eq!(form.divided(&case)?, spread.whole(&case)?);
+        });
+    }
+}
+
+#[test]
+fn gauges_of_small_values_do_not_depend_on_the_division_or_the_path() {
+    for name in ["storm", "storm_in_ranges", "wide", "barnes", "patchy", "mixed", "running"] {
+        let specimen = Specimen::named(name).with_gauges();
+        proptest!(ProptestConfig::with_cases(48), |(mut case in cases(60), bits in 0..40)| {
+            case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
+            prop_assert_eq!(specimen.divided(&case)?, specimen.whole(&case)?);
         });
     }
 }

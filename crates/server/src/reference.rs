@@ -10,7 +10,7 @@ use anyhow::ensure;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratus_grid::{Cells, Digest, Grid, RowFormat};
-use stratus_kernel::{Input, Model, Observations};
+use stratus_kernel::{Input, LargeSums, Model, Observations};
 
 #[derive(Deserialize)]
 struct Job {
@@ -54,6 +54,7 @@ pub fn run() -> anyhow::Result<()> {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };
+    let mut large_sums = LargeSums::default();
     for iteration in start + 1..=until {
         let live = batches.iter().zip(&rows).filter(|(batch, _)| {
             let age = iteration.checked_sub(batch.first_iteration);
@@ -65,6 +66,11 @@ pub fn run() -> anyhow::Result<()> {
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
+        if let Some(loss) = large_sums.find_loss(&model, &outcome.statistics) {
+            let message = format!("in iteration {iteration}, {loss}");
+            return report(&mut output, &Report::Failure(message));
+        }
+        large_sums.note(&model, &outcome.statistics);
         let digest = Digest::of(&grid, &outcome.cells).to_string();
         report(&mut output, &Report::Step { digest, statistics: outcome.statistics })?;
         cells = outcome.cells;

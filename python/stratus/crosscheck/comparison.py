@@ -91,7 +91,8 @@ def _disagreements(
         return
     if not trial.has_statistics:
         return
-    for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=True):
+    # The statistics of the gauges come last.
+    for (name, fold), quanta in zip(model.statistics.items(), statistics, strict=False):
         wanted_quanta = trial.statistics[name]
         slack = len(trial.rows) * (fold.quantum < 1)
         if not math.isclose(quanta, wanted_quanta, rel_tol=TOLERANCE["f8"], abs_tol=slack):

@@ -1,9 +1,9 @@
 """Refuses a run in which every value of a `Sum()` is too small for the default quantum.
 
-Nodes cannot judge that. A tiny weight at the rim of one observation looks to its cell just like a
-tiny source, and what else a node sees depends on the layout of the blocks. So before each run the
-client runs the trigger in plain Python, for some observations and some of the coming iterations.
-A sum that has once had a large value is not examined again, which for most models takes one call.
+Nodes judge the sums whose values depend on the observation alone (`crates/kernel/src/gauge.rs`).
+A value that depends on the state or the iteration may be small because it has converged, or has yet
+to grow. So before each run the client tries such a trigger in plain Python, for some observations,
+with other states and in coming iterations. A sum that has had a large value is not examined again.
 """
 
 import contextlib
@@ -22,8 +22,8 @@ from stratus.crosscheck.snapshot import snapshot
 from stratus.crosscheck.trial import Window
 from stratus.errors import ModelError
 from stratus.grid import AXES, Grid
-from stratus.model import Model, Sum, plain
-from stratus.model.folds import DefaultQuantum
+from stratus.model import Model, plain
+from stratus.model.compiled import default_sums
 from stratus.model.resolved import record_dtype
 
 #: Rounding changes a value of this many quanta by less than 1%.
@@ -52,8 +52,9 @@ class SmallSums:
     """The check of one model on one grid."""
 
     def __init__(self, model: Model, grid: Grid) -> None:
-        #: The sums that have had no large value yet.
-        self._open = set(_default_sums(model)) if model.trigger_function else set()
+        sums = default_sums(model.transition) if model.trigger_function else {}
+        #: The sums that nodes do not judge, and that have had no large value yet.
+        self._open = sums.keys() - (model.compile(len(grid.shape)).gauged if sums else [])
         self.model, self._grid = snapshot(model) if self._open else model, grid
         #: The dtype of the cells that `run` reads.
         self.cell_dtype = record_dtype(model.state)
@@ -89,7 +90,7 @@ class SmallSums:
     def run(self, committed: int, until: int, read: Reader) -> None:
         """Raises a `ModelError` if the iterations up to `until` would lose a sum's values."""
         with self._lock:
-            coming = self._calls(committed + 1, until, np.linspace)
+            coming = self._calls(committed + 1, until, np.linspace, self.model.lifetime or math.inf)
             if not self._open or not coming or (seen := self._try(coming, None)) is None:
                 return
             if seen.has_read and (seen.lost(self._open) or not seen.transitions):
@@ -98,8 +99,10 @@ class SmallSums:
                 return
             if seen.has_read:
                 lost = self._without_misfits(lost, seen, coming, read)
-            later = self._calls(committed + 1, max(until, committed + HORIZON), np.geomspace)
-            self._try(later if lost else [], read)
+            # Other batches may be like these: those of later cycles, and of an earlier script.
+            for first, last in (committed + 1, max(until, committed + HORIZON)), (1, committed):
+                if lost & self._open:
+                    self._try(self._calls(first, last, np.geomspace, None), read)
             if lost := lost & self._open:
                 raise ModelError(seen.explain(min(lost)))
 
@@ -109,17 +112,21 @@ class SmallSums:
         """The misfit of a converged state is small too, but it grows if the state is moved."""
         moved = self._try(calls, read, scale=1 + 2**-10, closes=False)
         ratios = {it: moved.sizes[it] / seen.sizes[it] if moved else 0 for it in lost}
-        if self._open != _default_sums(self.model).keys():
+        if self._open != default_sums(self.model.transition).keys():
             # One part of a misfit may vanish beside the others, as a wind along one axis does.
             self._open -= {it for it, ratio in ratios.items() if ratio != 1}
         return {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
 
-    def _calls(self, first: int, last: int, spacing: Callable[..., Any]) -> list[Call]:
-        """The kept rows in some of their iterations, the newest batches first. Any beginning of the
-        list is spread over all the iterations."""
-        lifetime, batches = self.model.lifetime or math.inf, []
+    def _calls(
+        self, first: int, last: int, spacing: Callable[..., Any], lifetime: float | None
+    ) -> list[Call]:
+        """The kept rows in some iterations, the newest batches first. Any beginning of the list is
+        spread over all the iterations. With a `lifetime`, only those in which a row is live."""
+        batches = []
         for _, (start, rows) in sorted(self._batches.items(), reverse=True):
-            low, high = max(first, start), int(min(last, start + lifetime - 1))
+            low, high = first, last
+            if lifetime:
+                low, high = max(first, start), int(min(last, start + lifetime - 1))
             if low <= high:
                 steps = np.unique(spacing(1, high - low + 1, ITERATIONS).round())[::-1]
                 order = _SPREAD[len(steps) > _SPREAD]
@@ -153,17 +160,12 @@ class SmallSums:
         return seen
 
 
-def _default_sums(model: Model) -> dict[str, float]:
-    sums = {name: fold for name, fold in model.transition.items() if isinstance(fold, Sum)}
-    return {name: it.quantum for name, it in sums.items() if isinstance(it.quantum, DefaultQuantum)}
-
-
 class _Emitted(plain.Step):
     """Measures the values that observations emit to the default sums."""
 
     def __init__(self, model: Model, grid: Grid) -> None:
         super().__init__(model, grid, Window(grid.shape, []), 0)
-        self._quanta = _default_sums(model)
+        self._quanta = default_sums(model.transition)
         self.sizes, self._losses, self._largest = (
             dict.fromkeys(self._quanta, 0.0) for _ in range(3)
         )

@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, Any
 
 from stratus.errors import ModelError, SpeedWarning
 from stratus.model.compiler.errors import UserCodeError
-from stratus.model.folds import Fold, Sum
+from stratus.model.folds import DefaultQuantum, Fold, Sum
 from stratus.model.resolved import Margin, ResolvedModel
 from stratus.model.site import Site
 
@@ -27,6 +27,10 @@ _WARNED: dict[str, dict[Any, Any]] = {}
 #: The most recent modules by key, since one run compiles its model several times.
 _MODULES: dict[str, bytes] = {}
 MAX_KEPT_MODULES = 32
+#: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
+GAUGE_PARTS = ("large", "small", "rounded")
+#: The most statistics that nodes take, with those of the gauges.
+MAX_STATISTICS = 256
 
 
 @dataclass(frozen=True)
@@ -44,11 +48,15 @@ class CompiledModel:
     key: str = field(repr=False, compare=False)
     #: For the trigger and the aggregate, the lines that can keep it off the fast path.
     obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
+    #: The sums for which nodes check that the default quantum does not lose all the values.
+    gauged: list[str] = field(repr=False, compare=False)
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
         model = self.resolved
         reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
+        quanta = {name: float(fold.quantum) for name, fold in model.statistics.items()}
+        quanta |= {f"{name}:{part}": 1.0 for name in self.gauged for part in GAUGE_PARTS}
         return {
             "state": _schema(model.state),
             "observation": _schema(model.observation),
@@ -56,10 +64,7 @@ class CompiledModel:
             "reach": {name: list(cells) for name, cells in reach.items()},
             "lifetime": None if self.lifetime is None else int(self.lifetime),
             "ordered": model.ordered,
-            "statistics": [
-                {"name": name, "quantum": float(fold.quantum)}
-                for name, fold in model.statistics.items()
-            ],
+            "statistics": [{"name": name, "quantum": it} for name, it in quanta.items()],
             "module": base64.b64encode(self.module).decode(),
             "source": self.source,
         }
@@ -93,9 +98,21 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
     }
+    gauged = _gauged(model, translation.steady)
     return CompiledModel(
-        model, lifetime, translation.read, module, source, key, translation.obstacles
+        model, lifetime, translation.read, module, source, key, translation.obstacles, gauged
     )
+
+
+def default_sums(transition: dict[str, Fold]) -> dict[str, float]:
+    """The quantum of each sum for which the user chose none."""
+    sums = {name: fold.quantum for name, fold in transition.items() if isinstance(fold, Sum)}
+    return {name: it for name, it in sums.items() if isinstance(it, DefaultQuantum)}
+
+
+def _gauged(model: ResolvedModel, steady: list[str]) -> list[str]:
+    room = max(MAX_STATISTICS - len(model.statistics), 0) // len(GAUGE_PARTS)
+    return [name for name in default_sums(model.transition) if name in steady][:room]
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:

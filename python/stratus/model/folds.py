@@ -18,7 +18,7 @@ class Sum:
     added as 64-bit integers. A total may therefore reach `quantum * 2**63`. A power of two is
     fastest.
 
-    With no `quantum` given, a run is refused if all the values are too small for the default.
+    With no `quantum` given, a run is stopped if all the values are too small for the default.
     """
 
     quantum: float = DefaultQuantum(2**-24)

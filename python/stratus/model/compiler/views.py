@@ -1,5 +1,6 @@
 """The objects that a model's functions are given: `obs`, `state`, `emit`, `cell` and `total`."""
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any
 
 from stratus.grid import AXES
@@ -103,7 +104,8 @@ class State(View):
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
-            return flow.scope.frame(Slot.ITERATION)
+            flow.sources.changing.add(iteration := flow.scope.frame(Slot.ITERATION))
+            return iteration
         return flow.parameters if name == "parameters" else Intrinsic(self.interpolate)
 
     def _note_read(self, reach: Any) -> None:
@@ -128,6 +130,7 @@ class State(View):
 
 
 def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
+    flow.sources.changing.update(values)
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 
@@ -163,32 +166,33 @@ class Emitter(View):
         model, scope = flow.model, flow.scope
         if not _is_observation(obs) or len(windows) not in (1, model.ndim):
             raise UserCodeError("emit.spread takes `obs`, then one function or one for each axis.")
-        scope.write_values(_values(flow, "transition", given, model.transition))
+        scope.write_values(values := _values(flow, "transition", given, model.transition))
+        flow.sources.note(values)
         for axis, window in zip(model.axes, windows * model.ndim, strict=False):
             if count_weights(flow) > MAX_UNROLLED_WEIGHTS:
-                _weigh_in_a_loop(flow, axis, window)
+                _weigh_in_a_loop(flow, axis, window, values)
                 continue
             for offset, distance in enumerate(scope.distances(axis), -model.emit[axis]):
-                weight = _weigh(flow, window, distance)
+                weight = _weigh(flow, window, distance, values)
                 scope.weight_address(axis, offset).store(weight)
         scope.finish_spread(flow.site())
 
     call.takes_choices = statistics.takes_choices = True  # type: ignore[attr-defined]
 
 
-def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any) -> None:
+def _weigh_in_a_loop(flow: "ModelFlow", axis: int, window: Any, fields: Iterable[str]) -> None:
     scope, reach = flow.scope, flow.model.emit[axis]
 
     def visit(loop: Any) -> None:
         offset = loop.counter - reach
         distance = ((scope[f"centre.{axis}"] + offset).to(F64) - scope.position(axis)).abs()
-        weight = _weigh(flow, window, distance)
+        weight = _weigh(flow, window, distance, fields)
         scope.weight_address(axis, offset).store(weight)
 
     flow.repeat(flow.place("window", axis), lambda loop: loop.counter <= 2 * reach, visit)
 
 
-def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
+def _weigh(flow: "ModelFlow", window: Any, distance: Value, fields: Iterable[str]) -> Value:
     """Python calls a window once for each cell, so a window must have no effects."""
     older, assigned = set(flow.variables), len(flow.assignments)
     flow.start_block(flow.block)
@@ -199,6 +203,7 @@ def _weigh(flow: "ModelFlow", window: Any, distance: Value) -> Value:
         raise UserCodeError(
             "a window must only compute a number. It cannot emit or change anything."
         )
+    flow.sources.note(dict.fromkeys(fields, weight))
     return weight
 
 

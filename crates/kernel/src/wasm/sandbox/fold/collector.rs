@@ -18,7 +18,7 @@ use crate::wasm::abi::{Word, record};
 use crate::wasm::lane::{LINE_LANES, round};
 use crate::wasm::shard::{Shard, ShardWriter};
 use crate::wasm::watchdog::{Pacer, Safepoint};
-use crate::{Failure, Model};
+use crate::{Failure, Gauge, Model};
 
 /// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
 /// takes a fraction of a second.
@@ -57,6 +57,9 @@ pub(in crate::wasm) struct Collector {
     store: Store,
     /// In quanta, over the observations whose nearest cell is in the region.
     statistics: Vec<i128>,
+    gauges: Vec<Gauge>,
+    /// The words of each kind of record.
+    sizes: [usize; 4],
     /// For each lane in a row of a spread: its weight along x, and its value.
     row: [Vec<Word>; 2],
 }
@@ -79,6 +82,8 @@ impl Collector {
                 false => Store::Combined(Lanes::new(model)),
             },
             statistics: vec![0; model.statistics.len()],
+            gauges: model.gauges().collect(),
+            sizes: record_words(model),
             row: from_fn(|_| vec![[0; 8]; widths[2] * model.transition.len() + LINE_LANES]),
         }
     }
@@ -155,7 +160,7 @@ impl Collector {
 
     #[inline(always)]
     fn read_records<const PLAIN: bool>(&mut self, mut log: &[Word]) -> Result<(), Failure> {
-        let sizes = record_words(&self.model);
+        let sizes = self.sizes;
         while !log.is_empty() {
             let next = Record::first(log, &sizes).filter(|next| next.item < self.items.len());
             let Record { kind, site, item, words, rest } = next.ok_or_else(malformed)?;
@@ -169,6 +174,9 @@ impl Collector {
                 _ => self.add_statistics(item, words),
             };
             folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
+            if !self.gauges.is_empty() {
+                self.measure(kind, item, words);
+            }
             if !PLAIN {
                 self.report_growth()?;
             }
@@ -288,6 +296,46 @@ impl Collector {
             self.statistics[index] += i128::from(quanta?);
         }
         Ok(())
+    }
+
+    /// Adds a record to the gauges. A spread counts in the region of its observation's nearest
+    /// cell, and any other transition in the region of its own cell.
+    #[inline(always)]
+    fn measure(&mut self, kind: u8, item: usize, words: &[Word]) {
+        let (fields, [depth, height, width]) = (self.model.transition.len(), self.widths);
+        match kind {
+            record::POINT if self.inside(item, unpack_offset(words[0])).is_some() => {
+                self.measure_transitions(&words[1..], 1, 1.0);
+            }
+            record::SPREAD if self.inside(item, [0; 3]).is_some() => {
+                let (along_z, rest) = words[fields..].split_at(depth);
+                let (along_y, along_x) = rest.split_at(height);
+                let largest = |weights: &[Word]| {
+                    weights.iter().map(|&it| f64::from_le_bytes(it).abs()).fold(0.0, f64::max)
+                };
+                let weight = largest(along_z) * largest(along_y) * largest(along_x);
+                self.measure_transitions(words, 1, weight);
+            }
+            record::BOX => {
+                let [planes, rows, cells] =
+                    self.footprints[self.items[item].footprint].kept.clone();
+                for row in planes.flat_map(|z| rows.clone().map(move |y| z * height + y)) {
+                    let first = record::BOX_PADDING_WORDS + (row * width + cells.start) * fields;
+                    self.measure_transitions(&words[first..], cells.len(), 1.0);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds the first `count` transitions of `words` to the gauges.
+    #[inline(always)]
+    fn measure_transitions(&mut self, words: &[Word], count: usize, weight: f64) {
+        let fields = self.model.transition.len();
+        for gauge in &self.gauges {
+            let value = |cell| weight * f64::from_le_bytes(words[cell * fields + gauge.field]);
+            gauge.add(&mut self.statistics, (0..count).map(value));
+        }
     }
 
     /// The cell at `offset` from an item's nearest cell, counted from the region's first cell, if

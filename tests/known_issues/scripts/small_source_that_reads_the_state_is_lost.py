@@ -1,7 +1,7 @@
-"""A source that is too small for the default quantum is lost if the model's handle did not send it.
+"""A tiny source that is computed from the state is lost if the model's handle did not send it.
 
-The client that has the model's functions judges a sample of the observations that it has sent.
-Nodes cannot tell a tiny source from a tiny weight. Journal 764 has the options.
+Nodes judge only values that depend on the observation alone, since any other may have converged or
+may yet grow. The client judges those from a sample of what it has sent. See journal 765.
 """
 
 import sys
@@ -12,12 +12,14 @@ import stratus
 
 DETERMINISTIC = True
 
-model = stratus.Model({"q": "f8"}, {"rate": "f8"}, {"q": stratus.Sum()}, lifetime=None)
+model = stratus.Model(
+    {"q": "f8", "density": "f8"}, {"rate": "f8"}, {"q": stratus.Sum()}, lifetime=None
+)
 
 
 @model.trigger
 def trigger(obs, state, emit):
-    emit(int(obs.x), q=obs.rate)
+    emit(int(obs.x), q=obs.rate / state[int(obs.x)].density)
 
 
 @model.aggregate
@@ -26,7 +28,7 @@ def aggregate(cell, total):
 
 
 with stratus.LocalCluster(2, threads=1) as cluster:
-    sim = cluster.simulation("plume", model, {"q": np.zeros(4)}, progress=False)
+    sim = cluster.simulation("plume", model, {"q": np.zeros(4), "density": 1}, progress=False)
     cluster.open("plume").observe({"x": [1.0], "rate": [1e-8]})
     try:
         mass = float(sim.run(10, progress=False)["q"].sum())
