@@ -1,6 +1,7 @@
 """A constant expression has the bits that a node computes, whatever the client would compute."""
 
 import math
+import operator
 
 import numpy as np
 import pytest
@@ -34,6 +35,15 @@ def test_the_index_of_a_loop_gives_the_same_bits_unrolled_or_not(expression, mon
     assert run(in_a_loop, inputs) == at_run_time
 
 
-def test_a_constant_that_only_the_client_could_compute_is_refused():
+@pytest.mark.parametrize("product", [np.vecdot, operator.matmul])
+def test_a_product_of_tables_is_added_from_left_to_right(product):
+    a, b = np.random.default_rng(2).normal(size=(2, 999)) ** 2
+    assert run(lambda x, n: product(a, b), [(0.0, 0)]) == [np.cumsum(a * b)[-1]]
+
+
+@pytest.mark.parametrize(
+    "function", [lambda x, n: np.logaddexp(0.1, 0.2), lambda x, n: special.sici(0.3)[0]]
+)
+def test_a_constant_that_only_the_client_could_compute_is_refused(function):
     with pytest.raises(ModelError, match="Compute the constant outside"):
-        run(lambda x, n: np.logaddexp(0.1, 0.2), [(0.0, 0)])
+        run(function, [(0.0, 0)])

@@ -31,7 +31,8 @@ _INEXACT = {
 }
 _POWERS = (pow, operator.pow, np.power)
 #: NumPy leaves these to BLAS, whose order of addition depends on the processor.
-_PRODUCTS = (np.dot, np.inner, np.matmul, np.linalg.norm)
+_INNER_PRODUCTS = (np.dot, np.inner, np.matmul, np.vecdot, operator.matmul)
+_PRODUCTS = (*_INNER_PRODUCTS, np.linalg.norm)
 _SUMS = (np.sum, np.nansum, np.mean, np.nanmean, np.average, np.var, np.std, np.trace, *_PRODUCTS)
 
 
@@ -89,10 +90,16 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
         flow.fail(f"{type(error).__name__}: {error}")
     if not _is_data(result):
         return NotImplemented
-    if flow.as_in_0_2 or not isinstance(result, float | complex | np.inexact):
+    if flow.as_in_0_2 or not _is_rounded(result):
         return result
     with np.errstate(all="ignore"):
         return _as_on_a_node(result, function, given, named)
+
+
+def _is_rounded(result: Any) -> bool:
+    if isinstance(result, tuple):
+        return any(map(_is_rounded, result))
+    return isinstance(result, float | complex | np.inexact)
 
 
 def _as_on_a_node(result: Any, function: Any, arguments: list[Any], named: dict[str, Any]) -> Any:
@@ -124,7 +131,7 @@ def _added_in_order(result: Any, function: Any, arguments: list[Any], named: dic
     def as_objects(value: Any) -> Any:
         return np.array(value, float, order="C").astype(object)
 
-    count = 2 if function in (np.dot, np.inner, np.matmul) else 1
+    count = 2 if function in _INNER_PRODUCTS else 1
     arguments[:count] = map(as_objects, arguments[:count])
     named = {k: as_objects(v) if k in ("a", "b", "x") else v for k, v in named.items()}
     named.pop("dtype", None)
