@@ -14,6 +14,7 @@ import stratus
 from stratus import Sum, nearby
 from stratus.crosscheck import CrossCheck
 from stratus.crosscheck.deadline import OutOfTime, time_limit
+from stratus.crosscheck.snapshot import snapshot
 from stratus.crosscheck.trial import Trial
 
 pytestmark = pytest.mark.filterwarnings("error::stratus.RoundingWarning")
@@ -228,6 +229,16 @@ def test_a_model_is_compared_with_the_constants_that_it_was_compiled_with(
     else:
         check.run(0, read)
         assert (tmp_path / f"{key}.checked-observations").exists()
+
+
+def test_the_copy_of_a_model_leaves_out_the_data_that_its_settings_hold():
+    volume = np.zeros(1 << 19)
+    settings = types.SimpleNamespace(gain=2.0, volumes=[volume[:] for _ in range(100)])
+    model = stratus.Model({"t": "f8"})
+    model.aggregate(lambda cell, total: setattr(cell, "t", settings.gain))
+    copied = snapshot(model).aggregate_function.__closure__[0].cell_contents
+    assert copied is not settings
+    assert sum(it.nbytes for it in copied.volumes if it.base is not volume) <= 64 << 20
 
 
 def test_a_cache_that_cannot_be_searched_does_not_stop_a_run(monkeypatch, tmp_path):

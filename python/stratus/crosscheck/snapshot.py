@@ -21,6 +21,8 @@ from stratus.model.compiler.registry import has_own_code
 
 #: After this many objects, the others are shared with the original.
 MAX_OBJECTS = 100_000
+#: Likewise after this many bytes. A model's settings may also hold all of a script's data.
+MAX_BYTES = 4 * MAX_MODULE_BYTES
 
 
 def snapshot(model: Model) -> Model:
@@ -56,6 +58,7 @@ class _Copier:
     def __init__(self) -> None:
         #: By `id`: the original, which keeps the id in use, and its copy.
         self._copies: dict[int, tuple[Any, Any]] = {}
+        self._bytes = 0
         #: The names that the functions use. Only these are copied from a module.
         self._names: set[str] = set()
         self._modules: list[tuple[dict[str, Any], dict[str, Any], set[str]]] = []
@@ -72,15 +75,23 @@ class _Copier:
         self._copies[id(value)] = value, made
         return made
 
+    def _takes(self, size: int) -> bool:
+        """Whether there is room for a copy of this many bytes, which are then counted."""
+        fits = size <= MAX_MODULE_BYTES and self._bytes + size <= MAX_BYTES
+        self._bytes += size * fits
+        return fits
+
     def _make(self, value: Any) -> Any:
         if isinstance(value, np.ndarray):
-            return value.copy(order="K") if value.nbytes <= MAX_MODULE_BYTES else value
+            return value.copy(order="K") if self._takes(value.nbytes) else value
         if isinstance(value, FunctionType):
             return self._function(value) if has_own_code(value) and value is not nearby else value
         if isinstance(value, ModuleType):
             return self._module(value) if _is_users(value) else value
         if isinstance(value, type):
             return self._class(value)
+        if isinstance(value, tuple | list | set | dict) and not self._takes(8 * len(value)):
+            return value
         if isinstance(value, tuple):
             return tuple.__new__(type(value), map(self.copy, value))
         if type(value) in (list, set, dict):
