@@ -47,7 +47,8 @@ the last tests of `tests/model/test_small_sums.py`, and `gauges_of_small_values_
 
 ## What it cost
 
-- Processor time of two nodes, with 400,000 observations on a busy machine: COST
+- Processor time of two nodes, with 400,000 observations on a busy machine: about 5% more for the storm, whose `weight` has a gauge.
+  About 80% more for a `nearby` loop that is no spread and does little else (the specimen `bell`). A sum with a stated quantum costs nothing.
 - Three more statistics in each commit for each gauge. Only the first 85 such sums get one, or fewer beside declared statistics.
 - A model whose steady values are all tiny at first stops, even if a later batch would have had large ones. It needs a stated quantum,
   and a fork if it has begun: stating one does not remove the gauge from a simulation that exists.

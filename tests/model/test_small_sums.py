@@ -115,6 +115,26 @@ def test_the_misfit_of_a_converged_state_is_legal():
     released(model_of(nudging_unless_far), [290.0], converged)
 
 
+def nudging_with_a_weight(obs, state, emit):
+    if state.iteration > 5:
+        emit(int(obs.x), q=(obs.rate - state[int(obs.x)].q) / 2, other=1)
+
+
+@pytest.mark.parametrize("trigger", [nudging_unless_far, nudging_with_a_weight])
+@pytest.mark.parametrize("background", [0, 3e-8])
+def test_the_misfit_of_a_tiny_field_is_refused(trigger, background):
+    with pytest.raises(ModelError, match="`q` are too small"):
+        released(model_of(trigger), [1e-8], INITIAL | {"q": np.full(9, background)})
+    released(model_of(trigger), [1e-8], INITIAL | {"q": np.ones(9)})
+
+
+def test_a_value_that_is_small_only_because_the_state_is_small_is_legal():
+    def washout(obs, state, emit):
+        emit(int(obs.x), q=-obs.rate * state[int(obs.x)].q)
+
+    released(model_of(washout), [0.1], INITIAL | {"q": np.full(9, 1e-12)})
+
+
 def fading(obs, state, emit):
     emit(int(obs.x), q=obs.rate * math.exp(-state.iteration / 10))
 

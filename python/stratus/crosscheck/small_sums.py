@@ -55,6 +55,8 @@ class SmallSums:
         sums = default_sums(model.transition) if model.trigger_function else {}
         #: The sums that nodes do not judge, and that have had no large value yet.
         self._open = sums.keys() - (model.compile(len(grid.shape)).gauged if sums else [])
+        #: The sums that are tiny if the state is 0, and large if it is 1: misfits of tiny fields.
+        self._of_tiny_fields: set[str] = set()
         self.model, self._grid = snapshot(model) if self._open else model, grid
         #: The dtype of the cells that `run` reads.
         self.cell_dtype = record_dtype(model.state)
@@ -81,7 +83,7 @@ class SmallSums:
             self._batches[sequence] = first_iteration, rows
             if len(self._batches) > MAX_BATCHES:
                 del self._batches[min(self._batches)]
-            self._try([(row, first_iteration) for row in rows], None)
+            self._try_without_state([(row, first_iteration) for row in rows])
 
     def has_work(self) -> bool:
         """Whether `run` has anything to examine."""
@@ -91,9 +93,10 @@ class SmallSums:
         """Raises a `ModelError` if the iterations up to `until` would lose a sum's values."""
         with self._lock:
             coming = self._calls(committed + 1, until, np.linspace, self.model.lifetime or math.inf)
-            if not self._open or not coming or (seen := self._try(coming, None)) is None:
+            if not self._open or not coming or not (seen := self._try_without_state(coming)):
                 return
-            if seen.has_read and (seen.lost(self._open) or not seen.transitions):
+            suspects = seen.lost(self._open) | (self._of_tiny_fields & self._open)
+            if seen.has_read and (suspects or not seen.transitions):
                 seen = self._try(coming, read)
             if seen is None or not (lost := seen.lost(self._open)):
                 return
@@ -106,6 +109,17 @@ class SmallSums:
             if lost := lost & self._open:
                 raise ModelError(seen.explain(min(lost)))
 
+    def _try_without_state(self, calls: list[Call]) -> "_Emitted | None":
+        """What is emitted if every field is 1. A value that is then large may yet become so,
+        unless it is the difference between the state and a tiny observation."""
+        was_open, seen = set(self._open), self._try(calls, None)
+        if seen and seen.has_read and (closed := was_open - self._open):
+            self._open |= closed
+            at_zero = self._try(calls, None, scale=0)
+            self._of_tiny_fields |= at_zero.lost(closed & self._open) if at_zero else set()
+            self._open -= closed - self._of_tiny_fields
+        return seen
+
     def _without_misfits(
         self, lost: set[str], seen: "_Emitted", calls: list[Call], read: Reader
     ) -> set[str]:
@@ -114,7 +128,7 @@ class SmallSums:
         ratios = {it: moved.sizes[it] / seen.sizes[it] if moved else 0 for it in lost}
         if self._open != default_sums(self.model.transition).keys():
             # One part of a misfit may vanish beside the others, as a wind along one axis does.
-            self._open -= {it for it, ratio in ratios.items() if ratio != 1}
+            self._open -= {it for it, ratio in ratios.items() if ratio != 1} - self._of_tiny_fields
         return {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
 
     def _calls(
@@ -138,7 +152,7 @@ class SmallSums:
     def _try(
         self, calls: list[Call], read: Reader | None, scale: float = 1, closes: bool = True
     ) -> "_Emitted | None":
-        """Triggers some observations. Without `read`, every field of the state is 1."""
+        """Triggers some observations. Without `read`, every field of the state is `scale`."""
         seen, limited = _Emitted(self.model, self._grid), time_limit(self.model, LIMIT_S)
         cells = _LazyState(self.model, self._grid, read, scale)
         try:
@@ -209,7 +223,7 @@ class _LazyState:
         self.shape, self.ndim, self.has_read = grid.shape, len(grid.shape), False
         self._grid, self._read, self._scale = grid, read, scale
         self._reach = [max(cells, 1) for cells in model.resolve(self.ndim).read[-self.ndim :]]
-        self._ones = np.ones(1, record_dtype(model.state))
+        self._uniform = np.full(1, scale, record_dtype(model.state))
         self._windows: dict[plain.Index, Window] = {}
         self._centre: plain.Index = ()
         #: A failure to read, which the trigger's caller would take for the model's own.
@@ -222,9 +236,9 @@ class _LazyState:
     def __getitem__(self, index: plain.Index) -> Any:
         self.has_read = True
         if self._read is None:
-            return self._ones[0]
+            return self._uniform[0]
         cell = np.array([self._window(self._read)[index]])
-        for name in self._ones.dtype.names or ():
+        for name in self._uniform.dtype.names or ():
             if cell.dtype[name].kind == "f":
                 cell[name] *= self._scale
         return cell[0]
