@@ -235,6 +235,15 @@ def finds_the_greatest_along_two_axes(x, n):
     return np.argmax(DIRECTIONS * x, axis=(0, 1))
 
 
+Wide = collections.namedtuple("Wide", [f"field{n}" for n in range(80)], defaults=[1.0] * 80)
+
+
+@agrees
+def replaces_a_field_of_more_than_are_unrolled(x, n):
+    made = Wide(x)._replace(field19=n, field3=x if n else None)
+    return sum(it for it in made if it is not None)
+
+
 # Iterators
 
 

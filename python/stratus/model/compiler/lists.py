@@ -195,6 +195,15 @@ def freeze(flow: Flow, value: Any) -> Any:
     return HeapList(tuple, value.items, value.pointer) if items is None else tuple(items)
 
 
+def replace_fields(flow: Flow, record: Any, /, **changes: Any) -> Any:
+    """A namedtuple's `_replace`."""
+    if changes.keys() - set(record._fields):
+        flow.refuse("`_replace` is given a name that is not a field.")
+    pairs = zip(record._fields, tuple.__iter__(record), strict=True)
+    return tuple.__new__(type(record), [changes.get(name, old) for name, old in pairs])
+
+
+replace_fields.takes_choices = True  # type: ignore[attr-defined]
+
 # What `library` builds on.
 shorten, as_tuple = primitive(_shorten), primitive(freeze)
-remake = primitive(lambda flow, like, items: tuple.__new__(type(like), items))

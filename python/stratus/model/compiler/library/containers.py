@@ -7,7 +7,7 @@ from stratus.model.compiler import lists
 from stratus.model.compiler.arrays import index_of, positions, steps
 from stratus.model.compiler.library.maths import Complex
 from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, as_key, has_step, refuse
-from stratus.model.compiler.lists import as_tuple, remake, shorten
+from stratus.model.compiler.lists import as_tuple, shorten
 from stratus.model.compiler.registry import Intrinsic, implements, methods_of
 from stratus.model.compiler.values import Instance
 
@@ -82,12 +82,7 @@ class TupleMethods(_comparisons(tuple)):
 
     __rmul__ = __mul__
 
-    def replace_fields(self, **changes):
-        for name in changes:
-            if name not in self._fields:
-                refuse("`_replace` is given a name that is not a field.")
-        pairs = zip(self._fields, self, strict=True)
-        return remake(self, tuple([changes.get(name, old) for name, old in pairs]))
+    replace_fields = Intrinsic(lists.replace_fields)
 
 
 @methods_of(list)
