@@ -86,3 +86,13 @@ fn a_speed_outlasts_a_restart_and_a_new_disk_but_not_a_new_machine() {
         assert_eq!(cluster.ledger().member(node).speed(), speed);
     }
 }
+
+#[test]
+fn a_late_drain_of_one_process_does_not_drain_the_next() {
+    let mut cluster = Cluster::of(3);
+    let (node, process) = (NodeId(1), cluster.ledger().member(NodeId(1)).attempt.0);
+    cluster.command(Command::DrainProcess(node, process + 1)).unwrap();
+    assert!(!cluster.ledger().member(node).draining);
+    cluster.command(Command::DrainProcess(node, process)).unwrap();
+    assert!(cluster.ledger().member(node).draining);
+}
