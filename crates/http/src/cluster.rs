@@ -34,6 +34,17 @@ impl Cluster {
         if self.node.ready() { Ok(()) } else { Err(self.not_caught_up()) }
     }
 
+    /// Fails while nothing shows that the ledger is not an old copy, which lacks every simulation.
+    fn check_not_alone(&self) -> Result<()> {
+        let why = "two copies cannot be made, and this node's disk may be an old copy, because it \
+                   has restarted as the only voter; start a node on another machine";
+        if self.node.has_gone_on_alone() {
+            Err(Kind::Unavailable.with_message(why))
+        } else {
+            Ok(())
+        }
+    }
+
     /// Also fails until this node's vote and all its copies count, since a rolling restart then
     /// stops the next node.
     pub async fn check_health(&self) -> Result<()> {
@@ -65,6 +76,7 @@ impl Cluster {
 
     /// Makes a change, as an attempt of the call that `caller` named.
     pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
+        self.check_not_alone()?;
         caller.submission.mark();
         self.ask_for(caller, request).await
     }
@@ -105,6 +117,7 @@ impl Cluster {
 
     /// Brings the ledger up to `moment`. Requests that wait together share one entry of the log.
     pub async fn sync(&self, moment: Instant) -> Result<()> {
+        self.check_not_alone()?;
         let fresh_at = || self.fresh_at.lock().expect("a panic stops the node");
         let is_fresh = || *fresh_at() > Some(moment);
         if is_fresh() {

@@ -150,6 +150,12 @@ impl Handle {
         matches!(self.voting(), Abstaining | Waiting(_) | Refusing(_) | Failing(_))
     }
 
+    /// Whether this node has elected itself again as the only voter. Its disk may then be an old
+    /// copy, from before the cluster grew.
+    pub fn has_gone_on_alone(&self) -> bool {
+        self.0.consensus.has_gone_on_alone()()
+    }
+
     /// Whether this node's log is damaged, and no other node has taken its place as a voter yet.
     pub async fn lacks_its_log(&self) -> Result<bool, Error> {
         if !matches!(self.voting(), Status::Damaged(_)) {
