@@ -5,8 +5,8 @@ use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use stratus_protocol::ledger::{Member, NodeHealth, RelayConfig};
-use stratus_protocol::{DiskId, Error, Request, SimId};
+use stratus_protocol::ledger::{Member, RelayConfig};
+use stratus_protocol::{Error, Request, SimId};
 
 use crate::World;
 use crate::check::Promise;
@@ -173,11 +173,14 @@ impl World {
     }
 
     /// A host that has both a new disk and a new address looks like a second node of its machine,
-    /// so only the operator knows that its old node will never return.
+    /// so only the operator knows that its old node will never return. That node needs no removal
+    /// while its machine has a host.
     fn is_destroyed(&self, member: &Member) -> bool {
         let host = &self[crate::HostId::of(member)];
         let has_new_disk = host.disk_id().is_some_and(|disk| disk != member.disk);
-        host.retired || has_new_disk && host.address != member.address
+        let stays = |&it: &crate::HostId| self[it].machine == host.machine && !self[it].leaving;
+        host.retired
+            || has_new_disk && host.address != member.address && !self.hosts().iter().any(stays)
     }
 
     /// Removes destroyed machines, as an operator would, if fewer than `needed` machines are left.
@@ -255,22 +258,15 @@ impl World {
         }
     }
 
-    /// Restarts a node with new seeds, if it never joined from this address and its seeds lead to
-    /// no member. A node that the ledger lists at this address must rejoin by itself.
+    /// Restarts a node with new seeds, if the ledger does not have its address and its seeds lead to
+    /// no member. Neither can then find the other.
     fn reintroduce(&mut self, host: crate::HostId) {
         let seeds_of_stranger = |host: crate::HostId| {
-            let process = self[host].process.as_ref()?;
-            let member = self.ledger().member_with(DiskId(process.store.disk_id()));
-            // The leader does not call a node that is gone: removed, drained or ousted.
-            let is_called =
-                |it: &Member| it.address == self[host].address && it.health != NodeHealth::Gone;
-            (!member.is_some_and(is_called)).then_some(process.seeds)
+            let members = &self.ledger().members;
+            let mut known = members.iter().chain(members.expelled());
+            let is_known = known.any(|it| it.address == self[host].address);
+            (!is_known).then_some(self[host].process.as_ref()?.seeds)
         };
-        // The leader calls every address that a member has, whatever disk is there now.
-        let mut members = self.ledger().members.iter();
-        if members.any(|it| it.address == self[host].address && it.health != NodeHealth::Gone) {
-            return;
-        }
         // A node's seeds are the first hosts by address, so a count describes all it can reach.
         let Some(mut reach) = seeds_of_stranger(host) else { return };
         let mut seeds = self.hosts();

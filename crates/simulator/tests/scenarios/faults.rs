@@ -222,15 +222,20 @@ fn a_silent_node_that_is_then_heard_but_cannot_hear_is_given_no_more_work() {
 
 #[test]
 fn a_node_is_found_again_after_all_that_it_knew_have_been_replaced() {
-    each_seed(|seed| replace_all_but_a_paused_node(seed, true));
+    each_seed(|seed| replace_all_but_a_paused_node(seed, true, false));
 }
 
 #[test]
 fn a_node_is_found_again_though_the_others_were_drained_before_their_successors_had_joined() {
-    each_seed(|seed| replace_all_but_a_paused_node(seed, false));
+    each_seed(|seed| replace_all_but_a_paused_node(seed, false, false));
 }
 
-fn replace_all_but_a_paused_node(seed: u64, awaits_successors: bool) {
+#[test]
+fn a_node_is_found_again_though_it_was_removed_and_all_that_it_knew_have_been_replaced() {
+    each_seed(|seed| replace_all_but_a_paused_node(seed, true, true));
+}
+
+fn replace_all_but_a_paused_node(seed: u64, awaits_successors: bool, is_removed: bool) {
     let mut scene = Scene::new(seed, 4, |_| {});
     let mut old = scene.world.hosts();
     let lost = old.remove(
@@ -254,6 +259,9 @@ fn replace_all_but_a_paused_node(seed: u64, awaits_successors: bool) {
     }
     let node = scene.member(lost).id;
     scene.world.until("it is down", |it| it.ledger().member(node).health == NodeHealth::Down);
+    if is_removed {
+        scene.world.call(Request::Remove { node }).unwrap();
+    }
     scene.world.elect();
     scene.world.pass(10 * SECOND);
     scene.world.set_paused(lost, false);
