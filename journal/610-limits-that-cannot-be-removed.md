@@ -3,7 +3,7 @@
 Status: current
 
 Each limit below has two histories in which the running nodes hold and hear the same. Going on is right in the first, and loses
-confirmed commits in the second. A, B and C are the voters.
+confirmed commits in the second. A, B and C are the voters. Each but the last section has a script among the known issues.
 
 ## An empty folder at a moved voter's former address
 
@@ -23,7 +23,6 @@ A never restarts. It hears B at C's address, and an empty folder of C's machine 
 2. A was cut off, and B and C committed. B was started from an old copy, at C's address. C is down with its disk, and a second node of C's machine has taken B's address.
 
 The second has one bad disk, so A waits for `declare-lost`. `an_empty_folder_at_a_moved_voters_address_does_not_stand_for_a_third_voter` stages it.
-The first is among the known issues.
 
 ## An old copy from when there were three voters
 
@@ -48,6 +47,10 @@ voter that was cut off while the rest changed the membership. We built no rule f
 2. A was cut off, and B and C committed. C is down, and B restarts from an old copy.
 
 The second has one bad disk, so A and B wait for C.
+
+The two differ if A learned, while B still followed it, that C's process had ended. The same is true of the exchanged addresses above. A refused
+connection does not prove that, since a firewall can refuse too. A and B would have to promise each other not to count C, and take that back in two
+rounds before C is admitted. That would help only if C's machine still runs, and a mistake in it would lose commits, so it was not built.
 
 ## A new machine, and a removed one
 

@@ -8,23 +8,12 @@ lose commits. With --control, nobody moves.
 
 import sys
 import time
-import urllib.error
-import urllib.request
 
-import stratus
+from _voters import main, stall, voters
 
 
-def health(node):
-    try:
-        return urllib.request.urlopen(node.url + "/v1/health", timeout=5).read().decode()
-    except urllib.error.HTTPError as error:
-        return error.read().decode()
-
-
-with stratus.LocalCluster(nodes=3, threads=1, timeout_s=30) as cluster:
-    a, b, c = cluster.nodes
-    while sum(node["voter"] for node in cluster.status()["nodes"]) < 3:
-        time.sleep(0.2)
+def find(cluster):
+    _, b, c = voters(cluster, 3)
     c.kill()
     time.sleep(3)
     b.kill()
@@ -34,10 +23,7 @@ with stratus.LocalCluster(nodes=3, threads=1, timeout_s=30) as cluster:
     c.start()
     time.sleep(3)
     b.start()
-    deadline = time.monotonic() + 20
-    while not all(node.health() == 200 for node in cluster.nodes):
-        if time.monotonic() > deadline:
-            print(f"DEFECT: after 20 s with every node running, A says {health(a)}")
-            sys.exit(1)
-        time.sleep(0.5)
-print("ok")
+    return stall(cluster.nodes)
+
+
+main(3, find)

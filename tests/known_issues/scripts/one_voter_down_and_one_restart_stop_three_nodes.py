@@ -1,0 +1,20 @@
+"""While one of three voters is down, a restart of another stops the cluster.
+
+Journal 610 shows that the restarted voter cannot be told from an old disk, whose newest commits
+only the silent voter still has.
+"""
+
+from _voters import main, stall, voters
+
+DETERMINISTIC = True
+
+
+def find(cluster):
+    running, restarted, down = voters(cluster, 3)
+    down.kill()
+    restarted.kill()
+    restarted.start()
+    return stall([running, restarted])
+
+
+main(3, find)
