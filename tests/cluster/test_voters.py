@@ -65,6 +65,31 @@ def test_a_declaration_works_for_one_process_and_one_cluster():
         assert "does not wait under that code" in declare_lost(cluster, survivor, code, voter)
 
 
+def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        simulation, _ = commit_and_cut_power(cluster)
+        gone, survivor = cluster.nodes
+        shutil.copytree(survivor.dir, tmp_path / "old")
+        gone.wipe()
+        survivor.start()
+        declared = declaration(survivor, gone)
+        assert not declare_lost(cluster, survivor, *declared)
+        gone.start()
+        cluster.wait()
+        before = simulation.run(6).load()
+
+        gone.pause()
+        survivor.wipe()
+        (tmp_path / "old").rename(survivor.dir)
+        survivor.start()
+        assert declaration(survivor, gone)[1] == declared[1]
+        assert "does not wait under that code" in declare_lost(cluster, survivor, *declared)
+        gone.resume()
+        cluster.wait()
+        assert simulation.committed == 6
+        assert_same_bits(simulation.read(6), before)
+
+
 @pytest.mark.parametrize("machines", [2, 3])
 def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
     with stratus.LocalCluster(machines, threads=1) as cluster:
@@ -148,6 +173,11 @@ def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(t
         shutil.copytree(tmp_path / "alone", founder.dir)
         founder.start()
         eventually(lambda: founder.health() == 200)
+        with (
+            stratus.connect(founder.url, cluster.token, discover=False, timeout_s=2) as client,
+            pytest.raises(stratus.UnavailableError, match="may be an old copy"),
+        ):
+            client.open("cycle")
         for node in others:
             node.start()
         eventually(lambda: not founder.running)

@@ -1,6 +1,6 @@
 //! Calls to other nodes, and where each voter was last seen.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
@@ -56,14 +56,34 @@ pub(crate) struct Peers {
     /// Where each voter was last seen. The membership's addresses can be older, because only a
     /// leader updates them.
     sightings: Mutex<BTreeMap<VoterId, SocketAddr>>,
+    /// The voters that were declared lost, and have not been seen since. No copy of the disk has them.
+    declared_lost: Mutex<BTreeSet<VoterId>>,
 }
 
 impl Peers {
     pub fn new(cluster: ClusterId, id: VoterId, address: SocketAddr, dial: Dial) -> Self {
-        Self { cluster, id, address, dial, sightings: Mutex::default() }
+        let (sightings, declared_lost) = Default::default();
+        Self { cluster, id, address, dial, sightings, declared_lost }
+    }
+
+    pub fn declare_lost(&self, id: VoterId) {
+        if id != self.id {
+            self.forget(id);
+            lock(&self.declared_lost).insert(id);
+        }
+    }
+
+    pub fn declared_lost(&self) -> BTreeSet<VoterId> {
+        lock(&self.declared_lost).clone()
+    }
+
+    /// Ends the declarations about all voters but `kept`.
+    pub fn keep_declarations(&self, kept: &BTreeSet<VoterId>) {
+        lock(&self.declared_lost).retain(|id| kept.contains(id));
     }
 
     pub fn saw(&self, id: VoterId, address: SocketAddr) {
+        lock(&self.declared_lost).remove(&id);
         let mut sightings = lock(&self.sightings);
         sightings.insert(id, address);
         if sightings.len() > SIGHTINGS {

@@ -265,9 +265,11 @@ async fn a_voter_holds_space_for_its_log_and_for_its_next_start() {
     }
     cluster.start(1, true).await;
     let (_, term, _) = cluster.leader().await;
-    cluster.commit(1, term, vec![1; 3_000_000].into()).await;
+    cluster.commit(1, term, vec![1; 20_000_000].into()).await;
+    let file = |name| std::fs::metadata(cluster.folder(1).join(name)).unwrap();
+    // The next snapshot may be as large as the whole file.
+    let needed = 2 * file("raft.redb").len() + Tail::LOG_BYTES as u64;
     for name in ["raft.redb", "raft.redb.room"] {
-        let file = std::fs::metadata(cluster.folder(1).join(name)).unwrap();
-        assert!(file.blocks() * 512 >= file.len() + Tail::LOG_BYTES as u64, "{name}");
+        assert!(file(name).blocks() * 512 >= needed, "{name}");
     }
 }
