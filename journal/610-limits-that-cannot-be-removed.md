@@ -48,9 +48,8 @@ voter that was cut off while the rest changed the membership. We built no rule f
 
 The second has one bad disk, so A and B wait for C.
 
-The two differ if A learned, while B still followed it, that C's process had ended. The same is true of the exchanged addresses above. A refused
-connection does not prove that, since a firewall can refuse too. A and B would have to promise each other not to count C, and take that back in two
-rounds before C is admitted. That would help only if C's machine still runs, and a mistake in it would lose commits, so it was not built.
+[617](617-an-absent-voter.md) removes this limit, and that of the exchanged addresses, if C's process ended while A and B still worked together.
+They stay if C is only silent, or stopped together with B.
 
 ## A new machine, and a removed one
 

@@ -110,6 +110,26 @@ def test_a_cluster_goes_on_without_a_voter_that_is_declared_lost(machines):
         assert_same_bits(simulation.read(3), before)
 
 
+def test_two_voters_go_on_through_restarts_after_the_third_was_killed():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        before = simulation.run(3).load()
+        *rest, gone = cluster.nodes
+        gone.kill()
+        eventually(lambda: any(node["status"] == "down" for node in cluster.status()["nodes"]))
+        for node in rest:
+            node.kill()
+        for node in rest:
+            node.start()
+        simulation.run(6)
+        rest[0].wipe()
+        for node in (rest[0], gone):
+            node.start()
+        cluster.wait()
+        simulation.run(9)
+        assert_same_bits(simulation.read(3), before)
+
+
 def test_a_second_founder_is_named_and_costs_no_data():
     with stratus.LocalCluster(3, threads=1) as cluster:
         simulation, before = commit_and_cut_power(cluster)

@@ -57,7 +57,7 @@ impl<'a> MembershipChange<'a> {
     pub fn readdress(self, moved: BTreeMap<VoterId, Location>) -> Change<'a> {
         let change = async move {
             let (raft, change) = (&self.voter.raft, ChangeMembers::SetNodes(moved));
-            tracing::info!(term = self.term, %change, "recording new addresses");
+            tracing::info!(term = self.term, %change, "recording where the members are");
             raft.change_membership_if(change, true, self.preconditions()).await.ok();
         };
         change.boxed()

@@ -17,7 +17,8 @@ use crate::types::{ClusterId, Membership, VoterId, lock};
 /// Carries a request to [`Consensus::handle`](crate::Consensus::handle) on another node.
 ///
 /// It may lose, delay or reorder calls, but must not alter them. A call that takes too long is
-/// dropped. A message holds at most 4 MiB and one command.
+/// dropped. A message holds at most 4 MiB and one command. The error
+/// [`io::ErrorKind::ConnectionRefused`] is a hint that the node's process has ended.
 pub trait Transport: Send + Sync + 'static {
     /// Sends `request`, and waits for its reply.
     fn call(

@@ -18,7 +18,7 @@ use stratus_consensus::{
     Config, Consensus, Event as ConsensusEvent, Folder, StateMachine, Transport,
 };
 use stratus_protocol::{Event, Log, Term};
-use stratus_rpc::{Arrival, Inbound, Lane, Link};
+use stratus_rpc::{Arrival, Inbound, Lane, Link, LinkError};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot};
 
@@ -166,7 +166,11 @@ struct Voters(Link, ClusterIdentity);
 impl Transport for Voters {
     async fn call(&self, to: SocketAddr, request: Bytes) -> io::Result<Bytes> {
         let Self(link, cluster_identity) = self;
-        cluster_identity.call(link, to, Lane::Consensus, [request]).await.map_err(io::Error::other)
+        let reply = cluster_identity.call(link, to, Lane::Consensus, [request]).await;
+        reply.map_err(|error| match error {
+            LinkError::Gone => io::Error::new(io::ErrorKind::ConnectionRefused, error),
+            _ => io::Error::other(error),
+        })
     }
 }
 

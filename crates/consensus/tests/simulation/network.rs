@@ -70,6 +70,10 @@ pub struct Network {
     pub cut: BTreeSet<(SocketAddr, SocketAddr)>,
     /// What is sent on these links arrives once they are released.
     pub held: BTreeSet<(SocketAddr, SocketAddr)>,
+    /// The addresses whose firewalls refuse every call.
+    pub closed: BTreeSet<SocketAddr>,
+    /// The addresses whose calls are lost, while their replies arrive.
+    pub mute: BTreeSet<SocketAddr>,
     pub loss: f64,
     /// The fraction of packets that are delayed by up to three seconds.
     pub strays: f64,
@@ -86,6 +90,8 @@ impl Network {
             used: BTreeSet::new(),
             cut: BTreeSet::new(),
             held: BTreeSet::new(),
+            closed: BTreeSet::new(),
+            mute: BTreeSet::new(),
             loss: 0.0,
             strays: 0.0,
             max_delay_ms: 5,
@@ -99,6 +105,8 @@ impl Network {
     pub fn heal(&mut self) {
         self.cut.clear();
         self.held.clear();
+        self.closed.clear();
+        self.mute.clear();
     }
 
     /// The packets that have arrived at nodes that are not `asleep`.
@@ -112,7 +120,9 @@ impl Network {
             let arrival_ms = now_ms + self.rng.random_range(0..=max_delay_ms);
             self.sent += 1;
             self.used.insert((packet.from, packet.to));
-            if !self.rng.random_bool(self.loss) && !self.cut.contains(&(packet.from, packet.to)) {
+            let is_muted = matches!(packet.body, Body::Call(_)) && self.mute.contains(&packet.from);
+            let is_cut = is_muted || self.cut.contains(&(packet.from, packet.to));
+            if !self.rng.random_bool(self.loss) && !is_cut {
                 self.in_flight.insert((arrival_ms, self.sent), packet);
             }
         }

@@ -1,4 +1,4 @@
-"""While one of three voters is down, a restart of another stops the cluster.
+"""While one of three voters is silent, a restart of another stops the cluster.
 
 Journal 610 shows that the restarted voter cannot be told from an old disk, whose newest commits
 only the silent voter still has.
@@ -10,8 +10,8 @@ DETERMINISTIC = True
 
 
 def find(cluster):
-    running, restarted, down = voters(cluster, 3)
-    down.kill()
+    running, restarted, silent = voters(cluster, 3)
+    silent.pause()
     restarted.kill()
     restarted.start()
     return stall([running, restarted])
