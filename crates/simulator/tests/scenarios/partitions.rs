@@ -250,3 +250,24 @@ fn a_node_that_cannot_be_called_finds_the_successor_of_a_leader_that_hangs() {
         commit_more(&mut scene, worker);
     });
 }
+
+#[test]
+fn a_request_does_not_wait_at_an_address_that_its_node_has_left() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 3, 2);
+        let moved = hosts_but(&scene, &[scene.world.leader().unwrap()]);
+        scene.start_running(1_000_000);
+        // It depends on the order of the two joins, so it is tried several times.
+        for _ in 0..6 {
+            scene.world.swap_addresses(moved[0], moved[1]);
+            moved.iter().for_each(|&host| scene.world.start(host));
+            scene.world.until("they are back", |it| moved.iter().all(|&host| it.is_ready(host)));
+            let goal = scene.simulation().committed.map(|newest| newest + 10);
+            let goes_on = (0..200).any(|_| {
+                scene.world.pass(SECOND / 10);
+                scene.simulation().committed >= goal
+            });
+            assert!(goes_on, "the run waits for a long poll to end");
+        }
+    });
+}
