@@ -35,4 +35,4 @@ outage with a copy from it. The model checker does not have this rule.
 ## The cost
 
 A field in the membership. A voter that returns catches up two commits later. If a firewall refuses all calls to and from a running voter, and another voter stops
-before that has been mended, the cluster waits for the voter that stopped.
+before that has been mended, the cluster waits for the voter that stopped. That is among the known issues, and is rarer than the stall that this removes.
