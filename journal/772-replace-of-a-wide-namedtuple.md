@@ -6,6 +6,8 @@ Status: current
 
 `_replace` on a namedtuple of 80 fields was refused. With lower limits of unrolling, random programs with two fields got "Please report it".
 
+They got it too for `get` of a constant list from a dict, where Python raises a `TypeError`. That is now the model's failure.
+
 ## The cause
 
 It was a comprehension over the fields, which makes a tuple of known items only if it is unrolled.
@@ -16,7 +18,7 @@ The compiler builds the tuple itself, with no loop.
 
 ## The test
 
-`replaces_a_field_of_more_than_are_unrolled` in `tests/model/test_corners.py`.
+`replaces_a_field_of_more_than_are_unrolled` and `looks_up_a_list_in_a_dict` in `tests/model/test_corners.py`.
 
 ## What it cost
 

@@ -244,6 +244,14 @@ def replaces_a_field_of_more_than_are_unrolled(x, n):
     return sum(it for it in made if it is not None)
 
 
+GAINS, CHANNELS = {1: 0.5}, [1, 2]
+
+
+@stopped("TypeError: unhashable")
+def looks_up_a_list_in_a_dict(x, n):
+    return GAINS.get(CHANNELS, x)
+
+
 # Iterators
 
 

@@ -202,7 +202,11 @@ def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
 def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = None, /) -> Any:
     """A constant key needs no search."""
     if is_constant(key):
-        return from_outside(mapping.get(key, default), "an item")
+        try:
+            found = mapping.get(key, default)
+        except TypeError as error:
+            flow.fail(f"TypeError: {error}")
+        return from_outside(found, "an item")
     return flow.invoke(method(flow.stand_in(mapping), "get"), key, default)
 
 
