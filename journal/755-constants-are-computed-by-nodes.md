@@ -32,6 +32,6 @@ Of 1,303 models that 0.2 compiled (the tests' own, random models and random expr
 - New simulations of such models differ from 0.2's in the last bits, and so does the reference for a resumed one.
 - A constant such as `math.log(LIMIT)` is a call to the node each time that the line runs. In the reference, an aggregate that did little
   but use three such constants took 26 ns a cell, against 5 ns, in one run on a busy machine.
-- What nodes cannot compute is refused, though 0.2 folded it: `np.logaddexp` or a Bessel function of constants, `np.float_power`, `np.exp` or `np.dot` of constant
+- What nodes cannot compute is refused, though 0.2 folded it: `np.logaddexp` or a Bessel function of constants, `np.float_power`, `np.exp`, `np.dot` or a power of constant
   float32 or narrow integers, and `np.exp` or a fractional power of a complex constant. Their bits depend on the client. Compute them outside the function.
 - Python itself still computes what is outside the functions, and a literal such as `2 ** 0.5`, before Stratus sees it.

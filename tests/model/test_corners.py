@@ -252,6 +252,11 @@ def looks_up_a_list_in_a_dict(x, n):
     return GAINS.get(CHANNELS, x)
 
 
+@agrees
+def interpolates_in_one_point(x, n):
+    return np.interp([np.nan, x], [0.25], [n], left=7, right=9).sum()
+
+
 # Iterators
 
 
