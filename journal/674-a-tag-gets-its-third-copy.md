@@ -10,6 +10,6 @@ the block nor replace it, and it was always the node that was chosen to make the
 **Fix.** A second holder asks for a whole block if its own base is not usable. A chain that holds an unverified block of a kept commit is also
 rewritten whole ([662](662-a-durable-commit-depends-on-no-chain.md)), which releases that block.
 
-**Test.** `a_tag_gets_its_third_copy`, which fails on two seeds of six without the fix.
+**Test.** `a_tag_gets_its_third_copy`, which fails on one or two seeds of six without the fix.
 
 **Cost.** One whole block in place of a difference, after such an interruption.

@@ -7,7 +7,7 @@ counted each record once. When it counted every disk's bytes, it also found four
 
 **Cause.** Nothing could take a holder off the list but the end of its incarnation, and unlisted blocks were released only at a join.
 
-**Fix.** Every 5 s a node proposes `DropReplicas` for the records that three other working machines hold. The ledger checks each when it applies the command, so only one of four
+**Fix.** Every 5 s a node proposes `DropReplicas` for the records that three other machines hold, if it is the fullest holder or has waited 20 s for that one. The ledger checks each when it applies the command, so only one of four
 holders succeeds. The node then releases what it is no longer listed for.
 
 A late request must not list the node again. So the command also voids the node's earlier claims, and a late `Load` or a file that is recorded twice adds no holder.

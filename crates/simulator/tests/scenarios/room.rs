@@ -335,3 +335,29 @@ fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() 
     assert_eq!(scene.world.ledger().full_disks(), 0);
     scene.world.run(sim, 3).unwrap();
 }
+
+#[test]
+fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_others() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 4, 4 * DISK_BYTES, |it| it.retention = 100);
+        let (sim, lost, hosts) = (scene.sim, scene.non_voter(), scene.world.hosts());
+        hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, 4 * DISK_BYTES));
+        let idle = scene.world.create(scene.world.definition(sim));
+        scene.world.run(sim, 20).unwrap();
+        let mut batches = (0..).map(|number: u32| {
+            let (id, rows) = (number.to_string(), scene.rows(2000).into());
+            is_refused_for_space(&mut scene, Request::Observe { sim: idle, id, rows, sender: None })
+        });
+        batches.find(|&is_refused| is_refused);
+        scene.world.destroy(lost);
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.ledger().full_disks(), 3);
+
+        let new = scene.world.add_host(4);
+        scene.world.set_disk_capacity(new, 4 * DISK_BYTES);
+        scene.world.read(sim, 10).unwrap();
+        scene.world.run(sim, 23).unwrap();
+        scene.world.await_repair();
+        scene.world.check_disk_accounts();
+    });
+}

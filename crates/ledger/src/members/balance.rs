@@ -1,0 +1,112 @@
+//! Moves durable copies from full disks to emptier ones.
+//!
+//! Repair can fill the disks that survive a loss, and a machine that joins afterwards would get only
+//! what still lacks a copy. A move is a fourth copy on the emptier node, after which the fullest
+//! holder gives up its own. Every node works out the moves from the ledger, and makes its own.
+
+use std::collections::BTreeMap;
+
+use stratus_planner::NodeId;
+
+use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES};
+use crate::{Holders, Ledger, Name};
+
+/// A copy moves only from a disk of which durable copies take more than this part.
+const MIN_FULLNESS: f64 = 0.5;
+/// A move leaves its source fuller than its target by this part of a disk, so that no copy moves back.
+const MARGIN: f64 = 0.02;
+
+/// The durable bytes on each node that keeps its copies, as they will be after the moves so far.
+pub struct Balance<'a> {
+    ledger: &'a Ledger,
+    bytes: BTreeMap<NodeId, u64>,
+}
+
+impl<'a> Balance<'a> {
+    /// This visits every durable value.
+    pub fn of(ledger: &'a Ledger) -> Balance<'a> {
+        let keepers = ledger.members.iter().filter(|member| member.keeps_copies());
+        let mut bytes = BTreeMap::from_iter(keepers.map(|member| (member.id, 0)));
+        for (name, holders) in ledger.durable_values() {
+            let size = ledger.copy_bytes(name);
+            holders.into_iter().for_each(|it| _ = bytes.entry(it).and_modify(|sum| *sum += size));
+        }
+        Balance { ledger, bytes }
+    }
+
+    /// The values to move, each with the node that is to make its fourth copy.
+    pub fn moves(mut self) -> impl Iterator<Item = (NodeId, Name)> {
+        let values = self.ledger.durable_values();
+        values.filter_map(move |(name, holders)| Some((self.plan_move(name, &holders)?, name)))
+    }
+
+    /// Whether `node` is to give up its copy of a value that has all its copies without it.
+    pub fn gives_up(&mut self, node: NodeId, name: Name) -> bool {
+        let mut holders = self.ledger.holders(name);
+        if !holders.contains(&node) {
+            return true;
+        }
+        holders.retain(|&mut holder| self.ledger.has_copies_without(holder, name));
+        let Some(fullest) = self.fullest(&holders) else { return false };
+        self.take_from(fullest, self.ledger.copy_bytes(name));
+        fullest == node
+    }
+
+    fn plan_move(&mut self, name: Name, holders: &Holders) -> Option<NodeId> {
+        let is_settled = holders.len() as u64 == MAX_COPIES
+            && holders.iter().all(|holder| self.bytes.contains_key(holder));
+        let from = self.fullest(holders).filter(|&it| self.fullness(it, 0) > MIN_FULLNESS);
+        let (from, size) = (from.filter(|_| is_settled)?, self.ledger.copy_bytes(name) as i64);
+        let can_take = |&node: &NodeId| {
+            self.ledger.member(node).is_schedulable() && !self.ledger.shares_machine(node, holders)
+        };
+        let targets = self.bytes.keys().copied().filter(can_take);
+        let to =
+            targets.min_by(|&a, &b| self.fullness(a, size).total_cmp(&self.fullness(b, size)))?;
+        (self.fullness(from, -size) >= self.fullness(to, size) + MARGIN).then_some(())?;
+        self.take_from(from, size as u64);
+        self.bytes.entry(to).and_modify(|sum| *sum += size as u64);
+        Some(to)
+    }
+
+    fn fullest(&self, holders: &Holders) -> Option<NodeId> {
+        let keepers = holders.iter().copied().filter(|holder| self.bytes.contains_key(holder));
+        keepers.max_by(|&a, &b| self.fullness(a, 0).total_cmp(&self.fullness(b, 0)))
+    }
+
+    /// The part of a node's disk that is taken, after a `change` of so many bytes.
+    fn fullness(&self, node: NodeId, change: i64) -> f64 {
+        (self.bytes[&node] as f64 + change as f64)
+            / self.ledger.member(node).disk_bytes.max(1) as f64
+    }
+
+    fn take_from(&mut self, node: NodeId, bytes: u64) {
+        self.bytes.entry(node).and_modify(|sum| *sum = sum.saturating_sub(bytes));
+    }
+}
+
+impl Ledger {
+    fn durable_values(&self) -> impl Iterator<Item = (Name, Holders)> {
+        let parcels = self.parcels.iter().map(|(&id, it)| (Name::Parcel(id), it.holders.clone()));
+        let files = self.files.iter().map(|(&id, it)| (Name::Page(id, 0), it.holders.clone()));
+        let commits = self.checkpoints.iter().filter(|&(&state, _)| self.is_durable(state));
+        let blocks = commits.flat_map(|(&state, checkpoint)| {
+            let names = checkpoint.plan().blocks().map(move |it| Name::Block(state.block(it)));
+            names.zip(checkpoint.all_holders())
+        });
+        parcels.chain(files).chain(blocks)
+    }
+
+    /// The most disk that one copy of a value takes. Page 0 stands for its whole file.
+    fn copy_bytes(&self, name: Name) -> u64 {
+        let bytes = match name {
+            Name::Block(id) => self.definition_of(id.state()).map(|it| {
+                (it.grid.region(id.block).volume() * it.model.state.bytes()) as u64 + PAGE_BYTES
+            }),
+            Name::Parcel(id) => self.parcels.get(&id).map(|parcel| parcel.bytes),
+            Name::Page(id, 0) => self.files.get(&id).map(|file| file.bytes),
+            Name::Page(..) => None,
+        };
+        bytes.unwrap_or(0)
+    }
+}
