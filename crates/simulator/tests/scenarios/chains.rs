@@ -2,6 +2,7 @@
 
 use stratus_grid::Grid;
 use stratus_protocol::{BlockId, Name, Request};
+use stratus_simulator::World;
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -73,5 +74,28 @@ fn full_disks_shed_their_chains_after_a_restart() {
         }
         assert!(scene.world.ledger().full_disks() > 0);
         scene.world.run(sim, 12).unwrap();
+    });
+}
+
+#[test]
+fn tags_survive_power_cuts_while_their_chains_are_rewritten() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2 + seed as usize % 3, |_| {});
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        [20, 21].into_iter().for_each(|iteration| tag(&mut scene, iteration));
+        scene.world.run(sim, 51).unwrap();
+        [52, 53].into_iter().for_each(|iteration| tag(&mut scene, iteration));
+        let flushed = |world: &World| hosts.iter().map(|&it| world.stored_bytes(it)).sum::<u64>();
+        for _ in 0..8 {
+            // Each cut comes just after a disk's contents have changed.
+            let (before, mut steps) = (flushed(&scene.world), 0..3000);
+            scene.world.until("it writes", |it| flushed(it) != before || steps.next().is_none());
+            hosts.iter().for_each(|&host| scene.world.cut_power(host));
+            scene.world.heal();
+            scene.world.until("all are back", |it| hosts.iter().all(|&host| it.is_ready(host)));
+            scene.world.pass(SECOND * 9 / 10);
+        }
+        [20, 21, 52, 53].into_iter().for_each(|k| scene.world.read(sim, k).unwrap());
+        scene.world.check_disk_accounts();
     });
 }

@@ -355,6 +355,7 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
 
         let new = scene.world.add_host(4);
         scene.world.set_disk_capacity(new, 4 * DISK_BYTES);
+        scene.world.until("it has its share", |world| world.stored_bytes(new) > 2 * DISK_BYTES);
         scene.world.read(sim, 10).unwrap();
         scene.world.run(sim, 23).unwrap();
         scene.world.await_repair();
