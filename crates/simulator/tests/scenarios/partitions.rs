@@ -271,3 +271,24 @@ fn a_request_does_not_wait_at_an_address_that_its_node_has_left() {
         }
     });
 }
+
+#[test]
+fn a_leader_whose_entries_are_too_large_to_arrive_is_replaced_although_it_hears_reports() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 0);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        let others = hosts_but(&scene, &[leader]);
+        // Late reports raise the timeout, so that a connection which jams makes no node silent.
+        others[..2].iter().for_each(|&host| scene.world.set_paused(host, true));
+        scene.world.pass(4 * SECOND);
+        scene.world.heal();
+        scene.world.pass(2 * SECOND);
+        scene.world.lose(Loss::Above(300), &[leader], &others);
+        let tag = Request::Untag { sim, tag: "long".repeat(100) };
+        scene.world.call_once(leader, tag, SECOND);
+        let index = Some(scene.world.ledger().index);
+        scene.world.until("the others have the entry", |world| {
+            others.iter().all(|&host| world.index_at(host) >= index)
+        });
+    });
+}

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crate::ledger::{Cause, NodeHealth};
+use crate::ledger::{Cause, Member, NodeHealth};
 use crate::{Ledger, NodeId};
 
 /// For each node, the other ends of its failed links, and for how long each link has failed.
@@ -29,6 +29,21 @@ impl FailedLinks {
     /// Whether a failed link joins `node` to any of `others`.
     pub fn separate(&self, node: NodeId, others: &BTreeSet<NodeId>) -> bool {
         self.0.get(&node).is_some_and(|links| links.keys().any(|other| others.contains(other)))
+    }
+
+    /// Two of `members`, on different machines, that no failed link separates. Healthy ones are
+    /// preferred, and then those with few failed links.
+    pub fn linked_pair<'a>(
+        &self,
+        members: impl Iterator<Item = &'a Member>,
+    ) -> Option<BTreeSet<NodeId>> {
+        let mut members = Vec::from_iter(members);
+        members.sort_by_key(|it| (it.health, self.count(it.id)));
+        let mut pairs = members.iter().flat_map(|a| members.iter().map(move |b| (a, b)));
+        let has_failed = |a, b| self.0.get(&a).is_some_and(|links| links.contains_key(&b));
+        let (a, b) =
+            pairs.find(|(a, b)| a.machine_id != b.machine_id && !has_failed(a.id, b.id))?;
+        Some([a.id, b.id].into())
     }
 
     /// The next node to exclude, if a link between two nodes that are up has failed for `limit`:
