@@ -12,6 +12,7 @@ Status: current
 
 The records of expired commits cannot be reserved when a run is asked for: a run to 10^9 that the user means to cancel would be refused. They stop a run only if they
 are over a 32nd of the quota, because the default quota also falls when machines are lost, and that must stop nobody. So a user can pass the limit by that much, or by one seal.
+[739](739-room-for-a-runs-records.md) narrows that.
 
 Entries of format 6 are applied with the old sums, and every simulation is counted again at the upgrade.
 

@@ -213,10 +213,10 @@ def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster
     with ThreadPoolExecutor(16) as pool:
         while ada.ok("GET", path)["status"] == "running":
             list(pool.map(send_until_refused, itertools.islice(_numbers, 16)))
-            # Only the last records of commits that were sealed can be beyond the limit.
-            assert used(ada, "disk_bytes") < 1.25 * limit
+            # The largest seal is a tenth of this small limit, and needs a node that is far behind.
+            assert used(ada, "disk_bytes") < 1.1 * limit
     for node in cluster.nodes:
-        assert used(replace(ada, url=node.url), "disk_bytes") < 1.25 * limit
+        assert used(replace(ada, url=node.url), "disk_bytes") < 1.1 * limit
 
 
 def test_a_refusal_that_the_ledger_keeps_is_short(user):

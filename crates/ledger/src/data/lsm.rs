@@ -263,7 +263,8 @@ impl Ledger {
                     sim.lsm[Table::Commits].all.push(commits.0);
                     sim.lsm.commits_end = iterations.end;
                     sim.drop_sealed_commits();
-                    if self.check_quota_for_records(self.simulation(id)?).is_err() {
+                    let sim = self.simulation(id)?;
+                    if self.check_quota_for_records(sim, sim.until).is_err() {
                         self.cancel(id)?;
                     }
                 }

@@ -95,6 +95,28 @@ fn an_endless_run_stops_when_its_expired_commits_fill_the_quota() {
 }
 
 #[test]
+fn an_endless_run_stops_before_its_expired_commits_pass_the_quota() {
+    let mut it = adas();
+    let run = Command::Run { sim: it.sim, until: u64::MAX };
+    it.cluster.command(run.clone()).unwrap();
+    let limit = 2 * used(&it, Resource::DiskBytes);
+    limit_disk(&mut it, limit);
+    let sim = it.sim;
+    let tag = |n: u32| Command::Tag { sim, tag: n.to_string(), iteration: 50 };
+    (0..).find(|&n| it.cluster.command(tag(n)).is_err());
+    assert!(used(&it, Resource::DiskBytes) <= limit - limit / 16);
+    for _ in 0..1000 {
+        if it.cluster.command(run.clone()).is_err() {
+            return assert!(used(&it, Resource::DiskBytes) <= limit);
+        }
+        let commits = it.segment(50..51, limit / 1000);
+        let change = LsmChange::SealCommits { iterations: 50..50, commits };
+        it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
+    }
+    panic!("the run was never stopped");
+}
+
+#[test]
 fn a_user_is_charged_all_the_disk_that_tags_and_source_lines_reserve() {
     let mut it = adas();
     let before = it.cluster.ledger().durable_bytes();
