@@ -5,11 +5,13 @@
 //! plane that is one reach behind, so that plane is aggregated and its space is reused. Only a few
 //! planes of state and of totals exist at once, and they stay in the processor's cache.
 
+mod arena;
 mod fold;
 mod instance;
 mod interpolation;
 mod plane_ring;
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -24,6 +26,7 @@ use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
 use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
+use arena::ArenaSize;
 use fold::{MAX_PATCH_CELLS, name_observation};
 use instance::{Instance, Stop};
 use plane_ring::PlaneRing;
@@ -40,6 +43,7 @@ pub(super) struct Sandbox {
     safepoint: Safepoint,
     finite: FiniteCheck,
     idle: Pool<Instance>,
+    arena: Arc<ArenaSize>,
 }
 
 impl Sandbox {
@@ -50,9 +54,10 @@ impl Sandbox {
         safepoint: Safepoint,
     ) -> Result<Sandbox, Failure> {
         let (finite, idle) = (FiniteCheck::new(&model.state), Pool::default());
-        let instance = Instance::new(&model, &module, safepoint)?;
+        let arena = Arc::default();
+        let instance = Instance::new(&model, &module, safepoint, &arena)?;
         idle.put(instance.bytes(), instance);
-        Ok(Sandbox { model, module, safepoint, finite, idle })
+        Ok(Sandbox { model, module, safepoint, finite, idle, arena })
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -75,30 +80,41 @@ impl Sandbox {
     ) -> Result<Outcome, Failure> {
         let shards = shards.iter().map(|totals| Shard::parse(&self.model, &input.region, totals));
         let shards = shards.collect::<Result<Vec<_>, _>>()?;
-        let mut cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
-        let statistics = self.sweep(input, &shards, |sweep, z| {
-            let start = cells.len();
-            let aggregate = || {
-                sweep.instance.parts().1.complete(z, &shards)?;
-                sweep.aggregate_plane(z, &mut cells)
-            };
-            PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
-            match finished.get(start..cells.len()) {
-                Some(plane) => cells[start..].copy_from_slice(plane),
-                None => sink(input.region.plane(z), &cells),
+        let (mut cells, mut finished) = (Vec::new(), Cow::Borrowed(finished));
+        let mut given_bytes = 0;
+        let statistics = self.arena.retry(|arena_bytes| {
+            if given_bytes > finished.len() {
+                cells.truncate(given_bytes);
+                finished = std::mem::take(&mut cells).into();
             }
-            Ok(())
+            cells = Vec::with_capacity(input.region.volume() * self.model.state.bytes());
+            self.sweep(input, &shards, arena_bytes, |sweep, z| {
+                let start = cells.len();
+                let aggregate = || {
+                    sweep.instance.parts().1.complete(z, &shards)?;
+                    sweep.aggregate_plane(z, &mut cells)
+                };
+                PhaseTimes::on(|spent| &mut spent.aggregate, aggregate)?;
+                match finished.get(start..cells.len()) {
+                    Some(plane) => cells[start..].copy_from_slice(plane),
+                    None => sink(input.region.plane(z), &cells),
+                }
+                given_bytes = cells.len();
+                Ok(())
+            })
         })?;
         Ok(Outcome { cells: Cells::new(input.region, cells), statistics })
     }
 
     pub fn totals(&self, input: &Input<'_>) -> Result<Totals, Failure> {
-        let mut writer = ShardWriter::new(&self.model, &input.region)?;
-        let statistics = self.sweep(input, &[], |sweep, z| {
-            sweep.instance.parts().1.export(z, &mut writer);
-            Ok(())
-        })?;
-        Ok(writer.finish(&statistics))
+        self.arena.retry(|arena_bytes| {
+            let mut writer = ShardWriter::new(&self.model, &input.region)?;
+            let statistics = self.sweep(input, &[], arena_bytes, |sweep, z| {
+                sweep.instance.parts().1.export(z, &mut writer);
+                Ok(())
+            })?;
+            Ok(writer.finish(&statistics))
+        })
     }
 
     /// Calls `finish` for each plane of the region, in order, once all its transitions are in.
@@ -107,15 +123,17 @@ impl Sandbox {
         &self,
         input: &Input<'_>,
         shards: &[Shard<'_>],
+        arena_bytes: usize,
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
     ) -> Result<Vec<i128>, Failure> {
-        let Sandbox { model, module, safepoint, finite, idle } = self;
+        let Sandbox { model, module, safepoint, finite, idle, arena } = self;
         check_input(model, input)?;
         let new = || {
             safepoint(false, model.module.len())?;
-            Instance::new(model, module, *safepoint)
+            Instance::new(model, module, *safepoint, arena)
         };
         let mut instance = idle.take().map_or_else(new, Ok)?;
+        instance.allow_arena(arena_bytes);
         let _watched = watch();
         let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
         let lag = i64::from(model.reach.emit[0]);
