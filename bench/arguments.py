@@ -57,6 +57,7 @@ def _describe_measuring(add) -> None:
     add("--dir", type=Path, help="a folder on the disk to use; default: the temporary folder")
     add("--logs", type=Path, help="a folder in which to keep the nodes' logs")
     add("--cores", type=int, help="confine everything to this many cores")
+    add("--memory", help="each node's --memory on one box; default: an equal share")
     add("--check", choices=("whole", "windows"), help="default: whole, up to stand-in on one box")
     add(
         "--limit",

@@ -110,7 +110,9 @@ class Site:
 
 @contextlib.contextmanager
 def on_one_box(args: Namespace) -> Iterator[Site]:
-    with stratus.LocalCluster(args.nodes, args.dir / "cluster", timeout_s=args.timeout_s) as local:
+    with stratus.LocalCluster(
+        args.nodes, args.dir / "cluster", memory=args.memory, timeout_s=args.timeout_s
+    ) as local:
         try:
             yield Site(local, dict(enumerate(local.nodes)), [n.address for n in local.nodes])
         finally:
