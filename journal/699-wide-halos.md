@@ -6,7 +6,7 @@ Status: current
 
 **Cause.** A node gathers the halos of all its blocks for each open iteration, and admission counted none.
 
-**Fix.** Twice a node's halo is in [the run's claim](696-admit-by-the-busiest-node.md) for each open iteration: what it receives, and what it sends. So
+**Fix.** A node's halo is in [the run's claim](696-admit-by-the-busiest-node.md) for each open iteration: what it receives, and what it sends. So
 a run gets only the window that fits, and is paused if one iteration does not. The cache of earlier halos shrinks when the pool is full.
 
 **Test.** `test_halos_that_do_not_fit_pause_their_run`.

@@ -52,9 +52,10 @@ def resident_mib(node) -> int:
 
 
 @pytest.fixture
-def cluster():
+def cluster(request):
     """Three small nodes. The test fails if one of them ever passes 1.1 times its `--memory`."""
-    with stratus.LocalCluster(3, threads=1, memory=f"{MEMORY_MIB}MiB", disk="20GB") as cluster:
+    shape = {"nodes": 3, "threads": 1} | getattr(request, "param", {})
+    with stratus.LocalCluster(**shape, memory=f"{MEMORY_MIB}MiB", disk="20GB") as cluster:
         peak_mib, done = 0, threading.Event()
 
         def watch():
@@ -212,6 +213,21 @@ def test_reads_of_one_level_decode_a_few_blocks_at_a_time(cluster):
     assert answers == [(200, members[0].read(6).t[0].to_numpy().tobytes())] * len(members)
 
 
+def test_small_reads_of_a_superseded_commit_fetch_its_rows_a_few_at_a_time(cluster):
+    sim = cluster.simulation("forecast", nudging, zeros(500))
+    for number in range(2):
+        sim.observe(batch(500_000, 500), id=f"scan-{number}")
+    sim.run(3)
+
+    def read(x):
+        path = f"/v1/simulations/forecast/iterations/1/cells?low=100,{x}&high=101,{x + 1}"
+        return send(cluster, "GET", path)
+
+    with ThreadPoolExecutor(24) as threads:
+        answers = list(threads.map(read, range(24)))
+    assert answers == [(200, cell.tobytes()) for cell in sim.read(1).t[100, :24].to_numpy()]
+
+
 def test_a_run_that_resumes_between_anchors_decodes_a_few_chains_at_a_time(cluster):
     sim = cluster.simulation("forecast", turbulent, noise(8, 1890, 1890))
     sim.run(13)
@@ -260,6 +276,20 @@ def test_a_run_that_does_not_fit_after_a_takeover_pauses_until_the_node_is_back(
     sim.wait(paused_at + 2)
 
 
+@pytest.mark.parametrize("cluster", [{"nodes": 4}], indirect=True)
+def test_blocks_that_move_to_and_from_paused_nodes_go_a_few_at_a_time(cluster):
+    sim = cluster.simulation("forecast", turbulent, noise(6500, 6500), retention=0)
+    sim.run(10**6, wait=False)
+    sim.wait(2)
+    for node in cluster.nodes[:3]:
+        paused_at = sim.committed
+        node.pause()
+        urls = [other.url for other in cluster.nodes if other is not node]
+        stratus.connect(urls, cluster.token).open("forecast").wait(paused_at + 3)
+        node.resume()
+        sim.wait(sim.committed + 2)
+
+
 def test_rows_that_one_node_would_have_to_hold_pause_their_run(cluster):
     ordered = stratus.Model({"t": "f4"}, {"t": "f4"}, {"t": stratus.Ordered()}, cross_check=False)
 
@@ -292,6 +322,41 @@ def test_halos_that_do_not_fit_pause_their_run(cluster):
     await_pause(cluster, "wide")
 
 
+@pytest.mark.parametrize("cluster", [{"nodes": 5}], indirect=True)
+def test_halos_that_overlap_count_once_and_so_fit(cluster):
+    wide = stratus.Model(state={"t": "f4"}, neighbours=60, cross_check=False)
+
+    @wide.aggregate
+    def _(cell, total):
+        cell.t += 1
+
+    cluster.simulation("wide", wide, noise(190, 400, 400)).run(2, timeout_s=120)
+
+
+@pytest.mark.parametrize("cluster", [{"threads": 2}], indirect=True)
+def test_the_arrays_of_a_step_are_reserved_before_they_are_filled(cluster):
+    model = stratus.Model(state={"t": "f4"}, cross_check=False)
+
+    @model.aggregate
+    def _(cell, total):
+        values = np.zeros(1 + 3_500_000 * cell.z)
+        for _ in range(int(cell.t) * cell.z):
+            for index in range(len(values)):
+                values[index] += 1
+        cell.t = values[-1] + 7
+
+    def start(number, passes):
+        initial = {"t": np.full((2, 1, 1), passes, "f4")}
+        sim = user(cluster, f"user-{number}").simulation(f"member-{number}", model, initial)
+        sim.run(1, wait=False)
+        return sim
+
+    members = [start(number, 300) for number in range(16)]
+    for member in members:
+        member.wait(1)
+        assert member.read(1).t.to_numpy().ravel().tolist() == [7, 307]
+
+
 def test_a_block_with_large_totals_gets_only_the_shards_that_fit(cluster):
     sums = {f"member_{number}": stratus.Sum() for number in range(20)}
     model = stratus.Model({"t": "f4"}, {"t": "f4"}, sums, 30, cross_check=False)
@@ -310,11 +375,14 @@ def test_a_block_with_large_totals_gets_only_the_shards_that_fit(cluster):
     sim.run(1)
 
 
-def test_a_small_node_gets_a_share_that_fits_its_memory():
+@pytest.mark.parametrize(
+    "sizes_mib", [[512, 512, 512, 128], [1024, 1024, 128, 128, 128]], ids=["one", "most"]
+)
+def test_a_small_node_gets_a_share_that_fits_its_memory(sizes_mib):
     def limit(node):
-        node.arguments.extend(["--memory", "128MiB" if node.index == 3 else "512MiB"])
+        node.arguments.extend(["--memory", f"{sizes_mib[node.index]}MiB"])
 
-    with stratus.LocalCluster(4, threads=1, disk="20GB", configure=limit) as cluster:
+    with stratus.LocalCluster(len(sizes_mib), threads=1, disk="20GB", configure=limit) as cluster:
         sim = cluster.simulation("forecast", turbulent, noise(64, 1000, 1000), retention=0)
         sim.run(4, wait=False)
         peak_mib = 0

@@ -8,6 +8,7 @@
 //! - Requests, loads from the disk and steps reserve before they allocate, and wait while they do
 //!   not fit (`Context::admit`, `storage/load_queue.rs`, and the scheduler of the driver). One of
 //!   each kind may always go, and none waits for another while it holds memory.
+//! - Steps and copies wait for the disk when writes pass their share (`worker/step.rs`, `worker/copy.rs`).
 //! - A run's states and observations cannot wait on one node, because its neighbours would wait
 //!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
 
@@ -15,12 +16,13 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::ledger::{lone_run_bytes, pool_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
-    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR,
+    MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, WRITE_MEMORY_DIVISOR,
 };
 
 /// What memory is used for.
@@ -142,6 +144,10 @@ impl MemoryPool {
             }
             MemoryUse::Http => self.limit_bytes / HTTP_MEMORY_DIVISOR,
             MemoryUse::Halos => self.limit_bytes / HALO_MEMORY_DIVISOR,
+            // The rest of what is free is for the new states, which cannot wait.
+            MemoryUse::Writes => {
+                (self.available_bytes() / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
+            }
             MemoryUse::Loads => (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES),
             _ => self.capacity_bytes(),
         }
@@ -150,6 +156,11 @@ impl MemoryPool {
     /// What one use has reserved.
     pub fn used_bytes(&self, memory_use: MemoryUse) -> u64 {
         self.used[memory_use as usize].load(Relaxed)
+    }
+
+    /// Whether one use has more than it [may take](Self::max_bytes).
+    pub fn is_over_share(&self, memory_use: MemoryUse) -> bool {
+        self.used_bytes(memory_use) > self.max_bytes(memory_use)
     }
 
     /// What all uses have reserved.
@@ -247,6 +258,18 @@ impl Reservation {
     /// The reservation's size.
     pub fn bytes(&self) -> u64 {
         self.bytes
+    }
+
+    /// Counts `bytes` for as long as anything holds them: a cache, a write or a response.
+    pub fn attach(mut self, bytes: Bytes) -> Bytes {
+        struct Counted(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation);
+        impl AsRef<[u8]> for Counted {
+            fn as_ref(&self) -> &[u8] {
+                &self.0
+            }
+        }
+        self.resize(bytes.len() as u64);
+        Bytes::from_owner(Counted(bytes, self))
     }
 
     /// Sets the size, whether or not it fits.

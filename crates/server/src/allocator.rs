@@ -2,9 +2,12 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{CStr, c_char};
-use std::io;
+use std::fs::File;
+use std::io::{self, Read};
 use std::ptr::null_mut;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use stratus_node::MemoryPool;
@@ -29,16 +32,28 @@ const MAX_GROWTH_BYTES_PER_S: f64 = 2e9;
 const MIN_MONITOR_PERIOD: Duration = Duration::from_millis(10);
 const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 
+/// Smaller allocations are left to the monitor. At least the second figure may be allocated between
+/// two measurements.
+const MIN_COUNTED_BYTES: usize = 64 << 10;
+const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
+
+/// The resident memory above which free pages are released.
+static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+/// What may be allocated before the resident memory could pass the threshold.
+static ALLOWANCE_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
+
 struct Allocator;
 
 // SAFETY: each method keeps its caller's promises to jemalloc.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        make_room(layout.size());
         // SAFETY: see above.
         unsafe { Jemalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        make_room(layout.size());
         // SAFETY: likewise, and the zeros fill exactly what was allocated.
         unsafe {
             if layout.size() > MAX_WRITTEN_ZEROS {
@@ -53,6 +68,7 @@ unsafe impl GlobalAlloc for Allocator {
     }
 
     unsafe fn realloc(&self, start: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        make_room(bytes);
         // SAFETY: see above.
         unsafe { Jemalloc.realloc(start, layout, bytes) }
     }
@@ -60,6 +76,19 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
         // SAFETY: see above.
         unsafe { Jemalloc.dealloc(start, layout) }
+    }
+}
+
+/// Releases free pages first, if `bytes` more could take the node close to its limit. On busy cores
+/// the monitor is too late for that.
+fn make_room(bytes: usize) {
+    let wanted = bytes as i64;
+    if bytes >= MIN_COUNTED_BYTES && ALLOWANCE_BYTES.fetch_sub(wanted, Relaxed) < wanted {
+        let room = THRESHOLD_BYTES.load(Relaxed) - resident_bytes().unwrap_or(0) as i64;
+        if room < wanted {
+            release_free_pages();
+        }
+        ALLOWANCE_BYTES.store(room.saturating_sub(wanted).max(MIN_ALLOWANCE_BYTES), Relaxed);
     }
 }
 
@@ -93,6 +122,8 @@ pub fn keep_large_runs() {
 pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     let margin = (pool.limit_bytes() / RELEASE_MARGIN_DIVISOR).max(MIN_RELEASE_MARGIN_BYTES);
     let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
+    THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
+    ALLOWANCE_BYTES.store(0, Relaxed);
     let watch = move || {
         let mut peak = pool.limit_bytes();
         while let Some(mut resident) = resident_bytes() {
@@ -117,9 +148,11 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
-/// The resident memory, with the program's own code.
+/// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
 fn resident_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
+    let mut status = String::with_capacity(4096);
+    let file = File::open("/proc/self/status").ok()?;
+    file.take(MIN_COUNTED_BYTES as u64 / 4).read_to_string(&mut status).ok()?;
     let field = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?;
     Some(field.split_whitespace().next()?.parse::<u64>().ok()? << 10)
 }

@@ -93,6 +93,11 @@ impl Admission {
         self.places.get(&id).is_some_and(|place| place.window == 0)
     }
 
+    /// Whether memory limits some run's window.
+    pub fn is_short(&self) -> bool {
+        self.spare_bytes.is_none()
+    }
+
     /// Since when a run that needs memory has made no commit.
     pub fn stalled_since(&self, id: RunId) -> Option<Time> {
         Some(self.places.get(&id)?.progress.1)

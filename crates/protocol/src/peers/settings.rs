@@ -7,6 +7,8 @@ use std::time::Duration;
 /// Items from one source share a request up to about this size, which bounds a message and the cost
 /// of a retry.
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
+/// The responses that one fetch awaits from one source may take that node's memory divided by this.
+pub const FETCH_WINDOW_DIVISOR: u64 = 64;
 /// The base of the exponential backoff after a source has failed.
 pub const MIN_FETCH_RETRY_DELAY: Duration = Duration::from_millis(10);
 /// The limit of that backoff, so that a source which recovers is soon used again.

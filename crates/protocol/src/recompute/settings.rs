@@ -21,11 +21,17 @@ pub const INVENTORY_TIMEOUT: Duration = Duration::from_secs(3);
 /// A group of lost blocks may cost this many times one node's share of a replay. A replay also
 /// codes, copies and flushes every iteration, so it takes longer than that.
 pub const MAX_REBUILD_SHARES: u32 = 2;
+/// The node that leads a rebuild has all the lost blocks as cells, and as records.
+pub const REBUILT_COPIES: u64 = 2;
 
 // Used by `rows.rs`.
 
-/// Rows are fetched in rounds that double up to this many parcels. Their size is checked after each
-/// round, so this bounds the overshoot.
+/// The most rows in one response. It is well below the largest message.
+pub const MAX_RESPONSE_BYTES: u64 = 256 << 20;
+/// A row is in memory as it arrived, as a sort key, and sorted.
+pub const ROW_COPIES: u64 = 3;
+/// Rows are fetched in rounds that double up to this many parcels, so that a cone with too many
+/// gives up before it has asked for them all.
 pub const MAX_PARCELS_PER_ROUND: usize = 256;
 
 // Used by `window.rs`.

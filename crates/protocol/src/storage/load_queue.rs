@@ -14,7 +14,7 @@ use crate::runtime::{OnDrop, Signal};
 
 /// Whom a load is for, in the order in which loads go.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum LoadFor {
+pub(crate) enum LoadFor {
     Run,
     Reader,
     /// A cone of this class. It is decoded on the threads of steps, where it can wait for long, so
@@ -26,7 +26,7 @@ pub(super) enum LoadFor {
 type Place = (LoadFor, u64);
 
 #[derive(Default)]
-pub(super) struct LoadQueue {
+pub(crate) struct LoadQueue {
     waiting: RefCell<BTreeSet<Place>>,
     under_way: RefCell<BTreeMap<Place, Reservation>>,
     arrivals: Cell<u64>,
