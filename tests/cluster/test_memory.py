@@ -333,7 +333,7 @@ def test_halos_that_overlap_count_once_and_so_fit(cluster):
     cluster.simulation("wide", wide, noise(190, 400, 400)).run(2, timeout_s=120)
 
 
-@pytest.mark.parametrize("cluster", [{"threads": 2}], indirect=True)
+@pytest.mark.parametrize("cluster", [{"threads": 4}], indirect=True)
 def test_the_arrays_of_a_step_are_reserved_before_they_are_filled(cluster):
     model = stratus.Model(state={"t": "f4"}, cross_check=False)
 
@@ -351,10 +351,10 @@ def test_the_arrays_of_a_step_are_reserved_before_they_are_filled(cluster):
         sim.run(1, wait=False)
         return sim
 
-    members = [start(number, 300) for number in range(16)]
+    members = [start(number, 200) for number in range(16)]
     for member in members:
         member.wait(1)
-        assert member.read(1).t.to_numpy().ravel().tolist() == [7, 307]
+        assert member.read(1).t.to_numpy().ravel().tolist() == [7, 207]
 
 
 def test_a_block_with_large_totals_gets_only_the_shards_that_fit(cluster):

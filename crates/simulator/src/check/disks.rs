@@ -82,9 +82,11 @@ impl Disks {
         for (name, record) in records.iter().filter_map(|it| Some((parse(&it.name)?, it))) {
             let survey = self.surveys.entry(id.host).or_default();
             survey.released.remove(&name);
-            survey.records.insert(name, record.payload.clone());
+            // A clone would keep the node's reservation for the payload.
+            let payload = Bytes::copy_from_slice(&record.payload);
+            survey.records.insert(name, payload.clone());
             for ghost in self.ghosts.iter_mut().filter(|ghost| ghost.process == id) {
-                ghost.records.insert(name, record.payload.clone());
+                ghost.records.insert(name, payload.clone());
             }
         }
     }

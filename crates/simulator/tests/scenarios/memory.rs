@@ -1,5 +1,7 @@
 //! Runs that do not fit in memory together.
 
+use std::sync::Arc;
+
 use stratus_kernel::Fold;
 use stratus_protocol::ledger::Definition;
 use stratus_protocol::{Name, Request, Response, SimId};
@@ -205,5 +207,42 @@ fn a_forecast_that_waits_for_its_batch_does_not_keep_restarting_a_slow_experimen
         let sim = start_experiment(&mut scene);
         scene.world.pass(300 * SECOND);
         assert!(scene.world.ledger().simulations[&sim].committed > Some(0));
+    });
+}
+
+#[test]
+fn where_memory_is_short_a_node_that_returns_waits_for_the_open_iterations() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |_| {});
+        set_memory(&mut scene, Scene::STATE_BYTES * 4);
+        scene.world.set_times(SECOND / 100, SECOND / 1000);
+        let (sim, host) = (scene.sim, scene.non_voter());
+        scene.world.kill(host);
+        scene.start_running(1_000_000);
+        scene.world.until("several are open", |it| it.ledger().head(sim).unwrap().1.open.len() > 1);
+        scene.world.start(host);
+        let last = scene.head().done + 40;
+        scene.world.until("it has gone on", |world| {
+            let run = world.ledger().head(sim).unwrap().1;
+            assert!(run.open.iter().all(|it| Arc::ptr_eq(&it.plan, &run.open[0].plan)));
+            run.done >= last
+        });
+    });
+}
+
+#[test]
+fn where_memory_is_short_steps_wait_for_the_disk() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.run(scene.sim, 1).unwrap();
+        scene.world.set_times(SECOND / 2, SECOND / 100_000);
+        let steps =
+            |it: &World| it.hosts().into_iter().map(|host| it.counters(host).steps).sum::<u64>();
+        let before = steps(&scene.world);
+        scene.start_running(2);
+        scene.world.pass(SECOND / 4);
+        let before_any_flush = steps(&scene.world) - before;
+        scene.world.call(Request::Wait { sim: scene.sim, iteration: 2 }).unwrap();
+        assert!(before_any_flush < steps(&scene.world) - before);
     });
 }
