@@ -18,7 +18,9 @@ Status: current
 
 No wait is for anything but a disk, a thread or an earlier iteration, so none can deadlock.
 
-**Test.** `test_blocks_that_move_to_and_from_paused_nodes_go_a_few_at_a_time`. The same runs now reach 733 MiB and about 250 MiB.
+**Tests.** `where_memory_is_short_a_node_that_returns_waits_for_the_open_iterations` and `where_memory_is_short_steps_wait_for_the_disk` fail without
+their fixes. `test_blocks_that_move_to_and_from_paused_nodes_go_a_few_at_a_time` stages the whole sequence, but its peak depends on timing,
+so it can pass without them. The same runs now reach 733 MiB and about 250 MiB.
 
 **Cost.** Where memory is short, a new plan or a node's return empties the window once, copies take more round trips, and steps wait for flushes.
 With a full pool, a runner reads a record back from its disk for the second holder.
