@@ -13,7 +13,7 @@ use crate::ids::ProcessId;
 const MAX_QUEUED: usize = 2000;
 
 /// The most calls that an idle node has open, to follow the leader and report to it. The leader
-/// also calls the nodes that are down.
+/// also calls the nodes that are down, and those that were removed or replaced.
 const MAX_IDLE_CALLS: usize = 4;
 
 /// Checks every simulation, since the ledger updates only those that an entry changes.
@@ -64,13 +64,14 @@ impl World {
             + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
         let down = ledger.members.iter().filter(|it| it.health == NodeHealth::Down).count();
+        let absent = down + ledger.members.expelled().count();
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
             let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
             let (calls, held) = (self.network.calls_from(id), process.node.values_held());
             let how =
                 format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
             let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
-            let summons = if self.leader() == Some(id.host) { down } else { 0 };
+            let summons = if self.leader() == Some(id.host) { absent } else { 0 };
             Promise::Bounds.require(is_empty && calls <= MAX_IDLE_CALLS + summons, how);
         }
     }
