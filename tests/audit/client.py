@@ -10,7 +10,9 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+import aiohttp
 import numpy as np
+import xarray
 import zarr
 from zarr.core.buffer.cpu import Buffer
 from zarr.storage import MemoryStore
@@ -18,6 +20,7 @@ from zarr.storage import MemoryStore
 import stratus
 
 from . import workload
+from .arithmetic import FIELDS
 from .record import NO_ANSWER, Event, Recorder
 
 
@@ -34,6 +37,7 @@ class Client:
     """For another simulation than the main one: its kind, one of `SIDES`, and its name."""
     call_id: str | None = None
     """The value of the header `Stratus-Call`."""
+    priority: int = 0
 
     def call(
         self,
@@ -99,6 +103,7 @@ class Client:
 
     def create(self, node: str, retention: int | None) -> Event:
         body = {"shape": self.shape, "model": storm_model(), "retention": retention}
+        body["priority"] = self.priority
         return self.call("create", node, "PUT $", body, progress, shape=self.shape)
 
     def set_retention(self, node: str, retention: int | None) -> Event:
@@ -233,6 +238,28 @@ class Client:
 
         sent: dict[str, Any] = {"iteration": iteration, "low": low, "high": high, "field": field}
         return self.call("read", node, f"{route}/{key}", decode=decode, zarr=True, **sent)
+
+    def read_with_xarray(self, node: str, iteration: int) -> Event:
+        """Reads a commit with plain xarray. Its errors are recorded as no response."""
+
+        def exchange(node: str, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+            options = {
+                "headers": {"Authorization": f"Bearer {self.token}"},
+                "client_kwargs": {"timeout": aiohttp.ClientTimeout(total=self.timeout_s)},
+            }
+            try:
+                state = xarray.open_zarr(node + path, storage_options=options, chunks=None)
+                fields = {name: state[name].values for name in FIELDS}
+            except Exception as error:
+                return NO_ANSWER, repr(error).encode()
+            return 200, workload.packed(fields, sent["low"], sent["high"], None)
+
+        def decode(cells: bytes) -> dict[str, Any]:
+            return {"cells": workload.fingerprint(cells)}
+
+        route = f"GET $/iterations/{iteration}/state.zarr"
+        sent: dict[str, Any] = {"iteration": iteration, "low": (0, 0, 0), "high": self.shape}
+        return self.call("read", node, route, None, decode, exchange, field=None, zarr=True, **sent)
 
 
 @cache

@@ -15,8 +15,8 @@ from functools import partial
 
 from . import workload
 from .client import Client
-from .record import Event
-from .workflows import Workflows
+from .record import Event, brief
+from .workflows import PROGRESS_TIMEOUT_S, StuckError, Workflows
 
 RETENTIONS = (None, None, 100, 10, 0)
 MAX_MEMBERS = 3
@@ -35,14 +35,19 @@ class Member:
 
 class Family:
     def __init__(
-        self, workflows: Workflows, stop: threading.Event, rng: random.Random, shape: Sequence[int]
+        self,
+        workflows: Workflows,
+        stop: threading.Event,
+        rng: random.Random,
+        shape: Sequence[int],
+        priority: int = 0,
     ) -> None:
         self._workflows = workflows
         self._stop = stop
         self._rng = rng
         self._numbers = itertools.count()
         self._sent: list[tuple[str, int]] = []
-        root = workflows.loaded(rng, "family", shape, rng.choice(RETENTIONS))
+        root = workflows.loaded(rng, "family", shape, rng.choice(RETENTIONS), priority)
         self._members = [Member(root, base=0, committed=0)]
 
     def live(self, cycles: int) -> None:
@@ -76,12 +81,19 @@ class Family:
             self._attempt(partial(sim.run, until=until))
             time.sleep(rng.uniform(0, 0.3))
         # A cancel that got no response may take effect late, so repeat the request to run.
+        moved_s = time.monotonic()
         while member.committed < until:
             self._attempt(partial(sim.run, until=until))
             if not (state := self._attempt(partial(sim.wait, until=until))) or state.got["failure"]:
                 return
+            if state.got["committed"] > member.committed or not self._stop.is_set():
+                moved_s = time.monotonic()
+            elif time.monotonic() > moved_s + PROGRESS_TIMEOUT_S:
+                sim.recorder.note("starved", last=brief(state))
+                raise StuckError(brief(state))
             member.committed = state.got["committed"]
             self._read_windows(member, 2)
+        sim.recorder.note("served")
         if rng.random() < 0.3:
             self._attempt(partial(sim.set_retention, retention=rng.choice(RETENTIONS)))
         self._read_windows(member, 8)

@@ -80,10 +80,12 @@ class Member:
             start_s, taken = sent_s.setdefault(id, event.start_s), self.batches.get(id)
             if event.status == 409:
                 fair = taken and taken.content != content
-                self.require(Promise.ONCE, fair, event, "a conflict with nothing that it has")
+                self.require(
+                    Promise.ONCE, fair, event, "a conflict with nothing that it has", "P19"
+                )
             elif event.ok and taken:
                 same = (taken.ack, taken.content) == (event.got, content)
-                self.require(Promise.ONCE, same, event, f"it already had {taken}")
+                self.require(Promise.ONCE, same, event, f"it already had {taken}", "P19 P20")
             elif event.ok:
                 self.batches[id] = Taken(event.got, content, event.end_s)
                 low, high = self.committed.by(start_s) + 1, self.asked.by(event.end_s) + 1
@@ -101,12 +103,14 @@ class Member:
             numbers = [commit["iteration"] for commit in event.got["commits"]]
             end = max(self.committed.by(event.start_s), *numbers) + 1
             whole = numbers == list(range(self.base, end))
-            self.require(Promise.KEPT, whole, event, "its history lacks a commit")
+            self.require(Promise.KEPT, whole, event, "its history lacks a commit", "P2 P8")
 
     def progress_holds(self) -> None:
         digests: dict[int, str] = {}
         for event in self.answered("describe", "run", "wait", "cancel"):
-            self.require(Promise.RESUMES, not event.got["failure"], event, "a sound model failed")
+            self.require(
+                Promise.RESUMES, not event.got["failure"], event, "a sound model failed", "P33"
+            )
             if (seen := event.got["committed"]) is not None:
                 same = digests.setdefault(seen, event.got["digest"]) == event.got["digest"]
                 self.require(Promise.KEPT, same, event, "another digest")
@@ -115,7 +119,7 @@ class Member:
         for event in self.answered("describe", "cancel"):
             floor = self.committed.by(event.start_s)
             current = event.got["committed"] >= floor
-            self.require(Promise.CURRENT, current, event, f"{floor} was committed before")
+            self.require(Promise.CURRENT, current, event, f"{floor} was committed before", "P10")
 
     def cancels_hold(self) -> None:
         """After a cancel, no iteration starts or commits until the next request to run.
@@ -130,7 +134,9 @@ class Member:
             for state in self.answered("describe"):
                 if cancel.end_s < state.start_s and state.end_s < end_s:
                     stopped = state.got["committed"] == state.got["until"] == at
-                    self.require(Promise.BOUNDED, stopped, state, f"it was cancelled at {at}")
+                    self.require(
+                        Promise.BOUNDED, stopped, state, f"it was cancelled at {at}", "P31"
+                    )
             new = [it for it in self.batches.values() if cancel.end_s < it.known_s < end_s]
             firsts = {taken.ack["first_iteration"] for taken in new}
             due = len(firsts) <= 1 and all(first <= at + OPEN_AT_ONCE + 1 for first in firsts)
@@ -155,7 +161,7 @@ class Member:
         for event in self.of("read", "fork"):
             if event.status in (200, 410):
                 kept = event.ok or event.sent["iteration"] < self.expired_below(event.end_s)
-                self.require(Promise.KEPT, kept, event, "expired within its retention")
+                self.require(Promise.KEPT, kept, event, "expired within its retention", "P3 P5")
 
     def bits_are_the_reference(self, initial: arithmetic.Columns) -> None:
         batches = [

@@ -117,4 +117,6 @@ def a_cancel_holds(judge: Judge, events: list[Event]) -> None:
         limit = cancels[0].got["committed"] + OPEN_AT_ONCE
         for state in (state for state in only(events, "describe") if state.ok):
             stopped = state.got["committed"] <= state.got["until"] <= limit
-            judge.require(Promise.BOUNDED, stopped, state, f"cancelled with at most {limit} open")
+            judge.require(
+                Promise.BOUNDED, stopped, state, f"cancelled with at most {limit} open", "P31"
+            )

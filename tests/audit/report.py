@@ -1,8 +1,10 @@
 """What `make audit` prints."""
 
+import textwrap
 from collections import Counter
 from itertools import pairwise
 
+from . import rows
 from .record import Event
 from .verdict import Promise, Verdict, commit_seen
 
@@ -24,9 +26,24 @@ def report(events: list[Event], verdict: Verdict) -> int:
     for promise in Promise:
         violations = verdict.violations.get(promise, [])
         print(f"{verdict.checked[promise]:8}  {len(violations):10}  {promise.value}")
+    print("\nThe rows of docs/promises.md, with the number of checks:", *by_row(verdict), sep="\n")
     for promise, violations in verdict.violations.items():
         print(f"\n{promise.value}", *violations[:EXAMPLES], sep="\n  ")
     return 1 if verdict.violations else 0
+
+
+def by_row(verdict: Verdict) -> list[str]:
+    checked, broken, ids = verdict.rows_checked, verdict.rows_broken, rows.documented()
+    groups = {
+        "BROKEN": [f"{id} ({broken[id]} of {checked[id]})" for id in ids if broken[id]],
+        "held": [f"{id} ({checked[id]})" for id in ids if checked[id] and not broken[id]],
+        "not checked in this run": [id for id in ids if not checked[id]],
+    }
+    return [
+        textwrap.fill(f"{name}: {', '.join(group)}", 100, subsequent_indent="  ")
+        for name, group in groups.items()
+        if group
+    ]
 
 
 def plans(events: list[Event]) -> str:

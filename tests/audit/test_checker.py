@@ -17,6 +17,7 @@ from .families import Family
 from .load import Load
 from .mutations import MUTATIONS
 from .nodes import cluster
+from .owners import Owner
 from .promises import check
 from .record import Event
 from .scenarios import SCENARIOS
@@ -61,6 +62,7 @@ def sound_record(folder: Path) -> list[Event]:
         Workflows(workflows.client, threading.Event()).reorder(rng)
         workflows.lease(random.Random(1), named_only=True)
         Family(workflows, hurry, random.Random(1), LEASED_SHAPE).live(cycles=1)
+        Owner(workflows, threading.Event(), random.Random(1)).live(steps=12)
     return record.load(folder / runs.RECORD)
 
 

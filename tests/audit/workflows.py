@@ -119,11 +119,17 @@ class Workflows:
         self.attempt(rng, sim.delete)
 
     def loaded(
-        self, rng: random.Random, side: str, shape: Sequence[int], retention: int | None
+        self,
+        rng: random.Random,
+        side: str,
+        shape: Sequence[int],
+        retention: int | None,
+        priority: int = 0,
     ) -> Client:
         """Creates and loads a simulation. An acknowledged piece is never sent again."""
         name, seed = self.name(side), rng.getrandbits(32)
         sim = replace(self.client, simulation=name, shape=shape, side=(side, name))
+        sim.priority = priority
         made = self._need(rng, partial(sim.create, retention=retention))
         sim.simulation = f"~{made.got['id']}"
         for piece in self._need(rng, sim.pieces).got["pieces"]:
