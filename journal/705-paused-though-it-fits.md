@@ -15,3 +15,7 @@ In the other cases with wide halos or crowded rows, every run that 0.2.0 kept wi
 **Tests.** `test_halos_that_overlap_count_once_and_so_fit` and `test_a_small_node_gets_a_share_that_fits_its_memory[most]`.
 
 **Cost.** The leader visits the neighbours of each node's blocks once for each plan.
+
+**The main job.** With the sizing guide's 475 MB for each node, one calm cycle at the real load on 8 nodes was admitted and right, and the largest node reached 436 MB:
+`make bench ARGS="--nodes 8 --size real-load --memory 475MB --limit skip --check windows --cycles 1 --retention 0"`.
+For the stand-in on 1,000 nodes the guide's formula gives 2 MB, which is less than a process. The guide now asks for at least 128 MiB. That run has not been made.
