@@ -7,6 +7,7 @@ Status: current
 `_replace` on a namedtuple of 80 fields was refused. With lower limits of unrolling, random programs with two fields got "Please report it".
 
 They got it too for `get` of a constant list from a dict, where Python raises a `TypeError`. That is now the model's failure.
+And they got it for an index made of a range and an array, which is now an ordinary refusal if its loop is not unrolled.
 
 ## The cause
 

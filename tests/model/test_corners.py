@@ -12,6 +12,7 @@ import pytest
 
 from model.test_like_python import run
 from stratus import ModelError
+from stratus.model.compiler import unrolling
 
 INPUTS = [(-1.5, 0), (0.25, 1), (2.75, 2), (7.0, 3)]
 AGREE, STOPPED = [], {}
@@ -531,3 +532,10 @@ def test_it_is_stopped_at_a_line_of_its_own(function):
     with pytest.raises(ModelError, match=rf'File "{__file__}", line \d+') as caught:
         run(function, INPUTS)
     assert STOPPED[function] in str(caught.value)
+
+
+def test_indices_of_two_kinds_are_no_internal_error_in_a_rolled_loop(monkeypatch):
+    monkeypatch.setattr(unrolling, "MAX_UNROLLED_SIZE", 1)
+    with pytest.raises(ModelError) as caught:
+        run(lambda x, n: DIRECTIONS[range(n), np.array([n, 1])].sum(), INPUTS)
+    assert "report it" not in str(caught.value)

@@ -586,7 +586,7 @@ def make_dtype(flow: Flow, given: Any, /) -> np.dtype:
 # What `library` builds on.
 diagonal, joined_like = primitive(_diagonal), primitive(_joined_like)
 require_known_dtype, typed_like = primitive(check_dtype_is_known), primitive(_typed_like)
-may_be_boolean = primitive(lambda flow, of: Mark.MAY_BE_BOOLEAN in flow.stand_in(of).marks)
+may_be_boolean = primitive(lambda flow, of: Mark.MAY_BE_BOOLEAN in as_array(flow, of).marks)
 positions = primitive(lambda flow, part, length: slice_bounds(flow, part, length))
 steps = primitive(count_steps)
 index_of = primitive(as_index)
