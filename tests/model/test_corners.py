@@ -258,6 +258,11 @@ def interpolates_in_one_point(x, n):
     return np.interp([np.nan, x], [0.25], [n], left=7, right=9).sum()
 
 
+@stopped("depends on its values")
+def fills_an_array_from_an_empty_list(x, n):
+    return np.full((n,), [k for k in range(n)]).dtype == np.int64  # noqa: C416
+
+
 # Iterators
 
 

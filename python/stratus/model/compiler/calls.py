@@ -55,7 +55,7 @@ _MAKE_ARRAYS = (np.array, np.asarray, np.copy, np.where)
 #: that work by element or join arrays follow theirs without help.
 _KEEP_DTYPES = {
     **dict.fromkeys(["cumprod", "cumsum", "diag", "diff", "flip", "roll", "sort", "unique"], 1),
-    **dict.fromkeys(["dot", "inner", "matmul", "outer", "polyval"], 2),
+    **dict.fromkeys(["dot", "full", "inner", "matmul", "outer", "polyval"], 2),
     **dict.fromkeys(["nansum", "prod", "sum"], 1),
 }
 
