@@ -292,3 +292,24 @@ fn a_leader_whose_entries_are_too_large_to_arrive_is_replaced_although_it_hears_
         });
     });
 }
+
+#[test]
+fn holders_that_cannot_be_called_are_awaited_no_longer_than_dead_ones() {
+    each_seed(|seed| {
+        let mut world = World::new(seed);
+        world.set_budgets(1 << 30, 1 << 30);
+        // With this reach, rebuilding a block would cost too much.
+        let mut scene = Scene::in_world(world, seed, 8, |it| it.model.reach.neighbours = [0, 6, 6]);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        // These iterations make a replay seem to take many minutes.
+        scene.world.set_times(SECOND / 200, SECOND / 4);
+        (1..=20).for_each(|iteration| scene.world.run(sim, iteration).unwrap());
+        scene.world.set_times(SECOND / 200, SECOND / 100_000);
+        let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(20)];
+        let hosts = |holders: Holders| Vec::from_iter(holders.iter().map(|&it| scene.host_of(it)));
+        let pairs = Vec::from_iter(commit.all_holders().map(hosts));
+        let pair = pairs.into_iter().find(|it| it.len() == 2 && !it.contains(&leader)).unwrap();
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &pair);
+        commit_more(&mut scene, leader);
+    });
+}
