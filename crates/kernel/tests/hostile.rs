@@ -255,7 +255,6 @@ fn a_module_cannot_have_long_lists_that_grow_when_it_is_loaded() {
     for (extra, list) in [
         (String::from_iter((0..10).map(signature)), "signatures"),
         (String::from_iter((0..2000).map(export)), "exports"),
-        (format!("(elem func {})", "$trigger ".repeat(9000)), "tables of functions"),
     ] {
         assert_fails(&module(&extra, "", ""), true, list);
     }

@@ -13,8 +13,8 @@ pub(super) const MAX_TABLE_ENTRIES: u64 = 1024;
 /// Each import takes memory in every instance. A node offers fewer than half as many.
 const MAX_IMPORTS: usize = 256;
 const MAX_CODE_BYTES: u32 = 1 << 20;
-/// A loaded module's signatures take 150 times their size, which nothing counts. Its exports and
-/// its tables' entries also take more than in the module.
+/// A loaded module's signatures take 150 times their size, which nothing counts. Its exports
+/// also take more than in the module.
 const MAX_LIST_BYTES: usize = 8 << 10;
 
 /// Checks that a module is valid, defines no memory or globals, and imports only what the host
@@ -26,7 +26,6 @@ pub(crate) fn check_module(module: &[u8]) -> Result<(), String> {
     for payload in Parser::new(0).parse_all(module) {
         match payload.map_err(|error| error.to_string())? {
             Payload::TypeSection(list) => check_size("signatures", list.range())?,
-            Payload::ElementSection(list) => check_size("tables of functions", list.range())?,
             Payload::ImportSection(imports) => {
                 for (earlier, import) in imports.into_imports().flatten().enumerate() {
                     if earlier == MAX_IMPORTS {

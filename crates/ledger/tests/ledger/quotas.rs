@@ -99,10 +99,12 @@ fn an_endless_run_stops_before_its_expired_commits_pass_the_quota() {
     let mut it = adas();
     let run = Command::Run { sim: it.sim, until: u64::MAX };
     it.cluster.command(run.clone()).unwrap();
-    let limit = 2 * used(&it, Resource::DiskBytes);
-    limit_disk(&mut it, limit);
-    let sim = it.sim;
+    let (sim, untagged) = (it.sim, used(&it, Resource::DiskBytes));
     let tag = |n: u32| Command::Tag { sim, tag: n.to_string(), iteration: 50 };
+    it.cluster.command(tag(0)).unwrap();
+    // Tags could fill this limit to the last byte.
+    let limit = untagged + 10 * (used(&it, Resource::DiskBytes) - untagged);
+    limit_disk(&mut it, limit);
     (0..).find(|&n| it.cluster.command(tag(n)).is_err());
     assert!(used(&it, Resource::DiskBytes) <= limit - limit / 16);
     for _ in 0..1000 {
