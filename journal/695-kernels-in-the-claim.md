@@ -12,6 +12,6 @@ Models are compiled ahead of time only while kernels take under an eighth of the
 
 Sharing one kernel among forks would not be enough: a sweep over a table's values has a module for each member.
 
-**Test.** `test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time`.
+**Test.** `test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time`: 673 MiB without the fix, and 190 MiB with it.
 
 **Cost.** On a small node, members of such an ensemble take turns, and each turn compiles the model again.

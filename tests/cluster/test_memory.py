@@ -179,7 +179,7 @@ def test_an_ensemble_with_a_lookup_table_runs_a_few_members_at_a_time(cluster):
         cell.t = table[(cell.x * 7919 + cell.iteration) % 800_000]
 
     base = user(cluster, "ada").simulation("base", model, zeros(200))
-    members = [base.fork(f"member-{number}") for number in range(24)]
+    members = [base.fork(f"member-{number}") for number in range(40)]
     for member in members:
         member.run(12, wait=False)
     for member in members:
