@@ -266,3 +266,22 @@ fn a_read_waits_for_a_replay_whose_iterations_are_long() {
         assert!(matches!(reply, Some(Ok(_))), "{reply:?}");
     });
 }
+
+#[test]
+fn a_lease_is_spared_before_its_commit_expires_too() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 64 << 20, |it| it.retention = 50);
+        let (sim, mut large) = (scene.sim, scene.world.definition(scene.sim));
+        scene.world.set_times(SECOND / 1000, Duration::from_nanos(100));
+        (large.grid, large.retention) = (Grid::new([1, 640, 640], [false; 3]).unwrap(), 0);
+        let large = scene.world.create(large);
+        for iteration in [10, 71, 72, 73] {
+            scene.world.run(sim, iteration).unwrap();
+            pin(&mut scene, None);
+        }
+        scene.world.run(large, 2).unwrap();
+        scene.world.run(sim, 101).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.read(sim, 10).unwrap();
+    });
+}
