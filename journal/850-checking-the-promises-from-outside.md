@@ -68,6 +68,9 @@ It made 10 runs, with 265,367 requests, 39,176 acknowledged batches and 81 fault
    That interval is now judged only while the emptied node is stopped.
 4. The new part of the audit was wrong. It forbade 507 for an owner's new simulation while only one disk could be written. The audit has always allowed that for other new simulations.
 
+A run that is not in these tables, seed 7303 on 1fa0057f, broke P6: a pinned commit answered 410. [685](685-an-expired-lease-keeps-its-two-copies.md) has a fix for the likely cause.
+The same seed then held once, which shows little, since a seed does not fix the timing.
+
 ## Upgrades
 
 Four busy clusters of 0.2.0 were stopped during open runs, with live batches, tags on consecutive commits, forks and an ordered model. Each was opened by the new nodes,
