@@ -221,3 +221,29 @@ def test_velocities_that_were_changed_in_place_with_their_codes_are_refused(chan
         radar.read(volume, SEATTLE)
     volume["sweep_0/VRADH"] = moment.copy(data=change(moment.where(moment > -64).data))
     assert radar.read(volume, SEATTLE).without_velocity == expected
+
+
+@pytest.mark.parametrize("is_filtered", [False, True])
+@pytest.mark.parametrize(
+    ("name", "rays", "gates", "shift"),
+    [
+        ("DBZH", slice(0, 30), slice(None), 2),
+        ("DBZH", slice(0, 1), slice(500, None), 0.3),
+        ("VRADH", slice(0, 30), slice(None), -20),
+        ("VRADH", slice(0, 30), slice(None), 53.2),
+    ],
+)
+def test_a_moment_that_was_changed_in_part_with_its_codes_is_refused(
+    name, rays, gates, shift, is_filtered
+):
+    volume = nexrad_with_wind()
+    moment = volume[f"sweep_0/{name}"]
+    if is_filtered:
+        moment.values[:, :3] = np.nan
+    expected, is_code = radar.read(volume, SEATTLE), moment.values <= moment.values[0, -1] + 0.5
+    moment.values[rays, gates] += shift
+    with pytest.raises(stratus.InvalidError, match="Set those gates to NaN"):
+        radar.read(volume, SEATTLE)
+    moment.values[is_code] = np.nan
+    found = radar.read(volume, SEATTLE)
+    assert (found.dropped, found.without_velocity) == (expected.dropped, expected.without_velocity)
