@@ -144,3 +144,21 @@ def test_a_process_that_is_stopped_from_settling_a_stage_keeps_it(switcher, tmp_
     monkeypatch.setattr(switching, "_duplicate", taken_over)
     assert not switching.settle_abandoned(path)
     assert shown(path) == "old"
+
+
+def test_a_work_folder_whose_owner_still_writes_is_no_error(switcher, tmp_path, monkeypatch):
+    paths = interrupted(switcher, tmp_path, signal.SIGKILL)
+    path, rmdir = next(path for path in paths if (path / "top").is_symlink()), os.rmdir
+
+    def written_to(folder, **options):
+        if Path(folder).name == "work":
+            Path(folder, "link").touch()
+        rmdir(folder, **options)
+
+    with monkeypatch.context() as racing:
+        racing.setattr(os, "rmdir", written_to)
+        assert not switching.settle_abandoned(path)
+        with pytest.raises(stratus.ConflictError, match="Try again"):
+            switching.switch(written(tmp_path / "draft/new", "third"), path)
+    assert switching.settle_abandoned(path)
+    assert shown(path) == "old"

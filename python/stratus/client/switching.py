@@ -25,6 +25,8 @@ from stratus.folder import flush
 
 _STAGE = ".stratus-stage-"
 _UNSUPPORTED = (errno.EPERM, errno.EOPNOTSUPP, errno.ENOSYS)
+#: What a step fails with when another process changes the same folder.
+_OVERTAKEN = (errno.ENOENT, errno.ENOTEMPTY, errno.EEXIST, errno.ESTALE)
 
 
 def files(folder: Path) -> set[str]:
@@ -63,7 +65,9 @@ def _settle_if_abandoned(stage: Path) -> bool:
             if not _take(lock.fileno()):
                 return False
             _settle(stage)
-    except FileNotFoundError:
+    except OSError as error:
+        if error.errno not in _OVERTAKEN:
+            raise
         # Another process took over, and links may still lead into the stage.
         return False
     shutil.rmtree(stage, ignore_errors=True)
@@ -95,7 +99,9 @@ def _stage(draft: Path, path: Path) -> Iterator[tuple[Path, Path]]:
             finally:
                 _settle(stage)
                 is_settled = True
-    except FileNotFoundError as error:
+    except OSError as error:
+        if error.errno not in _OVERTAKEN:
+            raise
         raise ConflictError(f"Another export changed {path} meanwhile. Try again.") from error
     finally:
         if is_settled:
