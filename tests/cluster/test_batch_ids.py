@@ -1,5 +1,6 @@
 """Each row counts once, however it is encoded or divided, and other tables count too."""
 
+import contextlib
 import datetime
 import itertools
 import re
@@ -17,6 +18,7 @@ import stratus
 from cluster.cases import counting, nudging
 from stratus.client import batches
 from stratus.client.connections import Attempt
+from stratus.client.division import Parts
 
 SHAPE = (2, 4, 4)
 JOB = f"""
@@ -118,10 +120,12 @@ def test_an_index_that_pandas_stores_as_a_range_tells_tables_apart(simulation, t
         assert {simulation.observe(form).sequence for form in forms} == {n}
 
 
-def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(simulation, tmp_path):
+def test_what_0_2_0_sent_under_default_ids_is_not_counted_again(cluster, simulation, tmp_path):
     report("2026-05-01").to_parquet(path := tmp_path / "report.parquet")
     for table in rows(1001).slice(0, 11), path:
-        assert as_0_2_0(simulation, table) == simulation.observe(table)
+        ack = as_0_2_0(simulation, table)
+        for _ in range(2):
+            assert stratus.connect(cluster.dir).open(simulation.name).observe(table) == ack
     assert counted(simulation) == 12
 
 
@@ -174,6 +178,49 @@ def test_a_file_that_0_2_0_divided_is_not_counted_again(simulation, tmp_path):
     for batch_rows in 400, 300, 5000:
         simulation.ingest(tmp_path, batch_rows=batch_rows)
         assert counted(simulation) == 1000
+
+
+def half_sent(simulation, path, kept):
+    """Sends the batches at these positions as 0.2.0 did, and returns the file's rows."""
+    start = 0
+    for position, part in enumerate(pq.ParquetFile(path).iter_batches(1000)):
+        if position in kept:
+            simulation.observe(part, id=f"{path.name}#{start}")
+        start += part.num_rows
+    return start
+
+
+@pytest.mark.parametrize("batch_rows", [700, 5000])
+@pytest.mark.parametrize("kept", [[1], [2], [0, 2]])
+@pytest.mark.parametrize("write", [write_uneven, lambda path: pq.write_table(rows(2500), path)])
+def test_a_half_sent_file_of_0_2_0_is_finished_with_any_batch_rows(
+    simulation, tmp_path, write, kept, batch_rows
+):
+    write(path := tmp_path / "a.parquet")
+    total = half_sent(simulation, path, kept)
+    assert simulation.ingest(path, batch_rows=batch_rows) == simulation.ingest(path, batch_rows=90)
+    assert counted(simulation) == total
+
+
+def test_two_clients_that_finish_a_file_in_two_ways_count_no_row_twice(simulation, tmp_path):
+    write_uneven(path := tmp_path / "a.parquet")
+    total, parts = half_sent(simulation, path, [0]), Parts()
+    parts.update(simulation.batches)
+    late = list(simulation._sender().jobs_of_files([path], 700, 1, parts))
+    simulation.ingest(path, batch_rows=1000)
+    for job in late:
+        with contextlib.suppress(stratus.ConflictError):
+            job()
+    assert counted(simulation) == total
+
+
+def test_a_file_that_0_2_0_sent_in_two_ways_gets_no_more_rows(simulation, tmp_path):
+    pq.write_table(table := rows(1000), path := tmp_path / "a.parquet")
+    for first, count in (0, 400), (300, 300):
+        simulation.observe(table.slice(first, count), id=f"a.parquet#{first}")
+    with pytest.raises(stratus.ConflictError, match="in two ways"):
+        simulation.ingest(path, batch_rows=400)
+    assert counted(simulation) == 700
 
 
 @pytest.mark.parametrize("order", [(5000, 400), (400, 5000), (400, 300)])

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -9,37 +10,35 @@ import pytest
 import xarray as xr
 
 import stratus
-from cluster.cases import Case, assert_same_bits, nudging
-from stratus.client.initial import Initial
+from cluster.cases import Case, assert_same_bits, eventually, nudging
+from stratus.client.initial import SAMPLE_SIDE, Initial
 from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
 SMALL = Case()
 
 
-def test_several_clients_load_parts_of_a_function_at_once(cluster, name, monkeypatch):
-    whole, boxes, hashed = CASE.initial["t"], [], []
-    fingerprint = Initial.fingerprint
-
-    def initial(z, y, x):
-        boxes.append(whole[z, y, x].size)
-        return {"t": whole[z, y, x]}
-
-    def hash_of_a_copy(_, **options):
-        hashed.append(options)
-        return fingerprint(Initial(CASE.initial, nudging(), None, None), **options)
+def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
+    whole, boxes = CASE.initial["t"], [[], [], []]
 
     def load(index):
+        def initial(*box):
+            boxes[index].append(tuple((side.start, side.stop) for side in box))
+            return {"t": whole[box]}
+
         return cluster.simulation(name, nudging(), initial, shape=CASE.shape, part=(index, 3))
 
-    # Each client hashes the state once. The other reads are counted.
-    monkeypatch.setattr(Initial, "fingerprint", hash_of_a_copy)
     with ThreadPoolExecutor() as pool:
         simulation, *_ = pool.map(load, range(3))
     simulation.wait(0)
     assert_same_bits(simulation.read(0), CASE.initial)
-    assert sum(size for size in boxes if size > 1) == whole.size
-    assert hashed == [{"in_full": True}] * 3
+    # Apart from small samples, each client reads the one slab twice, and its own pieces twice.
+    slab, pieces = tuple((0, length) for length in CASE.shape), Counter()
+    for own in map(Counter, boxes):
+        assert own.pop(slab) == 2
+        pieces.update({box: n for box, n in own.items() if np.diff(box).max() > SAMPLE_SIDE})
+    assert set(pieces.values()) == {2}
+    assert sum(np.diff(box).prod() for box in pieces) == whole.size
 
 
 class Levels:
@@ -72,6 +71,7 @@ def test_a_netcdf_file_that_is_compressed_by_level_is_unpacked_in_advance(tmp_pa
     assert copy.identical(dataset["t"])
 
 
+@pytest.mark.filterwarnings("error:.*not compared")
 def test_a_load_that_was_cut_short_is_finished_by_the_same_call(cluster, name):
     cluster.simulation(name, nudging(), CASE.initial, part=(1, 2))
     assert cluster.open(name).committed == -1
@@ -182,6 +182,35 @@ def test_a_resumed_load_never_mixes_two_states(cluster, name, monkeypatch, part)
     assert_same_bits(load_function(cluster, name, CASE.initial["t"]).read(0), CASE.initial)
 
 
+def test_a_load_that_an_error_cut_short_never_mixes_two_states(cluster, name, monkeypatch):
+    monkeypatch.setattr("stratus.client.initial.MAX_HASHED_FUNCTION_BYTES", 0)
+    path, send = f"/v1/simulations/{name}/pieces", cluster._transport.send
+
+    def first_piece_only(request, *arguments, **options):
+        if request.kind == "piece" and not request.path.endswith("/0"):
+            eventually(lambda: cluster._transport.json("GET", path)["pieces"][0]["loaded"])
+            raise ZeroDivisionError
+        return send(request, *arguments, **options)
+
+    with monkeypatch.context() as failing:
+        failing.setattr(cluster._transport, "send", first_piece_only)
+        with pytest.raises(ZeroDivisionError):
+            load_function(cluster, name, CASE.initial["t"])
+    with pytest.raises(stratus.ConflictError, match="another initial state"):
+        load_function(cluster, name, moved_by_one_cell())
+    assert_same_bits(load_function(cluster, name, CASE.initial["t"]).read(0), CASE.initial)
+
+
+def test_arrays_are_compared_after_a_load_in_parts_has_ended(cluster, name):
+    for index in range(2):
+        simulation = cluster.simulation(name, nudging(), CASE.initial, part=(index, 2))
+    simulation.wait(0)
+    for index in range(2):
+        with pytest.raises(stratus.ConflictError, match="another initial state"):
+            cluster.simulation(name, nudging(), {"t": moved_by_one_cell()}, part=(index, 2))
+        cluster.simulation(name, nudging(), CASE.initial, part=(index, 2))
+
+
 def test_of_two_clients_that_begin_at_once_with_two_states_one_is_refused(cluster, name):
     pending = [(0, 2)]
 
@@ -243,3 +272,34 @@ def test_a_file_that_is_written_over_during_a_load_is_refused(cluster, name, tmp
     with pytest.raises(stratus.ConflictError, match="was replaced"):
         cluster.simulation(name, nudging(), tmp_path / "a.nc")
     assert cluster.open(name).committed == -1
+
+
+@pytest.mark.parametrize("part", [None, (0, 2)])
+@pytest.mark.parametrize("after", ["fingerprint", "reader"])
+@pytest.mark.parametrize("is_function", [False, True])
+def test_no_cell_is_loaded_from_a_source_that_changed_after_it_was_hashed(
+    cluster, name, tmp_path, monkeypatch, is_function, after, part
+):
+    np.save(tmp_path / "t.npy", CASE.initial["t"])
+    mapped, step = np.load(tmp_path / "t.npy", mmap_mode="r+"), getattr(Initial, after)
+    source = (lambda *box: {"t": mapped[box]}) if is_function else {"t": mapped}
+
+    def then_change(*arguments, **options):
+        done = step(*arguments, **options)
+        mapped[:] = moved_by_one_cell()
+        return done
+
+    with monkeypatch.context() as changing:
+        changing.setattr(Initial, after, then_change)
+        with pytest.raises(stratus.ConflictError, match="was replaced"):
+            cluster.simulation(name, nudging(), source, shape=CASE.shape, part=part)
+    assert_same_bits(cluster.simulation(name, nudging(), CASE.initial).read(0), CASE.initial)
+
+
+@pytest.mark.parametrize("is_seeded", [False, True])
+def test_one_client_can_load_noise_that_depends_on_the_box_or_the_call(cluster, name, is_seeded):
+    def initial(*box):
+        random = np.random.default_rng([side.start for side in box] if is_seeded else None)
+        return {"t": random.random([side.stop - side.start for side in box])}
+
+    assert cluster.simulation(name, nudging(), initial, shape=CASE.shape).committed == 0

@@ -1,11 +1,12 @@
 """How a Parquet file is divided into batches. A file that was sent before is divided as it was.
 
-The batches are of one size, so the first fixes all the others. Those of 0.2.0 were not: if a column
-is categorical, Arrow also ends a batch with each row group.
+The batches are of one size, so the first fixes all the others. Those of 0.2.0 were not, and any of
+them may be missing. Such a file keeps the batches that it has, and its gaps are filled.
 """
 
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+import re
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -16,8 +17,7 @@ from stratus.client.batches import MAX_BYTES, count_rows, open_parquet, reading
 from stratus.client.history import Ack
 from stratus.errors import ConflictError, InvalidError
 
-#: 0.2.0 could send this many later batches while a file's first was still on its way.
-_OLD_AHEAD = 40
+_PART_ID = re.compile(r"(.+)#(0|[1-9][0-9]*)")
 
 
 @dataclass(frozen=True)
@@ -32,6 +32,25 @@ class Known:
 Find = Callable[[str], Known | None]
 
 
+class Parts:
+    """A simulation's batches whose ids are `name#first_row`. Threads may share it."""
+
+    def __init__(self) -> None:
+        self._rows: dict[str, dict[int, int]] = {}
+        self._next_sequence = 0
+
+    def update(self, batches_from: Callable[[int], Iterable[Ack]]) -> None:
+        """Reads the batches that were added since the last call."""
+        for ack in batches_from(self._next_sequence):
+            if ack.rows and (match := _PART_ID.fullmatch(ack.id)):
+                self._rows.setdefault(match[1], {})[int(match[2])] = ack.rows
+            self._next_sequence = ack.sequence + 1
+
+    def of(self, name: str) -> dict[int, int]:
+        """The sizes of a file's parts, by their first rows."""
+        return self._rows.get(name, {}).copy()
+
+
 @dataclass(frozen=True)
 class Division:
     """A file, with the first row of each of its batches. With none, the file is sent as it is."""
@@ -41,6 +60,8 @@ class Division:
     #: The first batch, if it was sent before.
     known: Known | None
     starts: Sequence[int]
+    #: The starts of the batches that fill gaps. The first batch does not fix their sizes.
+    gaps: Collection[int] = ()
 
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""
@@ -62,49 +83,34 @@ class Division:
                 held = held.slice(size)
 
 
-def division(path: Path, batch_rows: int, find: Find) -> Division:
+def division(path: Path, batch_rows: int, find: Find, parts: Parts) -> Division:
     """How to divide a file, given the batches that the simulation has."""
-    # 0.2.0 called the first of several batches `name#0`.
-    old_id = f"{path.name}#0"
-    if known := find(old_id):
-        return Division(path, old_id, known, _old_starts(path, known, batch_rows, find))
+    # The parts are taken first, so that another client's are not seen without their first batch.
+    stored = parts.of(path.name)
     total, known = count_rows([path]), find(path.name)
-    if known and (rows := known.ack.rows) and rows != batch_rows:
-        batch_rows = rows if rows == total or find(f"{path.name}#{rows}") else batch_rows
+    if stored and (0 in stored or not known):
+        # 0.2.0 called the first of several batches `name#0`, and did not wait for it.
+        first_id, starts = f"{path.name}#0", _around(path, stored, total, batch_rows)
+        return Division(path, first_id, find(first_id), starts, {*starts} - stored.keys())
+    if known and (rows := known.ack.rows) and (rows == total or stored):
+        batch_rows = rows
     if total <= batch_rows and path.stat().st_size <= MAX_BYTES:
         return Division(path, path.name, known, ())
-    if not known and _has_later_batch(path, batch_rows, find) and not find(path.name):
-        return Division(path, old_id, None, _starts_by_arrow(path, batch_rows))
     return Division(path, path.name, known, range(0, total, batch_rows))
 
 
-def _old_starts(path: Path, first: Known, batch_rows: int, find: Find) -> Sequence[int]:
-    """Where 0.2.0 divided a file, of which it sent at least the first batch."""
-    ends = [first.ack.rows]
-    while (known := find(f"{path.name}#{ends[-1]}")) and known.ack.rows:
-        ends.append(ends[-1] + known.ack.rows)
-    if ends[-1] == count_rows([path]):
-        return [0, *ends[:-1]] if first.ack.rows else ()
-    for rows in batch_rows, max(first.ack.rows, 1):
-        if (starts := _starts_by_arrow(path, rows))[1 : len(ends) + 1] == ends:
-            return starts
-    raise ConflictError(
-        f"{path.name} has changed since its first {ends[-1]:,} rows were sent, or they were sent "
-        "with another `batch_rows`. Give that, or send the other rows under a new id."
-    )
-
-
-def _has_later_batch(path: Path, batch_rows: int, find: Find) -> bool:
-    """Whether the simulation has a later batch of a file that 0.2.0 would have divided unevenly."""
-    file = open_parquet(path)
-    if not any("dictionary<" in str(kind) for kind in file.schema_arrow.types):
-        return False
-    sizes = (file.metadata.row_group(n).num_rows for n in range(file.num_row_groups - 1))
-    starts = {*itertools.accumulate(sizes), *range(batch_rows, file.metadata.num_rows, batch_rows)}
-    return any(find(f"{path.name}#{start}") for start in sorted(starts)[:_OLD_AHEAD])
-
-
-def _starts_by_arrow(path: Path, batch_rows: int) -> list[int]:
-    with reading(path):
-        sizes = [rows.num_rows for rows in open_parquet(path).iter_batches(batch_rows)]
-    return list(itertools.accumulate(sizes, initial=0))[:-1]
+def _around(path: Path, stored: Mapping[int, int], total: int, batch_rows: int) -> list[int]:
+    """The starts of the stored batches, and of new ones in the gaps between them."""
+    starts: list[int] = []
+    position = covered = 0
+    for start, rows in sorted([*stored.items(), (total, 0)]):
+        if start + rows > total or position < min(start, covered):
+            raise ConflictError(
+                f"{path.name} has fewer rows than were sent, or was already sent in two ways. "
+                "Send the rows that are missing under a new id."
+            )
+        if start >= position:
+            starts += [*range(position, start, batch_rows), start]
+            position = start + rows
+        covered = max(covered, start + rows)
+    return starts[:-1]

@@ -13,6 +13,7 @@ import numpy as np
 from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
+from stratus.client.sources import paths_behind, paths_given
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES, Grid
@@ -49,8 +50,10 @@ class Initial:
         resumed: dict[str, Any] | None = None,
         is_shared: bool = False,
     ) -> None:
-        self._path = _read_from(source, list(model.state))
-        self._version = self._path and exports.version(self._path)
+        paths = paths_behind(source, list(model.state))
+        self._versions = {path: found for path in paths if (found := exports.version(path))}
+        #: Each slab with its digest, once all the cells have been hashed.
+        self._hashed: list[tuple[Box, bytes]] = []
         opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -107,10 +110,33 @@ class Initial:
 
     def fingerprint(self, *, in_full: bool = False) -> str:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
-        sample = self._hash(_samples(self.shape))
+        sample = _combined(self._digests(_samples(self.shape)))
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
             return sample
-        return f"{sample}-{self._hash(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))}"
+        slabs = list(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))
+        digests = self._digests(slabs)
+        self._hashed = list(zip(slabs, digests, strict=True))
+        return f"{sample}-{_combined(digests)}"
+
+    def reader(self, boxes: Sequence[Box]) -> Callable[[Box], np.ndarray]:
+        """`cells` for these boxes, which raises if they are no longer those that were hashed.
+
+        The boxes cut across the slabs. So they are hashed too, and the slabs are then compared.
+        """
+        if not boxes or not self._hashed:
+            return self.cells
+        digests = dict(zip(map(_corner, boxes), self._digests(boxes), strict=True))
+        hull = _hull(boxes)
+        slabs = [(slab, digest) for slab, digest in self._hashed if _overlap(slab, hull)]
+        if not all(list(bounded_map(self._is_repeatable, slabs, THREADS))):
+            return self.cells
+
+        def read(box: Box) -> np.ndarray:
+            if _digest(cells := self.cells(box)) != digests[_corner(box)]:
+                raise _replaced("The source of `initial`")
+            return cells
+
+        return read
 
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
@@ -126,11 +152,9 @@ class Initial:
             values = _read(name, field, shape, window, self._dtype[name])
             _check_values(name, values, self._dtype[name])
             cells[name] = values
-        if self._path and self._version and exports.version(self._path) != self._version:
-            raise ConflictError(
-                f"{self._path} was replaced while it was read. Start from a copy of it, after "
-                "deleting the simulation if that is still loading."
-            )
+        for path, version in self._versions.items():
+            if exports.version(path) != version:
+                raise _replaced(path)
         return cells
 
     def _prepared(self, source: Any) -> dict[str, Any]:
@@ -153,11 +177,47 @@ class Initial:
             if self.grid and hasattr(field, "coords")
         }
 
-    def _hash(self, boxes: Iterable[Box]) -> str:
-        def digest(box: Box) -> bytes:
-            return hashlib.sha256(self.cells(box).reshape(-1).view("u1").data).digest()
+    def _digests(self, boxes: Iterable[Box]) -> list[bytes]:
+        return list(bounded_map(lambda box: _digest(self.cells(box)), boxes, THREADS))
 
-        return hashlib.sha256(b"".join(bounded_map(digest, boxes, THREADS))).hexdigest()[:16]
+    def _is_repeatable(self, hashed: tuple[Box, bytes]) -> bool:
+        """False if a slab differs at each read, as unseeded noise does. Raises if it changed."""
+        slab, first = hashed
+        if (second := _digest(self.cells(slab))) == first:
+            return True
+        if _digest(self.cells(slab)) == second:
+            raise _replaced("The source of `initial`")
+        return False
+
+
+def _digest(cells: np.ndarray) -> bytes:
+    return hashlib.sha256(cells.reshape(-1).view("u1").data).digest()
+
+
+def _combined(digests: Iterable[bytes]) -> str:
+    return hashlib.sha256(b"".join(digests)).hexdigest()[:16]
+
+
+def _replaced(what: object) -> ConflictError:
+    return ConflictError(
+        f"{what} was replaced while it was read. Start from a copy of it, after deleting the "
+        "simulation if that is still loading."
+    )
+
+
+def _corner(box: Box) -> tuple[int, ...]:
+    return tuple(side.start for side in box)
+
+
+def _hull(boxes: Sequence[Box]) -> Box:
+    return tuple(
+        slice(min(side.start for side in sides), max(side.stop for side in sides))
+        for sides in zip(*boxes, strict=True)
+    )
+
+
+def _overlap(one: Box, other: Box) -> bool:
+    return all(a.start < b.stop and b.start < a.stop for a, b in zip(one, other, strict=True))
 
 
 def _samples(shape: Sequence[int]) -> list[Box]:
@@ -266,23 +326,12 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
         raise InvalidError(f"Initial `{name}` has fractions, but the model declares it {dtype}.")
 
 
-def _read_from(source: Any, fields: Sequence[str]) -> Path | None:
-    """The path that the cells are still to be read from, if it is known."""
-    if isinstance(source, str | os.PathLike):
-        return Path(source)
-    if not hasattr(source, "data_vars") or not (where := source.encoding.get("source")):
-        return None
-    is_lazy = any(not source.variables[name]._in_memory for name in fields if name in source)
-    return Path(where) if is_lazy else None
-
-
 def _opened(source: Any, model: "Model") -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
-    where: Any = source if is_path else getattr(source, "encoding", {}).get("source")
-    is_export = bool(where) and exports.is_export(Path(where))
-    if is_export:
-        exports.check(Path(where), list(model.state))
+    found = list(filter(exports.is_export, paths_given(source, list(model.state))))
+    for path in found:
+        exports.check(path, list(model.state))
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened
@@ -298,7 +347,7 @@ def _opened(source: Any, model: "Model") -> Any:
         coding, is_unchanged = coding_of(field), field.dtype == model.state[name]
         for key in coding:
             is_declared = key in declared and np.array_equal(coding[key], declared[key])
-            if (is_export and is_path) or (is_declared and is_unchanged):
+            if (found and is_path) or (is_declared and is_unchanged):
                 del field.attrs[key]
     return opened
 

@@ -13,7 +13,7 @@ from stratus import binary, errors
 from stratus.client import batches
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
-from stratus.client.division import Known, division
+from stratus.client.division import Division, Known, Parts, division
 from stratus.client.history import Ack
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
@@ -100,29 +100,39 @@ class Sender:
             else:
                 yield partial(_naming, id, partial(self._send_table, id, table))
 
-    def jobs_of_files(self, paths: Iterable[Path], batch_rows: int, threads: int) -> Iterator[Job]:
+    def jobs_of_files(
+        self, paths: Iterable[Path], batch_rows: int, threads: int, parts: Parts
+    ) -> Iterator[Job]:
         """A file's first batch has its name, and each later one has `name#first_row`.
 
         The later ones wait for the first. So the first batch fixes how a file is divided, and a
-        client that would divide it in another way gets a conflict before it adds any row.
+        client that would divide it in another way gets a conflict before it adds any row. For the
+        same reason, the batches that fill gaps wait for each other.
         """
-        divide = partial(division, batch_rows=batch_rows, find=self.find)
+        divide = partial(division, batch_rows=batch_rows, find=self.find, parts=parts)
         for file in bounded_map(divide, paths, threads):
-            first: Future[Ack] = Future()
-            for start, table in file.batches():
-                if start == 0:
-                    id = file.first_id
-                    send = partial(_naming, id, partial(self._send_table, id, table, file.known))
-                    yield partial(_resolving, first, send)
-                else:
-                    id = f"{file.path.name}#{start}"
-                    yield partial(self._send_after, first, id, table, file.known is not None)
+            yield from self._jobs_of_file(file)
+
+    def _jobs_of_file(self, file: Division) -> Iterator[Job]:
+        before: Future[Ack] = Future()
+        may_be_known = file.known is not None or bool(file.gaps)
+        for start, table in file.batches():
+            id = f"{file.path.name}#{start}" if start else file.first_id
+            if start == 0:
+                send = partial(_naming, id, partial(self._send_table, id, table, file.known))
+            else:
+                send = partial(self._send_after, before, id, table, may_be_known)
+            if start == 0 or start in file.gaps:
+                before = Future()
+                yield partial(_resolving, before, send)
+            else:
+                yield send
 
     def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
         return self.send(self.prepare(table, id), known)
 
-    def _send_after(self, first: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
-        first.result()
+    def _send_after(self, before: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
+        before.result()
         if may_be_known:
             return self.send_again(id, table)
         return _naming(id, partial(self._send_table, id, table))
@@ -159,12 +169,12 @@ class Sender:
         return None if done.returncode else done.stdout.decode().strip()
 
 
-def _resolving(first: "Future[Ack]", job: Job) -> Ack:
+def _resolving(outcome: "Future[Ack]", job: Job) -> Ack:
     try:
-        first.set_result(job())
+        outcome.set_result(job())
     except BaseException as error:
-        first.set_exception(error)
-    return first.result()
+        outcome.set_exception(error)
+    return outcome.result()
 
 
 def _naming(id: str | None, work: Callable[[], Any]) -> Any:

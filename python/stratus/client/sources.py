@@ -1,0 +1,59 @@
+"""Finds the files and Zarr folders that a lazy initial state is still to be read from.
+
+A lazy array opens each chunk by its path, so it does not notice when its folder is replaced.
+"""
+
+import os
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+
+from stratus.decoding import is_labelled
+
+
+def paths_behind(source: Any, fields: Sequence[str]) -> set[Path]:
+    """The paths behind these fields of a source, as far as they are known."""
+    if isinstance(source, str | os.PathLike):
+        return {Path(source)}
+    if not isinstance(source, Mapping):
+        return set()
+    arrays = [source[name] for name in fields if name in source]
+    paths = {path for array in arrays for path in _behind(array)}
+    if any(map(_is_lazy, arrays)) and (where := getattr(source, "encoding", {}).get("source")):
+        paths.add(Path(where))
+    return paths
+
+
+def paths_given(source: Any, fields: Sequence[str]) -> set[Path]:
+    """The paths whose cells a source claims to have. Arithmetic and `drop_encoding` end a claim."""
+    if not isinstance(source, Mapping):
+        return paths_behind(source, fields)
+    kept = [name for name in fields if name in source and getattr(source[name], "encoding", True)]
+    where = getattr(source, "encoding", {}).get("source")
+    return paths_behind(source, kept) | ({Path(where)} if where else set())
+
+
+def _is_lazy(array: Any) -> bool:
+    return is_labelled(array) and not getattr(array, "variable", array)._in_memory
+
+
+def _behind(array: Any) -> Iterator[Path]:
+    """Looks through the wrappers of xarray and Dask. Only xarray's readers of files say a path."""
+    library = type(array).__module__.partition(".")[0]
+    if _is_lazy(array):
+        if where := array.encoding.get("source"):
+            yield Path(where)
+        yield from _behind(getattr(array, "variable", array)._data)
+    elif library == "xarray" and not is_labelled(array):
+        yield from _behind(_wrapped(array))
+    elif library == "dask" and hasattr(array, "dask"):
+        for name, layer in getattr(array.dask, "layers", {}).items():
+            if str(name).startswith("original-"):
+                yield from (path for stored in layer.values() for path in _behind(stored))
+    elif library == "zarr" and isinstance(root := getattr(array.store, "root", None), Path):
+        yield from (root / array.path, (root / array.path).parent)
+
+
+def _wrapped(wrapper: Any) -> Any:
+    is_zarr = type(wrapper).__name__ == "ZarrArrayWrapper"
+    return wrapper.get_array() if is_zarr else getattr(wrapper, "array", None)
