@@ -49,7 +49,7 @@ voter that was cut off while the rest changed the membership. We built no rule f
 The second has one bad disk, so A and B wait for C.
 
 [617](617-an-absent-voter.md) removes this limit, and that of the exchanged addresses, if C's process ended while A and B still worked together.
-They stay if C is only silent, or stopped together with B.
+They stay if C is only silent, or stopped together with B, or if A and B restart together ([624](624-a-mislaid-folder-during-an-absence.md)).
 
 ## A new machine, and a removed one
 

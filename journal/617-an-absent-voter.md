@@ -2,6 +2,8 @@
 
 Status: current
 
+As first built, this could lose commits. [624](624-a-mislaid-folder-during-an-absence.md) narrows the quorum, and changes how a lost disk is replaced.
+
 ## The problem
 
 With one of three voters down, a restart of another stopped the cluster until the first returned. So did an emptied disk with two

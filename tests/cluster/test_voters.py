@@ -117,11 +117,10 @@ def test_two_voters_go_on_through_restarts_after_the_third_was_killed():
         *rest, gone = cluster.nodes
         gone.kill()
         eventually(lambda: any(node["status"] == "down" for node in cluster.status()["nodes"]))
-        for node in rest:
+        for node, iteration in zip(rest, (5, 7), strict=True):
             node.kill()
-        for node in rest:
             node.start()
-        simulation.run(6)
+            simulation.run(iteration)
         rest[0].wipe()
         for node in (rest[0], gone):
             node.start()

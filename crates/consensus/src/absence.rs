@@ -1,13 +1,18 @@
-//! Lets two of three voters restart while the third has stopped.
+//! Lets either of two voters restart while the third has stopped.
 //!
-//! Three restarted voters must all answer, because the silent one may share the newest commits with
-//! an old disk. So when a voter's process has ended, the leader records in the membership that the
-//! voter takes no part. It is then sent no entries, and never completes a proven majority. Every
-//! commit is on both of the others, one of which has a good disk, so those two are a quorum.
+//! A restarted voter does not complete a bare majority, because the silent one may share the newest
+//! commits with an old disk. So when a voter's process has ended, the leader records in the
+//! membership that the voter takes no part. It is then sent no entries, and never completes a proven
+//! majority. Each of the others has every commit for as long as it stays proven, so those two are a
+//! quorum if one of them is proven.
 //!
 //! The record changes one step at a time, and each step commits before the next is appended. So
 //! both of the others know that a voter is excluded before either can count it as absent, and
 //! neither counts it as absent when it is sent entries again.
+//!
+//! If one of the two seems to have lost its disk, the excluded voter is sent entries in its place.
+//! That disk may come back, lacking them, but it is then unproven. The excluded voter may now have
+//! the longest log, so it may lead, if it likewise leaves out a voter that is not proven.
 //!
 //! Safety does not depend on the process having ended. That condition only avoids excluding a proven
 //! voter that is paused or cut off, and could yet form a majority with one of the others.
