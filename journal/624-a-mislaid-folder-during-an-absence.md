@@ -27,6 +27,9 @@ other way out is to need an operator for an empty disk during an absence, which 
 `a_folder_that_was_mislaid_during_an_absence_does_not_help_an_old_disk_to_lead` and `a_commit_is_on_two_disks_while_an_absent_voter_is_brought_back`
 failed before the change. The random seeds now mislay a folder during an outage.
 
+The model checker now has absences and mislaid folders. It finds no violation in 5 million states of three terms, and finds one if two
+unproven voters may go on, if the excluded voter always takes entries, or if it leads and leaves nobody out. It has no partial appends, and no declaration during an absence.
+
 Two tests of 617 required progress after both voters had restarted together. That is the first history, so they now restart them in turn.
 
 ## The cost
