@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use stratus_planner::NodeId;
 
 use crate::data::disk_space::{MAX_COPIES, PAGE_BYTES};
-use crate::{Holders, Ledger, Name};
+use crate::data::retention::chain_iterations;
+use crate::{BlockId, Holders, Ledger, Name, StateId};
 
 /// A copy moves only from a disk of which durable copies take more than this part.
 const MIN_FULLNESS: f64 = 0.5;
@@ -47,7 +48,7 @@ impl<'a> Balance<'a> {
             return true;
         }
         holders.retain(|&mut holder| self.ledger.has_copies_without(holder, name));
-        let Some(fullest) = self.fullest(&holders) else { return false };
+        let Some(fullest) = self.giver(name, &holders) else { return false };
         self.take_from(fullest, self.ledger.copy_bytes(name));
         fullest == node
     }
@@ -55,7 +56,7 @@ impl<'a> Balance<'a> {
     fn plan_move(&mut self, name: Name, holders: &Holders) -> Option<NodeId> {
         let is_settled = holders.len() as u64 == MAX_COPIES
             && holders.iter().all(|holder| self.bytes.contains_key(holder));
-        let from = self.fullest(holders).filter(|&it| self.fullness(it, 0) > MIN_FULLNESS);
+        let from = self.giver(name, holders).filter(|&it| self.fullness(it, 0) > MIN_FULLNESS);
         let (from, size) = (from.filter(|_| is_settled)?, self.ledger.copy_bytes(name) as i64);
         let can_take = |&node: &NodeId| {
             self.ledger.member(node).is_schedulable() && !self.ledger.shares_machine(node, holders)
@@ -69,9 +70,14 @@ impl<'a> Balance<'a> {
         Some(to)
     }
 
-    fn fullest(&self, holders: &Holders) -> Option<NodeId> {
+    /// The fullest of the holders that are free to give up their copies. A move from any other would
+    /// end with the wrong copy given up, and would then be planned again.
+    fn giver(&self, name: Name, holders: &Holders) -> Option<NodeId> {
+        let is_bound = |node| matches!(name, Name::Block(id) if self.ledger.may_need(node, id));
         let keepers = holders.iter().copied().filter(|holder| self.bytes.contains_key(holder));
-        keepers.max_by(|&a, &b| self.fullness(a, 0).total_cmp(&self.fullness(b, 0)))
+        keepers
+            .filter(|&node| !is_bound(node))
+            .max_by(|&a, &b| self.fullness(a, 0).total_cmp(&self.fullness(b, 0)))
     }
 
     /// The part of a node's disk that is taken, after a `change` of so many bytes.
@@ -95,6 +101,22 @@ impl Ledger {
             names.zip(checkpoint.all_holders())
         });
         parcels.chain(files).chain(blocks)
+    }
+
+    /// Whether `node` may have to keep a block however many others have it: its state is still being
+    /// loaded, or the node has a later commit that may be coded against it.
+    fn may_need(&self, node: NodeId, id: BlockId) -> bool {
+        let at = |iteration| StateId { sim: id.sim, iteration };
+        let chain_end = |blocks| (id.iteration + 1).next_multiple_of(chain_iterations(blocks));
+        let mut later = self.checkpoints.range(at(id.iteration + 1)..at(chain_end(u8::MAX)));
+        self.simulations.get(&id.sim).is_some_and(|sim| sim.committed.is_none())
+            || later.any(|(&state, checkpoint)| {
+                let blocks = checkpoint.chain_blocks();
+                blocks > 0
+                    && state.iteration < chain_end(blocks)
+                    && !self.is_durable(state)
+                    && self.holders(Name::Block(state.block(id.block))).contains(&node)
+            })
     }
 
     /// The most disk that one copy of a value takes. Page 0 stands for its whole file.
