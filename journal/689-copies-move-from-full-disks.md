@@ -1,6 +1,6 @@
 # 689. Copies move from full disks to machines that join
 
-Status: current
+Status: current, and extended by [860](860-moves-that-never-ended.md) and [861](861-a-read-waits-only-if-there-is-no-room.md)
 
 **How it showed.** One of four nearly full machines was destroyed, and repair filled the other three. A new machine was added, as the error advised. It got
 only what still lacked a copy, so one disk had room, two copies could not be made, and no run went on until something was deleted.

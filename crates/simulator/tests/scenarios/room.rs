@@ -3,7 +3,8 @@
 use stratus_grid::Grid;
 use stratus_protocol::ledger::{Cause, FOR_EVER, Member, NodeHealth};
 use stratus_protocol::{Error, Request};
-use stratus_simulator::World;
+use stratus_simulator::{HostId, Slowness, World};
+use stratus_store::Failure;
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -360,5 +361,79 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
         scene.world.run(sim, 23).unwrap();
         scene.world.await_repair();
         scene.world.check_disk_accounts();
+    });
+}
+
+/// Keeps one disk full, so that copies move, and adds an empty machine.
+fn add_a_machine_beside_a_full_disk(scene: &mut Scene) -> HostId {
+    let full = scene.world.add_host(8);
+    scene.world.until("it joins", |world| world.is_up_to_date(full));
+    scene.world.fail_disk(full, Some(Failure::Writes));
+    for number in 0.. {
+        scene.observe(&format!("filling {number}"));
+        if full_disks(&scene.world) > 0 {
+            break;
+        }
+    }
+    scene.world.add_host(9)
+}
+
+/// Requires that copies soon stop moving.
+fn assert_the_disks_come_to_rest(scene: &mut Scene) {
+    let written = |world: &World| -> u64 {
+        let working = world.ledger().members.iter().filter(|it| it.is_schedulable());
+        working.map(|it| world.counters(HostId::at(it.address)).flushed_bytes).sum()
+    };
+    scene.world.pass(200 * SECOND);
+    let before = written(&scene.world);
+    scene.world.pass(60 * SECOND);
+    assert_eq!(written(&scene.world), before);
+    assert_eq!(full_disks(&scene.world), 1);
+}
+
+/// Makes a simulation whose module is a file of `bytes`.
+fn store_a_file(scene: &mut Scene, bytes: usize) {
+    let mut definition = scene.world.definition(scene.sim);
+    let mut rng = fastrand::Rng::with_seed(scene.world.ledger().index.0);
+    definition.model.module = std::iter::repeat_with(|| rng.u8(..)).take(bytes).collect();
+    scene.world.create(definition);
+}
+
+#[test]
+fn a_block_that_its_fullest_holder_needs_for_a_chain_does_not_move_for_ever() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, 4 * DISK_BYTES, |_| {});
+        scene.world.run(scene.sim, 3).unwrap();
+        // The file is too large to move, so its holders stay the fullest.
+        store_a_file(&mut scene, 9 << 18);
+        add_a_machine_beside_a_full_disk(&mut scene);
+        assert_the_disks_come_to_rest(&mut scene);
+    });
+}
+
+#[test]
+fn a_file_moves_even_if_that_takes_several_rounds_of_repair() {
+    const FILE_BYTES: usize = 9 << 20;
+    let mut scene = Scene::with_disk(0, 3, 48 * DISK_BYTES, |_| {});
+    (0..3).for_each(|_| store_a_file(&mut scene, FILE_BYTES));
+    let new = add_a_machine_beside_a_full_disk(&mut scene);
+    let link_byte = SECOND * 6 / (256 << 10);
+    scene.world.set_slowness(new, Slowness { link_byte, ..Slowness::NONE });
+    assert_the_disks_come_to_rest(&mut scene);
+    assert!(scene.world.stored_bytes(new) > FILE_BYTES as u64);
+}
+
+#[test]
+fn a_read_does_not_wait_for_the_run_while_the_disks_that_are_not_full_have_room_for_both() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |it| it.retention = FOR_EVER);
+        scene.world.run(scene.sim, 20).unwrap();
+        scene.start_running(100_000);
+        for &host in &scene.world.hosts()[..2] {
+            scene.world.fail_disk(host, Some(Failure::Writes));
+        }
+        scene.world.until("two disks are full", |world| full_disks(world) == 2);
+        scene.world.read(scene.sim, 10).unwrap();
+        assert_eq!(full_disks(&scene.world), 2);
     });
 }
