@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::Block;
-use stratus_protocol::ledger::{Ack, Fork, Incarnation, Simulation};
+use stratus_protocol::ledger::{Ack, Fork, Incarnation, NodeHealth, Simulation};
 use stratus_protocol::{Ledger, NodeId};
 
 use super::{Oracle, Promise};
@@ -39,9 +39,14 @@ impl Oracle {
                 member.is_alive() && member.incarnation == incarnation
             };
             let given_up = Vec::from_iter(before.difference(copies).filter(stands));
+            // An entry's decisions come first. Only a join takes a node down after its copy has counted.
+            let has_join = ledger.members.iter().any(|member| member.since == ledger.index);
+            let counts =
+                |node: &NodeId| has_join || ledger.member(*node).health != NodeHealth::Down;
             let is_needed = |(block, ..): &(Block, NodeId, Incarnation)| {
                 let others = before.union(copies).filter(|it| it.0 == *block);
-                let others = others.filter(|it| !given_up.contains(it)).map(|it| it.1);
+                let others =
+                    others.filter(|it| !given_up.contains(it)).map(|it| it.1).filter(counts);
                 BTreeSet::from_iter(others.map(|node| ledger.member(node).machine_id)).len() < 3
             };
             if let Some((block, node, _)) = given_up.iter().find(|it| is_needed(it)) {

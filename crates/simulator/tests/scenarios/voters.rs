@@ -235,6 +235,22 @@ fn a_node_that_has_no_leader_gives_up_its_drain() {
 }
 
 #[test]
+fn a_drain_outlasts_a_quarter_of_a_minute_without_a_leader() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (others, leaving) = ([HostId(0), HostId(1)], HostId(2));
+        others.into_iter().for_each(|host| scene.world.set_paused(host, true));
+        scene.world.drain(leaving);
+        for _ in 0..150 {
+            scene.world.pass(SECOND / 10);
+            assert!(scene.world.is_ready(leaving));
+        }
+        others.into_iter().for_each(|host| scene.world.set_paused(host, false));
+        scene.world.until("it has left", |world| !world.hosts().contains(&leaving));
+    });
+}
+
+#[test]
 fn a_machine_gets_no_second_voter_while_another_recruit_cannot_write_its_log() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
