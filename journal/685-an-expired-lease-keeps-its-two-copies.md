@@ -15,6 +15,6 @@ Status: current
 A leased commit within its retention is still not repaired. It can be recomputed, so a loss costs its reader only time.
 
 An expired commit has the two copies that a lease has always promised, so two machines that are destroyed at once can take it. A third copy for every lease
-would add half to the disk and traffic that readers cause, with no quota. A tag does that.
+would add half to the disk and traffic that readers cause, with no quota. A tag does that. It is a known issue ([863](863-two-ways-to-lose-a-lease-that-stay.md)).
 
 **Cost.** After a loss, repair also copies those blocks, whole. Readers of expired commits keep their 1/64 of the unreserved disk until a run has no other room.
