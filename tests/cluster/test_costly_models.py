@@ -18,6 +18,7 @@ import pytest
 import stratus
 from bench import costly_models
 from bench.costly_models import SLOW_TURNS, spinning, spinning_state
+from cluster.cases import eventually
 from http_api.client import Client
 
 
@@ -143,6 +144,20 @@ def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):
             os.kill(compiler, signal.SIGKILL)
         # The node lets it continue, so on a slow machine it may have hit its limit first.
         assert creating.result().error in [(429, "busy"), (400, "invalid")]
+
+
+def test_a_revocation_ends_the_compiling_of_its_tokens_models(cluster, name):
+    node = cluster.nodes[0]
+    client = Client(node.url, cluster.create_token(name, "write"))
+    body = {"shape": [9, 9], "model": costly_models.time_to_compile()}
+    with ThreadPoolExecutor() as pool:
+        for number in range(3):
+            pool.submit(client.send, "PUT", f"/v1/simulations/{name}-{number}", body)
+        # A stopped compiler never reaches its limit, so only the node can end it.
+        os.kill(int(until(lambda: compilers(node))[0]), signal.SIGSTOP)
+        cluster.revoke_token(name)
+        eventually(lambda: not compilers(node), 60)
+    assert not cluster.simulations()
 
 
 def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):

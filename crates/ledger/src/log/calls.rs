@@ -103,11 +103,16 @@ impl Sessions {
 }
 
 impl Ledger {
+    /// Whether the named token with this hash, if there is one, has been revoked.
+    pub fn is_revoked(&self, token: Option<[u8; 32]>) -> bool {
+        token.is_some_and(|hash| self.tokens.values().all(|it| it.hash != hash))
+    }
+
     /// Executes a proposal's command, unless its call is a duplicate, out of order or stale.
     pub(crate) fn apply_proposal(&mut self, proposal: Proposal) -> CommandResult {
         let Proposal { call, command, token } = proposal;
-        let is_revoked = token.is_some_and(|hash| self.tokens.values().all(|it| it.hash != hash));
-        let command = if is_revoked { Command::Refuse(Error::Revoked) } else { command };
+        let command =
+            if self.is_revoked(token) { Command::Refuse(Error::Revoked) } else { command };
         let Some(call) = call else { return self.apply_command(command) };
         if let Some(outcome) = self.sessions.recorded_result(call, self.index) {
             return outcome;

@@ -12,7 +12,7 @@ use crate::{Error, Ledger, Request, Requester};
 #[derive(Clone, Copy)]
 pub(super) struct Attempt {
     call: Call,
-    token: Option<[u8; 32]>,
+    pub token: Option<[u8; 32]>,
 }
 
 /// Handles a request for which [`Request::is_change`] is true.
