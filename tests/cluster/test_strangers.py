@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import http.client
 import os
+import pickle
 import socket
 import subprocess
 import sys
@@ -22,12 +23,12 @@ from stratus.client.connections import Attempt
 
 
 @contextlib.contextmanager
-def listening(port, node=None, *, lies=False):
+def listening(port, node=None, *, lies=False, closes=False):
     """A program that records what it hears, and passes it on to `node` if there is one."""
     heard = []
 
     class Handler(BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
+        protocol_version = "HTTP/1.0" if closes else "HTTP/1.1"
 
         def do_GET(self):
             heard.append(f"{self.path} {self.headers}")
@@ -93,6 +94,13 @@ def test_no_proof_is_given_for_the_ipv6_twin_of_a_nodes_address(wounded):
 def test_a_tunnel_that_the_user_names_is_used(cluster):
     with listening(0, cluster.nodes[0]) as (url, _):
         assert stratus.connect(url, cluster.token, discover=False).url == url
+
+
+def test_a_proxy_that_closes_each_connection_is_used(cluster):
+    with listening(0, cluster.nodes[0], closes=True) as (url, _):
+        client = stratus.connect(url, cluster.token, discover=False)
+        login = client.storage_options["headers"]["Authorization"].split()[1]
+        assert Client(url, login).ok("GET", "/v1/whoami")["role"] == "admin"
 
 
 def test_another_cluster_at_an_old_address_fails_no_call(wounded):
@@ -216,6 +224,31 @@ def test_what_xarray_sends_to_a_stranger_works_from_no_other_account(wounded, na
         assert b"only on loopback" in subprocess.check_output(curl, input=header, user=65534)
     wounded.revoke_token(name)
     assert Client(running, login).send("GET", "/v1/simulations").status == 401
+
+
+@pytest.mark.parametrize("header", [b"", b"Connection: close\r\n"], ids=["tunnel", "proxy"])
+def test_a_stranger_who_relays_a_proof_and_hangs_up_has_no_say_in_the_login(wounded, header):
+    port, running = wounded.nodes[3].http_port, wounded.nodes[0]
+    with listening(port, running) as (url, _):
+        connected = stratus.connect(url, wounded.token, discover=False)
+    # A copy, such as a dask worker has, knows no account yet.
+    client = pickle.loads(pickle.dumps(connected))
+    attempt = Attempt(client._transport.pool, url)
+    with ThreadPoolExecutor() as pool:
+        with socket.create_server(("127.0.0.1", port)) as stranger:
+            asking = "GET", "/v1/whoami", client._transport.headers, None
+            outcome = pool.submit(attempt.send, *asking, reuse=False)
+            while (victim := stranger.accept()[0]).getpeername() != own_address(attempt):
+                victim.close()
+        with victim:
+            proof = Client(running.url, None).send("GET", victim.recv(1 << 16).split()[1].decode())
+            head = b"HTTP/1.1 200 OK\r\n%sContent-Length: %d\r\n\r\n" % (header, len(proof.body))
+            # The proof leaves only as the socket is closed, and a closed socket has no owner.
+            victim.sendall(head + proof.body, socket.MSG_MORE)
+        assert outcome.exception()
+    assert not client._transport.pool.verifier.accounts
+    with listening(port, running):
+        assert wounded.token not in str(client.storage_options)
 
 
 def test_the_command_prints_a_login_for_curl_and_browsers(cluster):

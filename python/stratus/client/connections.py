@@ -115,6 +115,9 @@ class Attempt:
         self._pool = pool
         self._socket: socket.socket | None = None
         self._abandoned = False
+        #: What this attempt's proof showed. See `_confirm`.
+        self._account: str | None = None
+        self._seems_proxy = False
         self._lock = threading.Lock()
 
     def send(
@@ -129,10 +132,10 @@ class Attempt:
         if (verifier := self._pool.verifier) and self.url not in verifier.proxies:
             if refusal := self._challenge(connection, verifier):
                 return refusal
-            if self.url in verifier.proxies:
+            if self._seems_proxy:
                 connection.close()
                 connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
-        if verifier and self.url in verifier.proxies:
+        if verifier and self._account is None:
             with contextlib.ExitStack() as unless_checked:
                 unless_checked.callback(connection.close)
                 check_tunnel(self.url, connection.sock)
@@ -168,12 +171,11 @@ class Attempt:
                 raise RejectedError(message, by_own_cluster=is_ours)
             is_indirect, account = verifier.check(self.url, nonce, ends, answer.body)
             if is_indirect and response.will_close:
-                verifier.proxies.add(self.url)
+                self._seems_proxy = True
             else:
                 if is_indirect:
                     check_tunnel(self.url, connection.sock)
-                # Only now is it known that the account is not that of a stranger's relay.
-                verifier.accounts.add(account)
+                self._account = account
             verifier.cluster, is_proved = cluster, True
             return None
         finally:
@@ -181,6 +183,17 @@ class Attempt:
                 self._socket = None
                 if not is_proved:
                     connection.close()
+
+    def _confirm(self, response: http.client.HTTPResponse) -> None:
+        """Records what the proof showed, now that the request after it has been answered.
+
+        Until then it may have come from a stranger's relay, whose closed socket has no owner.
+        """
+        if verifier := self._pool.verifier:
+            if self._account is not None:
+                verifier.accounts.add(self._account)
+            elif self._seems_proxy and response.status == 200 and response.will_close:
+                verifier.proxies.add(self.url)
 
     def _use(self, connection: http.client.HTTPConnection) -> None:
         with self._lock:
@@ -208,7 +221,8 @@ class Attempt:
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())
             answer = Answer(response.status, response.read(), avoid)
-            reusable = response.status == 200 and not response.will_close
+            self._confirm(response)
+            reusable = response.status == 200 and not (response.will_close or self._seems_proxy)
             return answer
         finally:
             with self._lock:
