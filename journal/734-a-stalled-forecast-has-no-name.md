@@ -12,6 +12,6 @@ simulations with a priority above 0. Any token could already tell that one runs,
 leader, whose ledgers stand still.
 
 **Tests.** `test_any_token_sees_that_a_forecast_is_stalled_and_nothing_else_of_it`, `test_another_users_simulation_is_refused_and_is_not_listed`.
-The rule was not run in a real Prometheus.
+[742](742-review-of-the-security-tests.md) ran the rule in Prometheus.
 
 **Cost.** Operators replace one rule. A forecast that has failed keeps the alert on until it is cancelled or deleted.

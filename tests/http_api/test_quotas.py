@@ -275,8 +275,9 @@ def test_descriptions_count_as_responses(admin, user):
 
 def test_the_forecasts_batches_pass_its_owners_limits_on_disk_and_uploads(cluster, admin, user):
     ada = user()
-    own, forecast = ada.simulation("own"), admin.simulation("f", priority=1, owner=name_of(ada))
+    own = ada.simulation("own")
     cluster.set_limits(name_of(ada), disk_bytes=0)
+    forecast = admin.simulation("f", priority=1, owner=name_of(ada))
     with contextlib.ExitStack() as stack:
         for _ in range(8):
             stack.enter_context(ada.announce(f"{own}/release", 16 << 20)[0])

@@ -5,7 +5,7 @@ import json
 import re
 import socket
 import struct
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import pytest
@@ -95,9 +95,24 @@ def test_stored_metadata_is_charged_while_it_is_parsed(cluster):
     node, body = cluster.nodes[1], with_attribute(one_key_objects(58_000))
     admin = Client(node.url, cluster.token)
     admin.ok("PUT", "/v1/simulations/described", body)
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(lambda _: admin.ok("GET", "/v1/simulations/described"), range(16)))
-    assert memory_mib(node) < MEMORY_MIB
+    # The peak depends on how far the requests overlap, so the charge itself is watched too.
+    # An administrator's responses are not charged for their text.
+    charged_bytes, parsed_bytes = 0, 58_000 * 640
+    for _ in range(10):
+        with ThreadPoolExecutor(8) as pool:
+            asked = [pool.submit(admin.ok, "GET", "/v1/simulations/described") for _ in range(16)]
+            while wait(asked, timeout=0.01).not_done:
+                charged_bytes = max(charged_bytes, answer_bytes(admin))
+        assert all(it.result()["metadata"] for it in asked)
+        assert memory_mib(node) < MEMORY_MIB
+        if charged_bytes >= parsed_bytes:
+            return
+    pytest.fail("the parsed metadata was never charged")
+
+
+def answer_bytes(client):
+    metrics = client.send("GET", "/metrics").body.decode()
+    return float(re.findall(r"^stratus_http_answer_bytes (\S+)", metrics, re.MULTILINE)[0])
 
 
 def test_a_refusal_that_is_never_read_holds_little(cluster):
