@@ -1,6 +1,6 @@
 # 290. A recomputed block counts only once it is verified
 
-Status: current
+Status: current; first computations are no longer trusted, see 661
 
 **Problem.** A block is identified by its name, and a name was taken to have one value. A machine that
 computes wrong bits in a replay breaks that: the block is stored and copied at once, and is compared only

@@ -191,6 +191,7 @@ These ten entries explain today's design.
 - [315](315-last-audit-and-review.md) The last audit of 0.2, and a second review of changed fault tests
 - [323](323-ids-from-another-cluster.md) Six lost or forked histories came from another cluster's voter ids
 - [324](324-known-defects.md) The last sweep, and the defects that are still open
+- [328](328-what-slowed-an-old-clusters-restart.md) What slowed an old cluster's restart
 
 ## Measuring
 
