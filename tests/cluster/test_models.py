@@ -202,6 +202,21 @@ def test_small_values_stay_legal_after_large_ones_and_in_a_fork(cluster, name):
     assert fork.run(3)["q"].values[4] == 1
 
 
+def test_a_fork_is_not_excused_by_large_values_that_it_never_had(cluster, name):
+    def in_other_units(obs, state, emit):
+        emit(int(obs.x), q=obs.rate * 1e-8)
+
+    parent = cluster.simulation(name, small_sums.model_of(small_sums.steady), small_sums.INITIAL)
+    parent.observe({"x": [4.0], "rate": [1.0]})
+    parent.run(2)
+    earlier = parent.fork(f"{name}-earlier", 0)
+    earlier.observe({"x": [4.0], "rate": [1e-8]})
+    other = parent.fork(f"{name}-other", model=small_sums.model_of(in_other_units))
+    for fork in earlier, other:
+        with pytest.raises(stratus.ModelError, match=r"too small.*needs a fork"):
+            fork.run(3)
+
+
 @pytest.mark.parametrize("number", [float, np.float32])
 def test_a_script_resumes_what_it_began_under_the_compiler_of_0_2(cluster, name, number):
     def decaying(days):

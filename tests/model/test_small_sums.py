@@ -8,6 +8,7 @@ import pytest
 
 import stratus
 from stratus import Model, ModelError, Sum, nearby
+from stratus.models import storm
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
 
@@ -173,6 +174,51 @@ def test_a_steady_source_is_judged_in_every_iteration_and_every_row():
         released(model_of(from_one_row, reach=1), rates)
     released(model_of(large_in_one_row), rates)
     released(model_of(large_only_at_first), [1.0, 1e-8])
+
+
+def test_a_reference_that_starts_late_learns_of_large_values_from_earlier_batches():
+    model = model_of(steady, lifetime=1)
+    batches = [(k, {"x": [4.0], "rate": [rate]}) for k, rate in enumerate([1, 1e-8, 1e-8], 1)]
+    middle, end = (stratus.reference(model, INITIAL, batches, until) for until in (2, 3))
+    assert stratus.reference(model, middle, batches, 3, start=2).equals(end)
+    with pytest.raises(ModelError, match="in iteration 3, the values of `q` are too small"):
+        stratus.reference(model, middle, batches[1:], 3, start=2)
+
+
+def weighted(obs, state, emit):
+    emit(int(obs.x), q=obs.rate, other=1)
+
+
+def beside_a_pressure(obs, state, emit):
+    emit(int(obs.x), q=obs.rate, other=101_325)
+
+
+def scaled_beside_a_pressure(obs, state, emit):
+    emit(int(obs.x), q=obs.rate / state[int(obs.x)].density, other=101_325)
+
+
+@pytest.mark.parametrize(
+    ("trigger", "rates"),
+    [
+        (weighted, [1e-11] + [0] * 20_000),
+        (beside_a_pressure, [1e-9]),
+        (scaled_beside_a_pressure, [1e-9]),
+    ],
+)
+def test_a_source_is_no_rounded_zero_because_another_sum_is_large(trigger, rates):
+    with pytest.raises(ModelError, match="`q` are too small"):
+        released(model_of(trigger), rates, until=1)
+
+
+def test_the_storm_takes_a_level_beam_in_a_calm():
+    calm = dict.fromkeys(storm.state, np.zeros((5, 5, 5), "f4"))
+    gate = {"z": 2, "y": 2, "x": 2, "ez": -4.4e-8, "ey": 0.6, "ex": 0.8, "vr": 5, "dbz": 20}
+    batch = {name: np.array([value], "f4") for name, value in gate.items()}
+    assert stratus.reference(storm, calm, [(1, batch)], 3)["u"].any()
+
+
+def test_many_rounded_zeros_are_legal():
+    released(model_of(due_north), np.linspace(1, 40, 20_000), until=1)
 
 
 def through_a_list(obs, state, emit):

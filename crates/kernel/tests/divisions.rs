@@ -100,7 +100,8 @@ impl Specimen {
         model.statistics.truncate(model.emitted_statistics().len());
         for field in model.transition.iter().filter(|it| matches!(it.fold, Fold::Sum(_))) {
             let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
-            model.statistics.extend(["large", "small", "rounded"].map(named));
+            let parts = ["large", "small", "rounded", "large_count", "small_count"];
+            model.statistics.extend(parts.map(named));
         }
         assert_ne!(model.gauges().count(), 0);
         Specimen::of(model)

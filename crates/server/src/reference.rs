@@ -4,6 +4,7 @@
 //! Standard input has a [`Job`] as one line of JSON, then the packed cells, then each batch's
 //! rows. Standard output gets a [`Report`] line for each iteration, then the packed cells.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read, Write};
 
 use anyhow::ensure;
@@ -54,23 +55,35 @@ pub fn run() -> anyhow::Result<()> {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };
-    let mut large_sums = LargeSums::default();
-    for iteration in start + 1..=until {
+    let step = |iteration: u64, cells: &Cells| {
         let live = batches.iter().zip(&rows).filter(|(batch, _)| {
             let age = iteration.checked_sub(batch.first_iteration);
             age.is_some_and(|age| model.lifetime.is_none_or(|lifetime| age < lifetime))
         });
         let observations = &Vec::from_iter(live.map(|(_, rows)| rows.clone()));
-        let step = Input { grid: &grid, region, iteration, state: &[cells], observations };
-        let outcome = match kernel.step(&step, &[]) {
+        let state = std::slice::from_ref(cells);
+        kernel.step(&Input { grid: &grid, region, iteration, state, observations }, &[])
+    };
+    let firsts = batches.iter().map(|batch| batch.first_iteration);
+    let mut earlier = BTreeSet::from_iter(firsts.filter(|&first| first <= start));
+    let mut large_sums = LargeSums::default();
+    for iteration in start + 1..=until {
+        let outcome = match step(iteration, &cells) {
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
-        if let Some(loss) = large_sums.find_loss(&model, &outcome.statistics) {
-            let message = format!("in iteration {iteration}, {loss}");
-            return report(&mut output, &Report::Failure(message));
+        while let Some(loss) = large_sums.find_loss(&model, &outcome.statistics) {
+            // A cluster remembers large values from before the start. A gauged value does not
+            // depend on the state, so the batches of that time can show them again.
+            let Some(first) = earlier.pop_last() else {
+                let message = format!("in iteration {iteration}, {loss}");
+                return report(&mut output, &Report::Failure(message));
+            };
+            if let Ok(past) = step(first, &cells) {
+                large_sums.note(&model, first, &past.statistics);
+            }
         }
-        large_sums.note(&model, &outcome.statistics);
+        large_sums.note(&model, iteration, &outcome.statistics);
         let digest = Digest::of(&grid, &outcome.cells).to_string();
         report(&mut output, &Report::Step { digest, statistics: outcome.statistics })?;
         cells = outcome.cells;

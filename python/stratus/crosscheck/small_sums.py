@@ -31,7 +31,7 @@ LARGE_QUANTA = 64
 #: A run is refused if rounding changes the values of a sum by more than this share in all.
 MAX_LOSS = 0.01
 #: Below this share of another sum's values, a value is taken for a rounded zero.
-NOISE = 1e-13
+NOISE = 1e-15
 #: How many batches are kept, and how many rows of each are drawn besides its extremes.
 MAX_BATCHES, DRAWN_ROWS = 64, 4
 #: How many of a run's iterations are tried, and how far ahead large values are looked for.
@@ -53,8 +53,9 @@ class SmallSums:
 
     def __init__(self, model: Model, grid: Grid) -> None:
         sums = default_sums(model.transition) if model.trigger_function else {}
-        #: The sums that nodes do not judge, and that have had no large value yet.
-        self._open = sums.keys() - (model.compile(len(grid.shape)).gauged if sums else [])
+        #: The sums that nodes do not judge, and those of them that have had no large value yet.
+        self._changing = sums.keys() - (model.compile(len(grid.shape)).gauged if sums else [])
+        self._open = set(self._changing)
         #: The sums that are tiny if the state is 0, and large if it is 1: misfits of tiny fields.
         self._of_tiny_fields: set[str] = set()
         self.model, self._grid = snapshot(model) if self._open else model, grid
@@ -126,9 +127,15 @@ class SmallSums:
         """The misfit of a converged state is small too, but it grows if the state is moved."""
         moved = self._try(calls, read, scale=1 + 2**-10, closes=False)
         ratios = {it: moved.sizes[it] / seen.sizes[it] if moved else 0 for it in lost}
-        if self._open != default_sums(self.model.transition).keys():
+        if self._open != self._changing:
             # One part of a misfit may vanish beside the others, as a wind along one axis does.
-            self._open -= {it for it, ratio in ratios.items() if ratio != 1} - self._of_tiny_fields
+            # A steady sum, such as a weight, is no such part.
+            # Scaling does not move a state of zeros, so a uniform state is tried too.
+            others = moved, self._try(calls, None, closes=False)
+            parts = {
+                it for it in lost if any(not o or o.sizes[it] != seen.sizes[it] for o in others)
+            }
+            self._open -= parts - self._of_tiny_fields
         return {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
 
     def _calls(

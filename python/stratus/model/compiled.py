@@ -28,7 +28,7 @@ _WARNED: dict[str, dict[Any, Any]] = {}
 _MODULES: dict[str, bytes] = {}
 MAX_KEPT_MODULES = 32
 #: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
-GAUGE_PARTS = ("large", "small", "rounded")
+GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
 #: The most statistics that nodes take, with those of the gauges.
 MAX_STATISTICS = 256
 
