@@ -1,6 +1,8 @@
 # 765. Nodes stop a run that would lose a steady source
 
-Status: current. Journal 774 and 775 change what a fork inherits, and what a gauge counts.
+Status: current
+
+Journal 774 and 775 change what a fork inherits, and what a gauge counts.
 
 ## How it showed
 

@@ -263,6 +263,56 @@ def fills_an_array_from_an_empty_list(x, n):
     return np.full((n,), [k for k in range(n)]).dtype == np.int64  # noqa: C416
 
 
+@stopped("product with an empty list")
+def multiplies_a_boolean_by_an_empty_list(x, n):
+    return np.inner(True, [x] * n).dtype == np.float64
+
+
+@stopped("product with an empty list")
+def multiplies_an_integer_by_an_empty_list(x, n):
+    return np.dot(3, [x] * n).dtype == np.float64
+
+
+@agrees
+def multiplies_by_lists_whose_type_is_known(x, n):
+    return np.dot(3, [x] * (n + 1)).sum() + np.dot(x, [x] * n).sum() + np.dot([n] * n, [x] * n)
+
+
+@agrees
+def makes_a_range_whose_stop_may_be_absent(x, n):
+    made = np.arange(2, x if n else None)
+    return len(made) + 10 * (made.dtype == np.int64)
+
+
+@stopped("a boolean of NumPy is not an integer")
+def indexes_a_tuple_by_a_boolean_of_numpy(x, n):
+    return (1.0, 2.0)[np.float64(x) > 0]
+
+
+@agrees
+def converts_a_boolean_of_numpy(x, n):
+    return (1.0, 2.0)[int(np.float64(x) > 0)] + (3.0, 5.0)[x > 0]
+
+
+@stopped("needs a square matrix")
+def multiplies_a_matrix_by_a_vector_in_place(x, n):
+    matrix = DIRECTIONS[:2] * x
+    matrix @= DIRECTIONS[1]
+    return matrix.sum()
+
+
+@agrees
+def multiplies_by_a_square_matrix_in_place(x, n):
+    matrix = DIRECTIONS * x
+    matrix @= DIRECTIONS[:2]
+    return matrix.sum()
+
+
+@stopped("along one dimension")
+def takes_a_matrix_of_quantiles(x, n):
+    return np.percentile([x, 1.0], np.ones((2, n))).sum()
+
+
 # Iterators
 
 

@@ -20,6 +20,7 @@ from stratus.model.compiler.values import (
     describe,
     is_constant,
     number_type,
+    python_type,
     typed,
 )
 
@@ -47,9 +48,18 @@ def as_float(flow: Flow, value: Any) -> Value:
 
 
 def as_index(flow: Flow, value: Any) -> Any:
-    """An integer, as a Python `int` or an `ir.Value`. A float is refused, as it is by Python."""
+    """Like `as_integer`, where Python calls `__index__`. NumPy's booleans have none since 2.3."""
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: as_index(flow, option))
+    if python_type(value) is np.bool_ and not flow.as_in_0_2:
+        flow.fail("TypeError: a boolean of NumPy is not an integer. Use `int`")
+    return as_integer(flow, value)
+
+
+def as_integer(flow: Flow, value: Any) -> Any:
+    """An integer, as a Python `int` or an `ir.Value`. A float is refused, as it is by Python."""
+    if isinstance(value, Choice):
+        return flow.cases(value, lambda option: as_integer(flow, option))
     if (type := number_type(value)) is None or type.dtype[0] == "f":
         advice = " Use `round` or `int`." if type else ""
         flow.refuse(f"it needs an integer here, not {describe(value)}.{advice}", value)

@@ -10,7 +10,14 @@ from typing import Any
 import numpy as np
 
 from stratus.model.compiler import arithmetic, elementwise, registry
-from stratus.model.compiler.arithmetic import DOMAIN, as_float, as_index, to_integer, type_of
+from stratus.model.compiler.arithmetic import (
+    DOMAIN,
+    as_float,
+    as_index,
+    as_integer,
+    to_integer,
+    type_of,
+)
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.flow import Flow
 from stratus.model.compiler.ir import I32, Value
@@ -128,9 +135,9 @@ def _mapped(count: int, on_numbers: Callable[..., Any]) -> Callable[..., Any]:
 def _rounding(name: str) -> Callable[..., Any]:
     def apply(flow: Flow, value: Any = 0, /) -> Any:
         if type_of(flow, value).dtype[0] != "f":
-            return as_index(flow, value)
+            return as_index(flow, value) if name == "trunc" else as_integer(flow, value)
         x = as_float(flow, value)
-        return to_integer(flow, x.intrinsic(name) if name else x)
+        return to_integer(flow, x if name in ("", "trunc") else x.intrinsic(name))
 
     return apply
 
@@ -215,7 +222,7 @@ def _register() -> None:
     for name, own in {"erf": "erf", "erfc": "erfc", "gamma": "gamma", "gammaln": "lgamma"}.items():
         registry.OPTIONAL["scipy.special", name] = Intrinsic(_float_ufunc(np.exp, own))
     for function in (math.floor, math.ceil, math.trunc, int):
-        intrinsic(function)(_rounding("" if function in (math.trunc, int) else function.__name__))
+        intrinsic(function)(_rounding("" if function is int else function.__name__))
     for name in ("isnan", "isinf", "isfinite"):
         intrinsic(getattr(math, name))(_test(name))
         intrinsic(getattr(np, name))(_numpy_test(name))

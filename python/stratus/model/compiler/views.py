@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Any
 from stratus.grid import AXES
 from stratus.model.compiler import advice, lists
 from stratus.model.compiler.abi import Slot
-from stratus.model.compiler.arithmetic import as_float, as_index
+from stratus.model.compiler.arithmetic import as_float, as_index, as_integer
 from stratus.model.compiler.errors import UserCodeError
 from stratus.model.compiler.ir import F64, I64, Value
 from stratus.model.compiler.loop_analysis import LoopAnalysis
@@ -65,7 +65,7 @@ class Cell(Fields):
                 raise UserCodeError(f"`cell` has no `{name}`. It has: {', '.join(self.names())}.")
             super().set(flow, name, value)
         is_float = flow.model.state[name].startswith("f")
-        stored = as_float(flow, value) if is_float else flow.value(as_index(flow, value), I64)
+        stored = as_float(flow, value) if is_float else flow.value(as_integer(flow, value), I64)
         flow.scope[f"cell.{name}"] = stored
         flow.assigned_at.setdefault(name, {})[flow.site().detail] = None
 

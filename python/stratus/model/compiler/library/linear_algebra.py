@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from stratus.model.compiler.library.primitives import is_known, is_number, refuse
+from stratus.model.compiler.library.primitives import as_in_0_2, is_known, is_number, refuse
 from stratus.model.compiler.library.reductions import along, items_of
 from stratus.model.compiler.registry import implements
 
@@ -35,8 +35,17 @@ def matmul(a, b, /):
     return made
 
 
+def _check_dtype_is_known(a, b):
+    """NumPy gives an empty list the dtype of `a`, and the compiler gives it that of its items."""
+    if not as_in_0_2() and isinstance(b, (list, tuple, range)):
+        a = np.asarray(a)
+        if a.ndim != 1 and a.dtype != np.float64 and np.size(b) == 0:
+            raise ValueError("the type of a product with an empty list is not known. Use an array")
+
+
 @implements(np.dot)
 def dot(a, b):
+    _check_dtype_is_known(a, b)
     if is_number(a) or is_number(b):
         return np.array(a) * np.array(b)
     return matmul(a, b)
@@ -44,6 +53,7 @@ def dot(a, b):
 
 @implements(np.inner)
 def inner(a, b, /):
+    _check_dtype_is_known(a, b)
     return np.dot(a, b if is_number(a) or is_number(b) else np.transpose(b))
 
 

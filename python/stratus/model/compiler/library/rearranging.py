@@ -85,8 +85,13 @@ def diag(v, k=0):
 
 @implements(np.arange, fold=False)
 def arange(start, /, stop=None, step=1, dtype=None):
+    # Two calls, since a float `stop` on another path must not make this range one of floats.
     if stop is None:
-        start, stop = 0, start
+        return _range(0, start, step, dtype)
+    return _range(start, stop, step, dtype)
+
+
+def _range(start, stop, step, dtype):
     if (
         dtype is not None
         and np.asarray(start + stop + step).dtype.kind == "f" != np.dtype(dtype).kind

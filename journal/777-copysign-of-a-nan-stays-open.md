@@ -1,0 +1,21 @@
+# 777. `copysign` of a NaN stays open
+
+Status: current
+
+## How it showed
+
+`math.copysign(1, 0 * math.inf)` is 1 in a model. Python gives -1 on x86, and 1 on ARM. For `-math.nan` it gives -1 on both.
+
+## The cause
+
+The compiler takes every NaN as positive, because WebAssembly leaves the sign of a computed NaN to the processor.
+
+## Why there is no fix
+
+| rule | what it breaks |
+|---|---|
+| use the sign bit | the bits would depend on the machine |
+| fail if the sign bit is set | whether a model fails would depend on the machine |
+| fail for every NaN | models that pass a missing value through `copysign`, which now get Python's answer |
+
+None of these was built. The script is `copysign_ignores_the_sign_of_a_nan.py`, among the known issues.
