@@ -44,6 +44,7 @@ class Owner:
 
     def live(self, steps: int) -> None:
         self._create()
+        self._read(0)
         state = self._describe()
         for _ in range(steps):
             if not state.ok or self._stop.wait(self._rng.uniform(0, 0.2)):
