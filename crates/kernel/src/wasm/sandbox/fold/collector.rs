@@ -23,8 +23,6 @@ use crate::{Failure, Gauge, Model};
 /// Spreads of at most this many lanes are folded without safepoints, because a whole log of them
 /// takes a fraction of a second.
 const MAX_UNPACED_LANES: usize = 1 << 14;
-/// Ordered transitions are kept, so their memory is reported whenever it has grown by this much.
-const MAX_UNREPORTED_BYTES: usize = 1 << 20;
 
 /// An observation that is being triggered.
 #[derive(Clone, Copy)]
@@ -45,9 +43,6 @@ pub(in crate::wasm) struct Collector {
     model: Arc<Model>,
     /// Set if a spread can take so long that the step must be able to stop before each one.
     pacer: Option<Pacer>,
-    safepoint: Safepoint,
-    /// The bytes of ordered transitions that were open at the last report.
-    reported_bytes: usize,
     /// The cells within reach along each axis.
     widths: [usize; 3],
     region: Region,
@@ -71,14 +66,12 @@ impl Collector {
             model: model.clone(),
             pacer: (widths.iter().product::<usize>() * model.transition.len() > MAX_UNPACED_LANES)
                 .then(|| Pacer::new(safepoint)),
-            safepoint,
-            reported_bytes: 0,
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
             items: Vec::new(),
             footprints: Vec::new(),
             store: match model.ordered {
-                true => Store::Ordered(Lists::new(model)),
+                true => Store::Ordered(Lists::new(model, safepoint)),
                 false => Store::Combined(Lanes::new(model)),
             },
             statistics: vec![0; model.statistics.len()],
@@ -95,20 +88,17 @@ impl Collector {
         }
     }
 
+    /// Records the memory of the whole step, to which lists add as they grow.
+    pub fn note_step_bytes(&mut self, bytes: usize) {
+        if let Store::Ordered(lists) = &mut self.store {
+            lists.other_bytes = bytes - lists.bytes();
+        }
+    }
+
     #[cold]
     fn pause(&mut self) -> Result<(), Failure> {
         let bytes = self.bytes();
         self.pacer.as_mut().map_or(Ok(()), |pacer| pacer.pause(bytes))
-    }
-
-    #[inline(always)]
-    fn report_growth(&mut self) -> Result<(), Failure> {
-        let Store::Ordered(lists) = &self.store else { return Ok(()) };
-        if lists.open_bytes().abs_diff(self.reported_bytes) < MAX_UNREPORTED_BYTES {
-            return Ok(());
-        }
-        self.reported_bytes = lists.open_bytes();
-        (self.safepoint)(false, lists.bytes())
     }
 
     /// Starts a step.
@@ -176,9 +166,6 @@ impl Collector {
             folded.map_err(|error| error.explain(&self.model, self.origin(item), site))?;
             if !self.gauges.is_empty() {
                 self.measure(kind, item, words);
-            }
-            if !PLAIN {
-                self.report_growth()?;
             }
             log = rest;
         }
@@ -360,11 +347,7 @@ impl Collector {
                     self.model.source.place(cell)
                 )))
             }
-            Store::Ordered(lists) => {
-                (self.safepoint)(false, lists.bytes_when_sorted(z))?;
-                lists.complete(z);
-                Ok(())
-            }
+            Store::Ordered(lists) => lists.complete(z),
         }
     }
 

@@ -16,6 +16,8 @@ pub(super) enum FoldError {
     /// The compiler never writes such a record.
     Malformed,
     OutOfMemory,
+    /// The step may not have more memory, or was cancelled.
+    Refused(Box<Failure>),
 }
 
 impl FoldError {
@@ -26,6 +28,7 @@ impl FoldError {
             FoldError::Statistic(index, value) => (&model.statistics[index].name, value),
             FoldError::Malformed => return malformed(),
             FoldError::OutOfMemory => return too_many_totals(),
+            FoldError::Refused(failure) => return *failure,
         };
         let why = match value.is_finite() {
             true => "overflows its sum. Give that `Sum` a larger quantum",

@@ -10,9 +10,10 @@ use stratus_grid::{Origin, Region};
 
 use super::error::{FoldError, MAX_TOTALS_BYTES};
 use super::footprint::Footprint;
-use crate::Model;
 use crate::wasm::abi::Word;
 use crate::wasm::prefetch::prefetch;
+use crate::wasm::watchdog::Safepoint;
+use crate::{Failure, Model};
 
 /// Transitions from one observation to one plane. Between them, no other transition was emitted to
 /// any of their cells, not even by another periodic image of the observation.
@@ -43,6 +44,10 @@ struct Plane {
 }
 
 pub(super) struct Lists {
+    /// It is told of the memory that the lists need, before they take it.
+    safepoint: Safepoint,
+    /// The rest of the step's memory.
+    pub other_bytes: usize,
     fields: usize,
     /// The cells within reach along each axis.
     widths: [usize; 3],
@@ -56,9 +61,11 @@ pub(super) struct Lists {
 }
 
 impl Lists {
-    pub fn new(model: &Model) -> Lists {
+    pub fn new(model: &Model, safepoint: Safepoint) -> Lists {
         let widths = model.reach.emit.map(|cells| 2 * cells as usize + 1);
         Lists {
+            safepoint,
+            other_bytes: 0,
             fields: model.transition.len(),
             widths,
             region: Region { low: [0; 3], high: [0; 3] },
@@ -79,15 +86,34 @@ impl Lists {
         sorted + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
-    /// The memory once plane `z` is [complete](Self::complete).
-    pub fn bytes_when_sorted(&self, z: u32) -> usize {
-        let values = self.ring[z as usize % self.ring.len()].values.len();
-        self.bytes() + 8 * values.saturating_sub(self.sorted.capacity())
+    fn reserve(&self, more_bytes: usize) -> Result<(), Failure> {
+        (self.safepoint)(false, self.other_bytes + self.bytes() + more_bytes)
     }
 
-    /// The size of the transitions in the planes that are not yet closed.
-    pub fn open_bytes(&self) -> usize {
-        self.open_bytes
+    /// Makes room in a plane for `segments` and `transitions` more. A vector at least doubles, so
+    /// its new size also covers the moment at which it is in memory twice.
+    #[cold]
+    fn grow(&mut self, slot: usize, segments: usize, transitions: usize) -> Result<(), Failure> {
+        let plane = &self.ring[slot];
+        let (segments, transitions) =
+            (capacity_for(&plane.segments, segments), capacity_for(&plane.cells, transitions));
+        let before = self.bytes_of(plane.segments.capacity(), plane.cells.capacity());
+        self.reserve(self.bytes_of(segments, transitions) - before)?;
+        let plane = &mut self.ring[slot];
+        plane.segments.reserve_exact(segments - plane.segments.len());
+        plane.cells.reserve_exact(transitions - plane.cells.len());
+        plane.values.reserve_exact(transitions * self.fields - plane.values.len());
+        Ok(())
+    }
+
+    /// Makes room for this many sorted values. The earlier ones are freed, and not copied.
+    fn grow_sorted(&mut self, values: usize) -> Result<(), Failure> {
+        if self.sorted.len() < values {
+            self.sorted = Vec::new();
+            self.reserve(8 * values)?;
+            self.sorted = vec![[0; 8]; values];
+        }
+        Ok(())
     }
 
     pub fn begin(&mut self, region: Region) {
@@ -111,6 +137,13 @@ impl Lists {
         self.open_bytes += self.bytes_of(usize::from(!follows), length);
         if self.open_bytes > MAX_TOTALS_BYTES {
             return Err(FoldError::OutOfMemory);
+        }
+        let Plane { segments, cells, .. } = &self.ring[slot];
+        if segments.capacity() - segments.len() < usize::from(!follows)
+            || cells.capacity() - cells.len() < length
+        {
+            self.grow(slot, usize::from(!follows), length)
+                .map_err(|it| FoldError::Refused(it.into()))?;
         }
         let (plane, length) = (&mut self.ring[slot], length as u32);
         let start = plane.cells.len() as u32;
@@ -173,8 +206,9 @@ impl Lists {
         Ok(())
     }
 
-    pub fn complete(&mut self, z: u32) {
+    pub fn complete(&mut self, z: u32) -> Result<(), Failure> {
         let slot = z as usize % self.ring.len();
+        self.grow_sorted(self.ring[slot].values.len())?;
         self.open_bytes -=
             self.bytes_of(self.ring[slot].segments.len(), self.ring[slot].cells.len());
         let plane = &mut self.ring[slot];
@@ -188,9 +222,6 @@ impl Lists {
         for entry in &mut self.ends {
             start += std::mem::replace(entry, start);
         }
-        if self.sorted.len() < plane.values.len() {
-            self.sorted.resize(plane.values.len(), [0; 8]);
-        }
         // A copy of a constant length needs no call.
         match self.fields {
             1 => plane.distribute(1, &mut self.ends, &mut self.sorted),
@@ -202,6 +233,7 @@ impl Lists {
         plane.segments.clear();
         plane.cells.clear();
         plane.values.clear();
+        Ok(())
     }
 
     /// Where the transitions of each cell of `patch` end, and the range of all their words. A patch
@@ -228,6 +260,12 @@ impl Lists {
         }
         memory[address..][..8 * words.len()].copy_from_slice(self.sorted[words].as_flattened());
     }
+}
+
+/// The capacity that `vector` should have for `more` items.
+fn capacity_for<T>(vector: &Vec<T>, more: usize) -> usize {
+    let (wanted, capacity) = (vector.len() + more, vector.capacity());
+    if wanted <= capacity { capacity } else { wanted.max(2 * capacity) }
 }
 
 impl Plane {
