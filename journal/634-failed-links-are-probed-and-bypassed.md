@@ -26,4 +26,4 @@ from excluded holders asked them for ever. And any anchor counted as readable on
 and of the new anchor each failed on all six seeds before the change.
 
 **Cost.** 24 KiB a second at most for each failed link. A forwarded value crosses the network twice, and the forwarder holds it briefly
-outside its pool. A value whose every holder can be called by nobody is still out of reach: that takes three faulty machines.
+([journal 707](707-forwarded-messages.md)). A value whose every holder can be called by nobody is still out of reach: that takes three faulty machines.

@@ -3,12 +3,14 @@
 import contextlib
 import http.client
 import io
+import itertools
 import os
 import re
+import socket
 import sys
 import threading
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import numpy as np
@@ -17,6 +19,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import stratus
+from audit.network import Network
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
@@ -51,6 +54,13 @@ def resident_mib(node) -> int:
     return sum(map(int, re.findall(r"RssAnon:\s+(\d+)", status))) >> 10
 
 
+def highest_mib(node) -> int:
+    """The highest `resident_mib` so far, by the kernel's count, which misses no short peak."""
+    status = Path(f"/proc/{node.pid}/status").read_text()
+    highest, files = (int(re.search(rf"{it}:\s+(\d+)", status)[1]) for it in ("VmHWM", "RssFile"))
+    return (highest - files) >> 10
+
+
 @pytest.fixture
 def cluster(request):
     """Three small nodes. The test fails if one of them ever passes 1.1 times its `--memory`."""
@@ -77,9 +87,9 @@ def user(cluster, name):
     return stratus.connect(urls, cluster.create_token(name, "write"))
 
 
-def send(cluster, method, path, body=None):
+def send(cluster, method, path, body=None, node=0):
     """The status and the body of the answer to one request."""
-    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[0].http_port)
+    connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[node].http_port)
     with contextlib.closing(connection):
         connection.request(method, path, body, {"Authorization": f"Bearer {cluster.token}"})
         response = connection.getresponse()
@@ -385,9 +395,9 @@ def test_a_small_node_gets_a_share_that_fits_its_memory(sizes_mib):
     with stratus.LocalCluster(len(sizes_mib), threads=1, disk="20GB", configure=limit) as cluster:
         sim = cluster.simulation("forecast", turbulent, noise(64, 1000, 1000), retention=0)
         sim.run(4, wait=False)
-        peak_mib = 0
+        peak_mib, small = 0, [node for node in cluster.nodes if sizes_mib[node.index] == 128]
         while sim.committed < 4:
-            peak_mib = max(peak_mib, resident_mib(cluster.nodes[3]))
+            peak_mib = max(peak_mib, *map(resident_mib, small))
         assert peak_mib <= 1.1 * 128
 
 
@@ -411,3 +421,60 @@ def test_a_step_whose_lists_do_not_fit_beside_another_run_gets_a_turn_alone(clus
     large.wait(2)
     sim.run(1)
     large.wait(large.committed + 1)
+
+
+def test_lists_that_outgrow_a_node_fail_before_they_are_allocated(cluster):
+    fields = {name: stratus.Ordered() for name in "abcde"}
+    lists = stratus.Model({"t": "f4"}, {"t": "f4"}, fields, cross_check=False)
+
+    @lists.trigger
+    def _(obs, state, emit):
+        for _ in range(1000):
+            emit(int(obs.y + 0.5), int(obs.x + 0.5), a=obs.t, b=1, c=1, d=1, e=1)
+
+    @lists.aggregate
+    def _(cell, total):
+        for reading in total:
+            cell.t += reading.a
+
+    sim = cluster.simulation("lists", lists, zeros(4))
+    sim.observe(batch(20_000, 1))
+    with pytest.raises(stratus.ModelError, match="ran out of memory"):
+        sim.run(1)
+    assert max(map(highest_mib, cluster.nodes)) <= MEMORY_MIB
+
+
+def test_a_node_that_forwards_to_a_slow_reader_holds_only_its_share():
+    def behind_a_proxy(node):
+        node.ip = f"127.0.0.{11 + node.index}"
+        with socket.create_server((node.ip, 0)) as free:
+            port = free.getsockname()[1]
+        network.forward(node.ip, port, node.port)
+        node.advertise = f"{node.ip}:{port}"
+        node.arguments.extend(["--memory", "16GiB" if node.index else "128MiB"])
+
+    def read(_):
+        path = "/v1/simulations/forecast/iterations/1/cells?low=0,0&high=4000,4000"
+        while (answer := send(cluster, "GET", path, node=-1))[0] in (429, 503):
+            time.sleep(0.1)
+        return answer == (200, expected)
+
+    with (
+        contextlib.closing(Network()) as network,
+        stratus.LocalCluster(5, threads=1, disk="20GB", configure=behind_a_proxy) as cluster,
+        ThreadPoolExecutor(16) as threads,
+    ):
+        sim = cluster.simulation("forecast", turbulent, noise(4000, 4000))
+        sim.run(1)
+        expected = sim.read(1).t.to_numpy().tobytes()
+        forwarder, *holders, gateway = (node.ip for node in cluster.nodes)
+        cuts = [link for holder in holders for link in [(gateway, holder), (holder, gateway)]]
+        network.cut(cuts)
+        reads = [threads.submit(read, number) for number in range(16)]
+        stalls = itertools.cycle([[(forwarder, gateway)], []])
+        while wait(reads, 0.5).not_done:
+            network.cut(cuts + next(stalls))
+        peak_mib = highest_mib(cluster.nodes[0])
+        print(f"the peak was {peak_mib} MiB")
+        assert all(read.result() for read in reads)
+        assert peak_mib <= 128

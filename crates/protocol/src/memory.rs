@@ -48,6 +48,8 @@ pub enum MemoryUse {
     PriorityInput,
     /// The bodies of HTTP requests and responses.
     Http,
+    /// Large requests and responses that this node passes around a failed link.
+    Forwarded,
     /// Earlier iterations of halos, for the codec.
     Halos,
     /// Earlier iterations of blocks for the codec, and recently used blocks and parcels.
@@ -59,7 +61,7 @@ pub enum MemoryUse {
 
 impl MemoryUse {
     /// Every use, with its name in the status and the metrics.
-    const NAMES: [(MemoryUse, &str); 13] = [
+    const NAMES: [(MemoryUse, &str); 14] = [
         (MemoryUse::States, "states"),
         (MemoryUse::Observations, "observations"),
         (MemoryUse::Totals, "totals"),
@@ -70,6 +72,7 @@ impl MemoryUse {
         (MemoryUse::Requests, "requests"),
         (MemoryUse::PriorityInput, "priority_input"),
         (MemoryUse::Http, "http"),
+        (MemoryUse::Forwarded, "forwarded"),
         (MemoryUse::Halos, "halos"),
         (MemoryUse::Cache, "cache"),
         (MemoryUse::Other, "other"),
@@ -148,7 +151,9 @@ impl MemoryPool {
             MemoryUse::Writes => {
                 (self.available_bytes() / 2).max(self.limit_bytes / WRITE_MEMORY_DIVISOR)
             }
-            MemoryUse::Loads => (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES),
+            MemoryUse::Loads | MemoryUse::Forwarded => {
+                (self.limit_bytes / LOAD_MEMORY_DIVISOR).max(MIN_LOAD_BYTES)
+            }
             _ => self.capacity_bytes(),
         }
     }

@@ -38,6 +38,8 @@ pub const MAX_LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// The size of a probe and of its response, which is more than a jumbo frame holds.
 pub const LINK_PROBE_BYTES: usize = 12 << 10;
+/// A forwarder passes on a message of up to this size, however many others it holds.
+pub const SMALL_FORWARD_BYTES: usize = 64 << 10;
 /// The pause after a probe has failed.
 pub const LINK_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// The leader is one in this many of the forwarders that are tried. It is not the first, because it
