@@ -316,3 +316,20 @@ proptest! {
         let _ = load(&Model { module: module.into(), ..storm() });
     }
 }
+
+#[test]
+fn a_module_is_given_no_large_arena_before_it_is_reserved() {
+    // The module calls its arena full if it has under 20 MiB. With more, it shows that it has run.
+    let trigger = "(if (i64.lt_u
+            (i64.sub (i64.load offset=224 (local.get 0)) (i64.load offset=216 (local.get 0)))
+            (i64.const 20971520))
+        (then (call $fail (i32.const 3) (i32.const 0) (i64.const 0) (i64.const 0) (i64.const 0))))
+        unreachable";
+    let model = module("", trigger, "");
+    assert_fails(&model, true, "crashed");
+    let failure = stopped_by(&model, |_, bytes| match bytes < 20 << 20 {
+        true => Ok(()),
+        false => Err(Failure::postponed()),
+    });
+    assert!(failure.is_postponed, "{failure:?}");
+}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use stratus_kernel::Fold;
 use stratus_protocol::ledger::Definition;
 use stratus_protocol::{Name, Request, Response, SimId};
-use stratus_simulator::World;
+use stratus_simulator::{HostId, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -244,5 +244,32 @@ fn where_memory_is_short_steps_wait_for_the_disk() {
         let before_any_flush = steps(&scene.world) - before;
         scene.world.call(Request::Wait { sim: scene.sim, iteration: 2 }).unwrap();
         assert!(before_any_flush < steps(&scene.world) - before);
+    });
+}
+
+#[test]
+fn a_node_that_fails_while_steps_and_plans_wait_for_memory_stops_no_run() {
+    let faults: [fn(&mut World, HostId); 5] = [
+        |world, host| world.kill(host),
+        |world, host| world.hang(host),
+        |world, host| world.set_paused(host, true),
+        |world, host| world.set_disk_full(host, true),
+        |world, host| world.set_disk_hung(host, true),
+    ];
+    each_seed(|seed| {
+        for (number, fault) in faults.into_iter().enumerate() {
+            let mut scene = Scene::new(seed, 4, |_| {});
+            set_memory(&mut scene, Scene::STATE_BYTES * [2, 4][seed as usize % 2]);
+            scene.world.set_times(SECOND / 20, SECOND / 1000);
+            let (sim, returning) = (scene.sim, scene.non_voter());
+            scene.world.kill(returning);
+            scene.start_running(1_000_000);
+            scene.world.call(Request::Wait { sim, iteration: 2 }).unwrap();
+            scene.world.start(returning);
+            scene.world.until("it is back", |world| world.is_ready(returning));
+            fault(&mut scene.world, HostId((seed as usize + number) % 4));
+            let last = scene.head().done + 12;
+            scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= last);
+        }
     });
 }
