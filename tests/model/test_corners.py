@@ -308,6 +308,16 @@ def multiplies_by_a_square_matrix_in_place(x, n):
     return matrix.sum()
 
 
+@stopped("TypeError: unhashable")
+def looks_up_a_tuple_that_holds_a_list(x, n):
+    return GAINS.get((n, [x]), x)
+
+
+@agrees
+def clips_float32_between_a_float_and_a_float64(x, n):
+    return np.clip(np.zeros(2, np.float32), 0.1, np.float64(9 + x))[0]
+
+
 @stopped("along one dimension")
 def takes_a_matrix_of_quantiles(x, n):
     return np.percentile([x, 1.0], np.ones((2, n))).sum()

@@ -296,7 +296,7 @@ def _clip(number, low, high):
 
 def clipped(a, low, high):
     if low is not None and high is not None:
-        if _is_single(low) or _is_single(high):
+        if _is_single(a) or _is_single(low) or _is_single(high):
             # All three decide the type, so a Python float is rounded to float32.
             return map_items(lambda *items: _clip(*promote(*items)), np.array(a), low, high)
         return np.minimum(high, np.maximum(low, np.array(a)))

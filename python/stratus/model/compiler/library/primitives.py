@@ -54,8 +54,20 @@ def _as_key(flow: Flow, value: Any) -> Any:
     return float(value) if is_constant(value) else value.value
 
 
-_as_key.takes_choices = True  # type: ignore[attr-defined]
-as_key = primitive(_as_key)
+def _is_unhashable(value: Any) -> bool:
+    if type(value) is tuple:
+        return any(map(_is_unhashable, value))
+    return not isinstance(value, Choice) and python_type(value) in (list, dict, np.ndarray)
+
+
+def _checked_key(flow: Flow, value: Any) -> Any:
+    if _is_unhashable(value) and not flow.as_in_0_2:
+        flow.fail("TypeError: unhashable type: a key cannot hold a list, a dict or an array")
+    return _as_key(flow, value)
+
+
+_checked_key.takes_choices = True  # type: ignore[attr-defined]
+as_key = primitive(_checked_key)
 refuse, is_pushed, present = primitive(_refuse), primitive(_is_pushed), primitive(_present)
 is_number = primitive(lambda flow, value: number_type(value) is not None)
 is_known = primitive(lambda flow, value: is_constant(value))
