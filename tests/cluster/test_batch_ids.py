@@ -2,10 +2,13 @@
 
 import contextlib
 import datetime
+import http.client
 import itertools
 import re
 import subprocess
 import sys
+from functools import partial
+from urllib.parse import urlsplit
 
 import numpy as np
 import pandas as pd
@@ -19,6 +22,7 @@ from cluster.cases import counting, nudging
 from stratus.client import batches
 from stratus.client.connections import Attempt
 from stratus.client.division import Parts
+from stratus.client.transport import segment
 
 SHAPE = (2, 4, 4)
 JOB = f"""
@@ -316,3 +320,77 @@ def test_a_column_that_the_model_does_not_name_need_not_be_decodable(cluster, na
     row = {key: [1.0, 1.0] for key in ("z", "y", "x", *nudging().observation)}
     sequences = [simulation.observe(row | {"notes": notes(n)}).sequence for n in (3, 4, 3)]
     assert sequences == [0, 1, 0]
+
+
+def post_as_0_2_0(cluster, simulation, table, id=None, headers=()):
+    """The status of the very request that the client of 0.2.0 makes."""
+    body = batches.encode(table, list("zyxt"), simulation.grid)
+    path = f"{simulation._path}/batches/{segment(id or batches.content_id(body))}"
+    node = http.client.HTTPConnection(urlsplit(cluster.nodes[-1].url).netloc)
+    with contextlib.closing(node):
+        login = {"Authorization": f"Bearer {cluster.token}"}
+        node.request("POST", path, b"".join(body), login | dict(headers))
+        return node.getresponse().status
+
+
+def test_the_client_of_0_2_0_does_not_count_a_table_again(cluster, simulation):
+    send = partial(post_as_0_2_0, cluster, simulation)
+    assert [send(rows(1)), send(rows(2))] == [200, 200]
+    simulation.observe(rows(10))
+    assert [send(rows(10)), send(rows(1))] == [409, 200]
+    assert counted(simulation) == 13
+    assert [send(rows(1), id) for id in ("a" * 32, "own#1", "own#2")] == [200] * 3
+    assert send(rows(3), headers={"User-Agent": "curl"}) == 200
+
+
+def test_the_client_of_0_2_0_does_not_count_a_file_again(cluster, simulation, tmp_path):
+    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
+    simulation.ingest(tmp_path, batch_rows=400)
+    for first, status in (0, 409), (300, 409), (400, 200), (800, 200):
+        part, id = table.slice(first, 400), f"a.parquet#{first}"
+        assert post_as_0_2_0(cluster, simulation, part, id) == status
+    assert counted(simulation) == 1000
+
+
+def test_the_client_of_0_2_0_does_not_fill_a_gap_again(cluster, simulation, tmp_path):
+    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
+
+    def send(first):
+        return post_as_0_2_0(cluster, simulation, table.slice(first, 300), f"a.parquet#{first}")
+
+    assert [send(900), send(0)] == [200, 200]
+    simulation.ingest(tmp_path)
+    assert [send(first) for first in range(0, 1000, 300)] == [200, 409, 409, 200]
+    assert counted(simulation) == 1000
+
+
+def test_the_labels_of_a_dicts_columns_tell_tables_apart(simulation):
+    for n, time in enumerate(["2026-05-01", "2026-05-02"]):
+        frame = report(time).set_index("time")
+        forms = dict(frame), dict(frame.to_xarray()), frame, dict(frame.reset_index())
+        assert {simulation.observe(form).sequence for form in forms} == {n}
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        lambda n: dict(rows(1).to_pandas().to_xarray().assign_coords(hour=n)),
+        lambda n: rows(1).to_pandas().set_axis(pd.Index([n + 5], name="t")),
+        lambda n: (
+            rows(1).to_pydict() | {"time": xr.DataArray([0], attrs={"units": b"s since %d" % n})}
+        ),
+    ],
+)
+def test_no_label_is_left_out_of_the_default_id(simulation, table):
+    assert [simulation.observe(table(n)).sequence for n in (0, 1, 0)] == [0, 1, 0]
+
+
+def test_another_file_of_the_same_name_fills_no_gap(simulation, tmp_path):
+    simulation.observe(rows(1000).slice(400, 400), id="a.parquet#400")
+    pq.write_table(rows(1000, t=1), path := tmp_path / "a.parquet")
+    with pytest.raises(stratus.ConflictError, match="other values"):
+        simulation.ingest(path)
+    assert counted(simulation) == 400
+    pq.write_table(rows(1000), path)
+    simulation.ingest(path)
+    assert counted(simulation) == 1000

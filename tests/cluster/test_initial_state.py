@@ -11,7 +11,7 @@ import xarray as xr
 
 import stratus
 from cluster.cases import Case, assert_same_bits, eventually, nudging
-from stratus.client.initial import SAMPLE_SIDE, Initial
+from stratus.client.initial import Initial, _samples
 from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
@@ -32,13 +32,19 @@ def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
         simulation, *_ = pool.map(load, range(3))
     simulation.wait(0)
     assert_same_bits(simulation.read(0), CASE.initial)
-    # Apart from small samples, each client reads the one slab twice, and its own pieces twice.
+    # Each client reads one cell, each sample once, the one slab twice, and its own pieces twice.
     slab, pieces = tuple((0, length) for length in CASE.shape), Counter()
+    samples = Counter(tuple((s.start, s.stop) for s in box) for box in _samples(CASE.shape))
     for own in map(Counter, boxes):
         assert own.pop(slab) == 2
-        pieces.update({box: n for box, n in own.items() if np.diff(box).max() > SAMPLE_SIDE})
-    assert set(pieces.values()) == {2}
-    assert sum(np.diff(box).prod() for box in pieces) == whole.size
+        assert own.pop(((0, 1),) * 3, 0) <= 1
+        assert own >= samples
+        assert set((own - samples).values()) == {2}
+        pieces.update(own - samples)
+    reads = np.zeros(CASE.shape, int)
+    for box, count in pieces.items():
+        reads[tuple(slice(*side) for side in box)] += count
+    assert (reads == 2).all()
 
 
 class Levels:

@@ -44,7 +44,8 @@ def _canonical(name: str, column: Any) -> Iterator[Any]:
         with contextlib.suppress(*_NOT_CONVERTIBLE):
             return _of_arrow(name, pa.array(column, from_pandas=True))
     plain, units = split_units(column)
-    epoch = [units.encode()] if isinstance(units, str) and " since " in units else []
+    text = units.encode() if isinstance(units, str) else units
+    epoch = [text] if isinstance(text, bytes) and b" since " in text else []
     # Values beyond a valid range still tell one table from another.
     return itertools.chain(epoch, _of_array(name, without_range(plain)))
 

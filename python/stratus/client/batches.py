@@ -18,6 +18,7 @@ import numpy as np
 import pyarrow as pa
 
 from stratus.client import coordinates
+from stratus.client.batch_ids import default_id
 from stratus.decoding import coding_of, decoded, is_labelled, without_range, without_stale_range
 from stratus.errors import InvalidError
 from stratus.grid import AXES, Grid
@@ -92,11 +93,14 @@ def all_columns(
         pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
         pairs = _pairs(observations) + _stored_ranges(observations)
-    if hasattr(index := getattr(observations, "index", None), "get_level_values"):
-        for level, name in enumerate(index.names):  # type: ignore[union-attr]
-            label = f"__index_level_{level}__" if name is None else str(name)
-            if name is None or label not in observations:
-                pairs.append((label, index.get_level_values(level)))  # type: ignore[union-attr]
+    is_dict = isinstance(observations, dict)
+    holders = (
+        [observations[key] for key in sorted(observations, key=str)] if is_dict else [observations]
+    )
+    for holder in holders:
+        for name, label in _labels(holder, with_coords=is_dict):
+            if not any(name == other and _is_copy(label, column) for other, column in pairs):
+                pairs.append((name, label))
     columns: dict[str, Any] = {}
     for name, column in pairs:
         # An index of integers that has no name only numbers the rows.
@@ -110,6 +114,23 @@ def all_columns(
             name += "'"
         columns[name] = column
     return columns
+
+
+def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
+    """The index of a DataFrame or a Series, or the coordinates of a DataArray."""
+    if with_coords and hasattr(holder, "coords"):
+        return [(str(name), label.variable) for name, label in holder.coords.items()]
+    index: Any = getattr(holder, "index", None)
+    if not hasattr(index, "get_level_values"):
+        return []
+    return [
+        (f"__index_level_{level}__" if name is None else str(name), index.get_level_values(level))
+        for level, name in enumerate(index.names)
+    ]
+
+
+def _is_copy(label: Any, column: Any) -> bool:
+    return label is column or default_id({"": label}) == default_id({"": column})
 
 
 def _stored_ranges(table: Any) -> list[tuple[str, Any]]:

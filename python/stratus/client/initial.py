@@ -201,7 +201,7 @@ def _combined(digests: Iterable[bytes]) -> str:
 def _replaced(what: object) -> ConflictError:
     return ConflictError(
         f"{what} was replaced while it was read. Start from a copy of it, after deleting the "
-        "simulation if that is still loading."
+        "simulation if that is still loading. If it draws random numbers, seed them in each call."
     )
 
 

@@ -114,6 +114,8 @@ class Sender:
             yield from self._jobs_of_file(file)
 
     def _jobs_of_file(self, file: Division) -> Iterator[Job]:
+        if file.gaps:
+            self._compare_stored(file)
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
         for start, table in file.batches():
@@ -127,6 +129,15 @@ class Sender:
                 yield partial(_resolving, before, send)
             else:
                 yield send
+
+    def _compare_stored(self, file: Division) -> None:
+        """Raises if the stored batches are of another file, whose gaps this one must not fill."""
+        for start, table in file.batches():
+            id = f"{file.path.name}#{start}"
+            if start not in file.gaps and (known := self.find(id)):
+                batch = _naming(id, partial(self.prepare, table, id))
+                if known.fingerprint != self._fingerprint(batch.body):
+                    _naming(id, partial(self._upload, batch))
 
     def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
         return self.send(self.prepare(table, id), known)
