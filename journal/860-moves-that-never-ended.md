@@ -13,7 +13,8 @@ We staged sequences against [686](686-copies-beyond-the-third-are-given-up.md) a
 
 ## Why giving up a copy loses nothing
 
-These were followed through the code, and not staged.
+`two_disks_can_be_lost_at_any_moment_while_copies_move` cuts the power of the leader or of the new machine during moves, and then empties one disk and puts back an old copy of another.
+It passed on 60 seeds. The sequences below were followed through the code.
 
 | sequence | why it is safe |
 |---|---|

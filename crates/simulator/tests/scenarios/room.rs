@@ -437,3 +437,34 @@ fn a_read_does_not_wait_for_the_run_while_the_disks_that_are_not_full_have_room_
         assert_eq!(full_disks(&scene.world), 2);
     });
 }
+
+#[test]
+fn two_disks_can_be_lost_at_any_moment_while_copies_move() {
+    each_seed(|seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut scene = Scene::with_disk(seed, 5, 8 * DISK_BYTES, |it| it.retention = 100);
+        let (sim, mut hosts) = (scene.sim, scene.world.hosts());
+        scene.world.run(sim, 3).unwrap();
+        (0..12).for_each(|_| store_a_file(&mut scene, 600 << 10));
+        let new = add_a_machine_beside_a_full_disk(&mut scene);
+        hosts.extend([new, scene.world.add_host(10)]);
+        scene.world.until("copies move", |world| world.stored_bytes(new) > 600 << 10);
+        let old_disks = Vec::from_iter(hosts.iter().map(|&host| scene.world.back_up(host)));
+        for _ in 0..rng.u32(..4) {
+            scene.world.pass(SECOND * rng.u32(..3000) / 1000);
+            let host = rng.choice([new, scene.world.leader().unwrap_or(new)]).unwrap();
+            scene.world.cut_power(host);
+            scene.world.start(host);
+            scene.world.until("it is back", |world| world.is_ready(host));
+        }
+        scene.world.pass(SECOND * rng.u32(..8000) / 1000);
+        let mut lost = Vec::from_iter(hosts.into_iter().zip(old_disks));
+        rng.shuffle(&mut lost);
+        for ((host, disk), is_old) in lost.into_iter().zip([true, false]) {
+            scene.world.replace_disk(host, is_old.then_some(disk));
+            scene.world.start(host);
+        }
+        scene.world.pass(30 * SECOND);
+        scene.world.recover();
+    });
+}
