@@ -6,8 +6,8 @@ This was done by reading, by somebody who wrote none of it. [624](624-a-mislaid-
 
 ## The fixes
 
-611, 613 and the pair's rule of 615 showed no new way to lose a commit. One limit of 611 is now in `docs/consensus.md`: a running voter that is declared lost by
-mistake, while the third is absent, stays proven. It counts as a bad disk until it has caught up or restarted. The code of 612, 614 and 616 was not reviewed.
+611 to 616 showed no new way to lose a commit, but the pair's rule could lose a setting ([626](626-a-pair-confirms-nothing-on-one-disk.md)). One limit of 611 is now in `docs/consensus.md`: a running voter that is declared lost by
+mistake, while the third is absent, stays proven. It counts as a bad disk until it has caught up or restarted. The growth of the log's room in 612 was not reviewed.
 
 ## The checks
 

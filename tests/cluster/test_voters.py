@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 import urllib.error
 import urllib.request
 
@@ -127,6 +128,45 @@ def test_two_voters_go_on_through_restarts_after_the_third_was_killed():
         cluster.wait()
         simulation.run(9)
         assert_same_bits(simulation.read(3), before)
+
+
+def test_the_survivor_of_a_pair_confirms_no_change_until_its_partner_is_replaced():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.simulation("cycle", nudging(), CASE.initial).run(3)
+        survivor, partner = cluster.nodes
+        partner.wipe()
+        partner.spawn(found=False)
+        # If the partner is recruited before it is stopped, there is no leader to confirm anything.
+        while "the other voter has lost its log" not in survivor.log.read_text():
+            assert partner.running
+            time.sleep(0.001)
+        partner.kill()
+        with (
+            pytest.raises(stratus.UnavailableError),
+            stratus.connect(survivor.url, cluster.token, discover=False, timeout_s=5) as client,
+        ):
+            client.open("cycle").set_retention(77)
+
+        partner.start()
+        cluster.wait()
+        cluster.open("cycle").set_retention(77)
+
+
+def test_a_partner_that_lacks_the_log_confirms_no_change():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        cluster.simulation("cycle", nudging(), CASE.initial).run(3)
+        partner = cluster.nodes[1]
+        partner.wipe()
+        # It can join, but cannot write a log.
+        (partner.dir / "raft.label.new").mkdir(parents=True)
+        partner.start()
+        with stratus.connect(partner.url, cluster.token, discover=False) as client:
+            client.open("cycle")
+        with (
+            pytest.raises(stratus.UnavailableError),
+            stratus.connect(partner.url, cluster.token, discover=False, timeout_s=5) as client,
+        ):
+            client.open("cycle").set_retention(77)
 
 
 def test_a_second_founder_is_named_and_costs_no_data():
