@@ -376,6 +376,7 @@ def test_the_labels_of_a_dicts_columns_tell_tables_apart(simulation):
     [
         lambda n: dict(rows(1).to_pandas().to_xarray().assign_coords(hour=n)),
         lambda n: rows(1).to_pandas().set_axis(pd.Index([n + 5], name="t")),
+        lambda n: pa.table(rows(1).to_pandas().set_axis(pd.RangeIndex(n + 5, n + 6, name="t"))),
         lambda n: (
             rows(1).to_pydict() | {"time": xr.DataArray([0], attrs={"units": b"s since %d" % n})}
         ),

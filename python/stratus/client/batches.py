@@ -92,7 +92,7 @@ def all_columns(
     if hasattr(observations, "coords"):
         pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
-        pairs = _pairs(observations) + _stored_ranges(observations)
+        pairs = _pairs(observations)
     is_dict = isinstance(observations, dict)
     holders = (
         [observations[key] for key in sorted(observations, key=str)] if is_dict else [observations]
@@ -117,12 +117,12 @@ def all_columns(
 
 
 def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
-    """The index of a DataFrame or a Series, or the coordinates of a DataArray."""
+    """The index of a table or a Series, or the coordinates of a DataArray."""
     if with_coords and hasattr(holder, "coords"):
         return [(str(name), label.variable) for name, label in holder.coords.items()]
     index: Any = getattr(holder, "index", None)
     if not hasattr(index, "get_level_values"):
-        return []
+        return _stored_ranges(holder)
     return [
         (f"__index_level_{level}__" if name is None else str(name), index.get_level_values(level))
         for level, name in enumerate(index.names)
@@ -143,7 +143,6 @@ def _stored_ranges(table: Any) -> list[tuple[str, Any]]:
         for it in indexes
         if isinstance(it, dict)
         and it["name"] is not None
-        and str(it["name"]) not in table.schema.names
         # A slice keeps the metadata of the whole table, and pandas then ignores it too.
         and len(range(it["start"], it["stop"], it["step"])) == table.num_rows
     ]
