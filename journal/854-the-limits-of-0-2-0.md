@@ -24,7 +24,7 @@ The documents of 0.2.0 had 19 limits that narrowed an earlier promise. This tabl
 | N16 | on full disks a read waits for the run, and leases end | shown unavoidable where both do not fit | 689 |
 | N17 | after a loss of room, recomputed reads answer 503, and copies never move | copies move. The 503 is argued to be unavoidable, but for states that fit in memory, for which nothing was built. No script | 689 |
 | N18 | surplus copies are kept | gone | 686 |
-| N19 | a burst can pass `--memory` | gone in the runs that were measured | 690 to 705 |
+| N19 | a burst can pass `--memory` | gone in the runs that were measured, but for an ordered model's lists beside a large state, which is a known issue | 690 to 708 |
 
 ## Statements that were weaker than in 0.2.0
 
@@ -44,5 +44,3 @@ These refusals and waits are new. Each is the cost of a fix, and stays.
 | changes go on while the log is blocked | they are refused once 8 MiB of lines wait | 724 |
 | `storage_options` works from any account | on loopback, only from its own | 732 |
 | an export replaces another on any file system | only where that is one step | 812 |
-
-One difference has no script. A client of 0.2.0 counts again some batches that this release has sent, so [clients are upgraded with the nodes](../docs/upgrades.md#scripts).
