@@ -215,3 +215,231 @@ These ten entries explain today's design.
 - [240](240-the-wheel.md) One wheel for glibc 2.28, linked by zig, under the name stratus-sim
 - [241](241-golden-folders.md) A golden cluster folder for each release
 - [242](242-the-site.md) The site is built from the repository's Markdown files where they lie
+
+## Bugs of 0.2.0
+
+Each entry says how a bug showed, what caused it, how it was fixed and which test shows it.
+
+### Voters
+
+- [600](600-an-old-copy-of-the-founder.md) An old copy of the founder stays out of the real cluster
+- [601](601-a-draining-machine-is-still-enrolled.md) A draining machine is enrolled until it has left
+- [602](602-a-declaration-is-sent-to-the-running-voter.md) A declaration of loss is sent to the running voter
+- [603](603-the-membership-records-machines.md) The membership records each voter's machine
+- [604](604-the-label-of-a-folder.md) A label says which voter a folder holds
+- [605](605-a-damaged-log-is-never-an-older-one.md) A damaged log is never taken for an older one
+- [606](606-a-voter-that-cannot-write-is-passed-over.md) A voter that cannot write its log is passed over
+- [607](607-a-drain-ends-without-a-leader.md) A draining node stops if it has no leader
+- [608](608-a-former-voter-finds-the-leader.md) A former voter is told where the voters are
+- [609](609-room-for-the-log.md) A voter holds space for its log
+- [610](610-limits-that-cannot-be-removed.md) The limits of the voters that cannot be removed
+- [611](611-a-declaration-ends-when-it-is-not-needed.md) A declaration of loss ends when it is no longer needed
+- [612](612-a-bad-sector-in-the-log.md) A bad sector in a voter's log is damage, and the log's room grows with it
+- [613](613-a-longer-log-that-never-stands.md) A quorum does not wait for ever for a voter with a longer log
+- [614](614-an-old-founder-answers-nothing.md) A founder that may be an old copy says nothing about simulations
+- [615](615-what-the-simulated-operators-do.md) What the simulated operators may still do
+- [616](616-a-late-drain-of-an-earlier-process.md) SIGTERM drains only the process that got it
+- [617](617-an-absent-voter.md) Two of three voters may restart once the third has stopped
+- [624](624-a-mislaid-folder-during-an-absence.md) A folder that is mislaid while a voter is absent
+- [625](625-review-of-changed-checks.md) A review of 611 to 616, and of the checks that changed with them
+- [626](626-a-pair-confirms-nothing-on-one-disk.md) The survivor of a pair confirms no change on its own disk
+
+### Leaders, links and turns
+
+- [630](630-a-postponed-shard-is-retried.md) A postponed shard is retried within its own task
+- [631](631-nodes-are-unknown-without-a-leader.md) Without a leader, nodes are unknown and not up
+- [632](632-a-hung-leader-hands-over.md) A hung leader hands over, and logging never blocks a node
+- [633](633-a-leader-that-cannot-be-called.md) A leader that cannot be called hands over
+- [634](634-failed-links-are-probed-and-bypassed.md) Failed links are probed, remembered and bypassed
+- [635](635-only-a-report-ends-a-silence.md) Only a report ends a silence
+- [636](636-the-benchmark-kept-everything.md) The benchmark kept every commit for ever
+- [637](637-a-run-that-overstays-is-restarted.md) A run that overstays its turn is restarted
+- [638](638-nobody-waits-for-a-hung-node.md) Nobody waits for ever at a node whose main thread hangs
+- [639](639-rows-in-several-responses.md) A parcel's rows come in several responses
+- [640](640-one-cut-off-node-moves-the-leader.md) One node that cannot call the leader is enough for a handover, once it is down
+- [641](641-a-request-follows-its-node.md) A request ends when its node changes address
+- [642](642-the-last-pair-must-be-linked.md) The last two working machines must reach each other
+- [643](643-links-to-the-leader-count.md) A silent call to the leader counts as a failed link
+- [644](644-partitioned-holders-are-not-awaited.md) Partitioned holders are awaited no longer than dead ones
+
+### Copies and disks
+
+- [660](660-a-record-that-cannot-be-read-is-withdrawn.md) A record that cannot be read is withdrawn, not released
+- [661](661-a-commit-lists-digests-unless-it-was-placed-once.md) A commit lists its blocks' digests unless it was placed only once
+- [662](662-a-durable-commit-depends-on-no-chain.md) A durable commit depends on no chain
+- [663](663-the-placeholder-is-made-again.md) The placeholder is made again after a restart
+- [664](664-a-read-has-a-time-limit.md) A read has a time limit
+- [665](665-two-generation-pages-in-turn.md) Two generation pages, in turn
+- [666](666-a-drain-reads-the-copies-that-stay.md) A drain to two machines reads the copies that stay
+- [667](667-disk-accounts-for-two-anchors.md) Disk accounts: two anchors
+- [668](668-untag-frees-batches.md) `untag` frees batches
+- [669](669-health-waits-for-the-tables.md) Health waits for the tables
+- [670](670-the-simulator-draws-read-errors.md) The simulator draws read errors and hung reads, and two checks are strict again
+- [671](671-a-lease-on-an-expired-commit-is-spared.md) A lease on an expired commit is spared while the disks have room
+- [672](672-a-disk-that-cannot-be-read-takes-no-work.md) A disk that cannot be read takes no work
+- [673](673-tags-on-consecutive-commits.md) Tags on consecutive commits take what is reserved for them
+- [674](674-a-tag-gets-its-third-copy.md) A tag gets its third copy after an interrupted recomputation
+- [675](675-unequal-disks.md) Unequal disks admit only what has room for its copies
+- [676](676-a-batch-that-fits-no-disk.md) A batch that fits no disk is refused
+- [677](677-a-waiting-fork-holds-its-commit.md) A waiting fork holds its commit
+- [678](678-a-limit-on-file-size-is-a-full-disk.md) A limit on file size is a full disk
+- [679](679-a-withdrawn-block-keeps-its-base.md) A withdrawn block keeps its base
+- [680](680-pages-that-fail-a-read-are-set-aside.md) Pages that fail a read are set aside
+- [681](681-an-outage-is-measured-beyond-the-scan.md) An outage is measured beyond what the start reads
+- [682](682-a-generation-after-the-last-group.md) A generation after the last group
+- [683](683-scrubbing-is-watched.md) Scrubbing and the scan are watched
+- [684](684-lacking-copies-leaves-out-new-anchors.md) `lacking_copies` leaves out the new anchors of a run
+- [685](685-an-expired-lease-keeps-its-two-copies.md) A leased commit that has expired keeps its two copies
+- [686](686-copies-beyond-the-third-are-given-up.md) Copies beyond the third are given up
+- [687](687-waiting-tags-and-forks-keep-few-anchors.md) Waiting tags and forks keep few anchors
+- [688](688-staged-suspicions-about-space-and-replays.md) Staged suspicions about space and replays
+- [689](689-copies-move-from-full-disks.md) Copies move from full disks to machines that join
+- [860](860-moves-that-never-ended.md) Moves of copies that never ended
+- [861](861-a-read-waits-only-if-there-is-no-room.md) A read waits for the run only if there is no room for both
+- [862](862-a-second-look-at-four-changed-checks.md) A second look at four changed checks
+- [863](863-two-ways-to-lose-a-lease-that-stay.md) Two ways to lose a lease that stay
+
+### Memory
+
+- [690](690-idle-workspaces.md) Idle workspaces took a node to three times a step
+- [691](691-a-queue-for-loads.md) A run that resumed read every chain at once
+- [692](692-reads-of-one-level.md) Reads of one level held every block that they crossed
+- [693](693-paused-small-steps.md) The paused steps of a sweep filled the nodes
+- [694](694-compressed-batches.md) A file of 170 kB took 256 MiB before it was refused
+- [695](695-kernels-in-the-claim.md) An ensemble with a lookup table killed every node
+- [696](696-admit-by-the-busiest-node.md) Admit a run by its busiest node, and pause one that cannot fit
+- [697](697-takeovers-and-small-nodes.md) A takeover, or a small node, could not hold its share
+- [698](698-shards-totals.md) Shards' totals took nodes to three times their memory
+- [699](699-wide-halos.md) Wide halos took nodes to 2.6 times their memory
+- [700](700-what-faults-on-small-nodes-found.md) What faults under load found on nodes of 128 MiB
+- [701](701-a-restart-that-caused-the-next.md) A restart for memory caused the next one
+- [702](702-the-rows-of-cones.md) Small reads of a superseded commit took nodes to 1.5 times their memory
+- [703](703-blocks-in-transit.md) Blocks in transit took nodes past their memory
+- [704](704-arrays-before-they-are-filled.md) A model's arrays were counted only after they were filled
+- [705](705-paused-though-it-fits.md) Two kinds of run were paused for ever, though they fit
+- [706](706-lists-before-they-grow.md) An ordered model's lists were counted only after they had doubled
+- [707](707-forwarded-messages.md) A node that forwarded around a failed link held any amount
+- [708](708-lists-beside-a-large-state.md) Ordered lists beside their own run's state can pass a node's memory
+- [709](709-review-of-the-memory-fixes.md) A review of the fixes 701 to 705, and of their tests
+
+### Security and limits
+
+- [720](720-safepoints-in-the-aggregate.md) A slow aggregate on the fast path could not be stopped
+- [721](721-safepoints-without-loops.md) A module with no loop escaped the limits on time and memory
+- [722](722-buffers-of-connections.md) Connections held memory that nothing counted
+- [723](723-parsed-json-is-charged.md) Small JSON bodies exhausted a node's memory
+- [724](724-every-change-is-logged.md) A change left no line in the log if its client hung up
+- [725](725-private-files.md) A voter's file was readable by every account
+- [726](726-a-waiting-read-holds-nothing.md) A read that waited for a replay blocked every read at its node
+- [727](727-priority-of-recomputing.md) Recomputing for a reader had the wrong priority
+- [728](728-the-rate-beside-a-forecast.md) Refused reads used up the rate that users share beside a forecast
+- [729](729-tokens-are-checked-on-apply.md) A revoked token could still make changes
+- [730](730-what-quotas-left-out.md) What the quotas left out
+- [731](731-staged-suspicions-about-limits.md) More that a user could hold outside the limits
+- [732](732-a-login-for-one-account.md) xarray gave the token to whoever had a stopped node's port
+- [733](733-two-ways-around-the-proof.md) Two ways around the proof
+- [734](734-a-stalled-forecast-has-no-name.md) The metrics showed every token the forecast's name and progress
+- [735](735-what-the-log-still-missed.md) What the log still missed
+- [736](736-responses-that-nothing-counted.md) Responses that nothing counted
+- [737](737-a-reader-who-shares-a-lease.md) A reader who shared an administrator's lease had the forecast's priority
+- [738](738-a-modules-signatures-and-its-progress.md) Two more ways for a module past its limits
+- [739](739-room-for-a-runs-records.md) A long run took its owner 2% past the disk quota
+- [740](740-a-stranger-who-hangs-up.md) A stranger who hung up made `storage_options` hand out the token
+- [741](741-a-revoked-token-went-on-compiling.md) A revoked token's models went on compiling
+- [742](742-review-of-the-security-tests.md) A review of the changed tests of quotas and monitoring
+
+### The compiler
+
+- [750](750-emits-of-an-inner-loop.md) A loop's second pass is checked against its plan
+- [751](751-a-list-plus-an-array.md) `+=` of an array makes a list an array
+- [752](752-masked-tables.md) A masked table follows the rules of `numpy.ma`
+- [753](753-the-types-of-numpy-functions.md) NumPy's functions compute in NumPy's types
+- [754](754-the-cross-check-compares-every-model.md) The cross-check compares a model whose trials fail, or whose globals have changed
+- [755](755-constants-are-computed-by-nodes.md) Nodes compute the constants that are not exactly rounded
+- [756](756-types-that-depend-on-the-path.md) A value that may be a boolean is marked
+- [757](757-when-iterators-read.md) Iterators read their items when Python's do
+- [758](758-classes-that-intercept-fields.md) A class that intercepts its fields is refused
+- [759](759-tests-of-type.md) `match`, `isinstance` and `getattr` answer as Python does, or are refused
+- [760](760-closures-in-a-recursion.md) A recursion passes captured variables in one order
+- [761](761-views-and-copies.md) Views and copies are told apart
+- [762](762-usual-arguments.md) The listed functions take their usual arguments
+- [763](763-large-statistics.md) The reference gives a statistic as a float64
+- [764](764-sums-that-lose-every-value.md) A `Sum()` that would lose all its values is refused
+- [765](765-gauges-of-small-sums.md) Nodes stop a run that would lose a steady source
+- [766](766-resuming-a-model-that-is-now-refused.md) A script of 0.2 resumes a model that is now refused
+- [767](767-false-alarms-about-a-pulse.md) The client's sample refused a pulse outside its batch's lifetime
+- [768](768-reductions-of-no-rows.md) A reduction along an axis knows its type, even of no rows
+- [769](769-misfit-of-a-tiny-field.md) The misfit of a tiny field is refused
+- [770](770-the-copy-of-a-model-is-bounded.md) The copy of a model is bounded
+- [771](771-more-constants-that-the-client-rounded.md) More constants that depended on the client's processor
+- [772](772-replace-of-a-wide-namedtuple.md) `_replace` does not depend on the limits of unrolling
+- [773](773-interpolating-in-one-point.md) `np.interp` of a NaN in one point gives NumPy's answer
+- [774](774-gauges-in-forks-and-late-references.md) A fork and a late reference know the right large values
+- [775](775-a-source-is-no-rounded-zero.md) Sources that were taken for rounded zeros, and a rounded zero that was refused
+- [776](776-rare-calls-that-gave-another-answer.md) Rare calls that gave another answer than Python
+- [777](777-copysign-of-a-nan-stays-open.md) `copysign` of a NaN stays open
+- [778](778-review-of-changed-tests-of-the-compiler.md) A review of the tests that journal 765 to 773 changed
+
+### Clients, exports and launchers
+
+- [780](780-a-local-cluster-deleted-its-data.md) A local cluster deleted node folders that held commits
+- [781](781-a-failed-first-job.md) A first Slurm job that failed half way lost its commits
+- [782](782-the-third-slurm-job.md) The third overlapping Slurm job never joined
+- [783](783-a-node-proves-itself.md) The token went to whoever had a stopped node's port
+- [784](784-a-copy-of-a-folder.md) Commands on a copy of a local cluster's folder acted on the original
+- [785](785-one-bad-address.md) One bad address failed every client
+- [786](786-run-and-wait-ignored-their-limit.md) `run` and `wait` ignored their limit while the cluster was silent
+- [787](787-a-late-change-after-a-repeated-delete.md) A change that was given up landed after a repeated delete
+- [788](788-damaged-tables.md) Damaged tables were acknowledged
+- [789](789-default-ids-by-value.md) Default batch ids dropped one table and counted another twice
+- [790](790-a-file-is-divided-once.md) A file's rows counted twice when it was divided in another way
+- [791](791-a-batch-is-fixed-when-handed-over.md) `ingest` sent a later table under an earlier id
+- [792](792-a-drop-folder.md) One bad file stopped every later cycle of `stratus run`
+- [793](793-an-export-is-whole.md) Exports were mixed, destroyed, or taken on trust
+- [794](794-a-restore-is-exact.md) A restored export differed from its commit
+- [795](795-one-decoder.md) Missing values were taken as numbers on some routes
+- [796](796-labels-that-were-misread.md) Labelled data landed in the wrong place
+- [797](797-radar-codes-after-arithmetic.md) Unfolded NEXRAD lost every inbound velocity
+- [798](798-a-resumed-load.md) A resumed load mixed two initial states
+- [799](799-running-a-script-again.md) A script that had succeeded failed when it was run again
+- [800](800-stale-valid-ranges.md) A valid range was applied to values that it no longer described
+- [801](801-copied-radar-moments.md) A copied radar moment kept its codes for no echo as measurements
+- [802](802-other-columns-in-a-default-id.md) Columns that the model does not name were decoded for the default id
+- [803](803-an-export-replaced-during-a-restore.md) A restore mixed two exports
+- [804](804-a-late-part.md) A load in parts mixed two initial states in silence
+- [805](805-another-users-relay.md) A relay at a drained node's URL got the token
+- [806](806-strangers-at-most-addresses.md) Strangers at most addresses ended a wait for the cluster
+- [807](807-an-export-left-aside.md) On NFS, a killed overwrite hid the backup from a restore
+- [808](808-a-table-like-one-of-0-2-0.md) A new table can be taken for one that 0.2.0 sent
+- [809](809-no-drain-without-a-leader.md) A job that ended while the cluster had no leader did not drain
+- [810](810-parts-of-two-initial-states.md) Clients with two initial states committed a mix of them
+- [811](811-a-table-that-may-be-one-of-0-2-0.md) A new table was taken for one that 0.2.0 sent
+- [812](812-an-overwrite-on-nfs.md) On NFS, a killed overwrite left the export's path empty
+- [813](813-uneven-batches-of-a-file.md) A file with a categorical column could not be sent again
+- [814](814-differences-that-the-default-id-missed.md) The default id still missed some differences
+- [815](815-a-source-replaced-during-a-load.md) A Dataset or a file that was replaced during a load gave other cells
+- [816](816-velocities-changed-in-place.md) Velocities that were changed in place kept their codes as winds
+- [817](817-damage-that-a-restore-missed.md) A restore missed a changed chunk on three routes
+- [818](818-gaps-in-a-half-sent-file.md) A half-sent file of 0.2.0 counted rows twice
+- [819](819-a-source-that-changed-after-its-hash.md) A source that changed after it was hashed was loaded
+- [830](830-radar-codes-changed-in-part.md) Radar codes that were changed in part were kept as measurements
+- [831](831-racing-exports-without-locks.md) Racing exports without locks raised a bare OSError
+- [832](832-review-of-changed-client-tests.md) A review of the tests that changed with 810 to 817
+- [833](833-the-old-client-counted-rows-again.md) The client of 0.2.0 counted rows again
+- [834](834-labels-that-the-default-id-missed.md) The default id missed the labels of a dict's columns
+- [835](835-another-file-filled-the-gaps.md) Another file of the same name filled a half-sent file's gaps
+- [836](836-a-review-of-the-test-of-parts.md) A review of the test of loads in parts
+
+### Checks and costs
+
+- [820](820-what-was-taken-from-unreleased-work.md) What was taken from the unreleased work, and what was left
+- [821](821-reading-the-previous-format.md) Reading the previous format
+- [822](822-the-test-of-folds.md) The test of folds did not always split a block
+- [823](823-expiry-waits-for-a-third-copy.md) A test expected commits to expire at once
+- [850](850-checking-the-promises-from-outside.md) Checking the promises from outside
+- [851](851-one-auditor.md) One auditor
+- [852](852-a-pair-and-a-former-disk.md) A restarted pair waits if one disk is from a former voter
+- [853](853-a-backup-of-0-2-0-over-its-folders.md) A backup of 0.2.0 that is copied over its own folders is undone
+- [854](854-the-limits-of-0-2-0.md) What became of the limits of 0.2.0, and which are new
+- [855](855-review-of-the-wider-audit.md) Review of the wider audit
+- [856](856-a-second-check-from-outside.md) A second check from outside
