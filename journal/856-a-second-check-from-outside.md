@@ -13,6 +13,7 @@ The recorder of [850](850-checking-the-promises-from-outside.md) ran again on fr
 | 7e7760e1 | 8306 | plain, 3 nodes, kills, old disks and wipes | 26,886 | 17 |
 | 3177ac58 | 8308 | plain, 3 nodes, kills, old disks and wipes | 18,697 | 15 |
 | 3177ac58 | 8307 | plain, 3 nodes, kills, old disks and wipes | 25,414 | 19 |
+| a94cc37c | 8309 | pair, kills, old disks and wipes | 9,130 | 8 |
 
 Three busy clusters of 0.2.0 were upgraded as in 850. All bits were equal.
 
