@@ -83,6 +83,14 @@ struct Claim<'a> {
 }
 
 impl Admission {
+    pub fn new(overstays: Overstays) -> Admission {
+        Admission { overstays, ..Admission::default() }
+    }
+
+    pub fn end_term(&mut self) -> Overstays {
+        self.overstays.end_term()
+    }
+
     /// The most iterations that a run may have open.
     pub fn window(&self, id: RunId) -> u64 {
         self.places.get(&id).map_or(0, |place| place.window)

@@ -3,6 +3,7 @@
 //! A run normally gives memory back as its open iterations commit, but one iteration can take hours.
 //! Such a run is restarted from its last commit. It then opens one iteration at a time, which leaves
 //! the most room for others, and is given twice as long each time, so that it does commit in the end.
+//! A node keeps these counts from one of its terms to the next, since terms may be shorter than that.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use crate::{Iteration, SimId, Time};
 type Key = (SimId, bool);
 
 #[derive(Default)]
-pub(super) struct Overstays(BTreeMap<Key, Record>);
+pub(crate) struct Overstays(BTreeMap<Key, Record>);
 
 struct Record {
     /// Since when another run has been waiting for this run's memory.
@@ -25,6 +26,12 @@ struct Record {
 }
 
 impl Overstays {
+    /// Takes the counts of restarts for a later term. The waits that were being timed end here.
+    pub(super) fn end_term(&mut self) -> Overstays {
+        self.0.values_mut().for_each(|record| record.since = None);
+        std::mem::take(self)
+    }
+
     /// Forgets all but `runs`, and the restarts of those that commit within a turn again.
     pub fn follow<'a>(&mut self, runs: impl Iterator<Item = &'a Run>, now: Time) {
         let mut previous = std::mem::take(&mut self.0);

@@ -147,6 +147,23 @@ fn runs_whose_iterations_are_longer_than_a_turn_all_commit() {
 }
 
 #[test]
+fn runs_whose_iterations_are_longer_than_a_term_all_commit() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 100, SECOND / 2);
+        let sims = [(); 2].map(|()| start_experiment(&mut scene));
+        for _ in 0..40 {
+            scene.world.pass(100 * SECOND);
+            if sims.iter().all(|sim| scene.world.ledger().simulations[sim].committed > Some(0)) {
+                return;
+            }
+            scene.world.elect();
+        }
+        panic!("each new leader restarts the runs as early as the first did");
+    });
+}
+
+#[test]
 fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
