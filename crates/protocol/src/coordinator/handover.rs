@@ -16,7 +16,7 @@ use super::Coordinator;
 use super::admission::lacks_inputs;
 use super::settings::{
     HANDOVER_BACKOFF, HANDOVER_MEMORY, INQUIRY_DELAY, INQUIRY_DELAY_PER_MEMBER, INQUIRY_TIMEOUT,
-    MAX_BLOCKED_DELAY, MAX_INQUIRED_NODES, MAX_INQUIRY_DELAY, STALL_TIME,
+    MAX_BLOCKED_DELAY, MAX_HANDOVER_DELAY, MAX_INQUIRED_NODES, MAX_INQUIRY_DELAY, STALL_TIME,
 };
 use crate::ledger::{Member, NodeHealth};
 use crate::message::{PeerRequest, PeerResponse, Report};
@@ -89,7 +89,9 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
         if std::mem::replace(&mut most_silent, before.nodes.len()) < before.nodes.len() {
             inquiries = 0;
         }
-        let delay = delay(cx, inquiries, before.is_blocking) + INQUIRY_DELAY_PER_MEMBER * members;
+        let handovers = || recent(cx.leader_tracker.handovers.get(), cx.rt.now());
+        let delay =
+            delay(handovers(), inquiries, before.is_blocking) + INQUIRY_DELAY_PER_MEMBER * members;
         if before.nodes.len() < before.least_witnesses() {
             since = cx.rt.now();
         } else if cx.rt.now() >= since + delay {
@@ -99,7 +101,7 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
             let after = Silence::of(cx, coordinator, &progress);
             if let Some(successor) = successor(coordinator, &after, witnessed, round) {
                 tracing::warn!(%successor, "handing over: nodes can call that voter, and not this one");
-                cx.leader_tracker.handovers.set((handovers(cx) + 1, cx.rt.now()));
+                cx.leader_tracker.handovers.set((handovers() + 1, cx.rt.now()));
                 cx.rt.emit(Effect::TransferLeadership(vec![successor]));
             }
             (since, inquiries) = (cx.rt.now(), inquiries + 1);
@@ -108,17 +110,16 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
 }
 
 /// How often this node has lately handed over because nodes could not call it.
-fn handovers(cx: &Peers) -> u32 {
-    let (count, last) = cx.leader_tracker.handovers.get();
-    if cx.rt.now() < last + HANDOVER_MEMORY { count } else { 0 }
+fn recent((count, last): (u32, Time), now: Time) -> u32 {
+    if now < last + HANDOVER_MEMORY { count } else { 0 }
 }
 
 /// The time before an inquiry. It grows with each one that found nothing. It also grows with each
 /// handover, since it may be that every voter is cut off from some nodes.
-fn delay(cx: &Peers, inquiries: u32, is_blocking: bool) -> Duration {
+fn delay(handovers: u32, inquiries: u32, is_blocking: bool) -> Duration {
     let backoff = |count| INQUIRY_DELAY.saturating_mul(HANDOVER_BACKOFF.saturating_pow(count));
-    let delay = backoff(inquiries).min(MAX_INQUIRY_DELAY).max(backoff(handovers(cx)));
-    delay.min(if is_blocking { MAX_BLOCKED_DELAY } else { HANDOVER_MEMORY })
+    let delay = backoff(inquiries).min(MAX_INQUIRY_DELAY).max(backoff(handovers));
+    delay.min(if is_blocking { MAX_BLOCKED_DELAY } else { MAX_HANDOVER_DELAY })
 }
 
 /// For each other voter, those of a sample of the `silent` nodes that can call it and not this one.
@@ -176,4 +177,22 @@ fn successor(
     });
     let enough = counted.filter(|&(_, count)| count >= silence.least_witnesses());
     enough.max_by_key(|&(voter, count)| (count, is_fit(voter))).map(|(voter, _)| voter)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn five_voters_that_all_hand_over_do_not_speed_up_again() {
+        let (mut voters, mut now) = ([(0, Time::ZERO); 5], Time::ZERO);
+        for term in 0..100 {
+            let (voter, began) = (&mut voters[term % 5], now);
+            while now < began + delay(recent(*voter, now), 0, false) {
+                now += INQUIRY_DELAY;
+            }
+            *voter = (recent(*voter, now) + 1, now);
+            assert!(term < 25 || now - began == MAX_HANDOVER_DELAY, "term {term} was short");
+        }
+    }
 }
