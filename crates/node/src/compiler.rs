@@ -18,6 +18,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{Pid, Signal, kill_process};
 use stratus_kernel::{Compiled, Failure, Kernel, Model};
 
+use crate::child_time::MeteredChild;
 use crate::isolation::{self, Limits, read_frame, write_frame};
 use crate::scheduler;
 
@@ -92,6 +93,7 @@ fn compile(
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
     let mut compiler = Compiler(child.map_err(failed)?);
+    let _metered = MeteredChild::new(compiler.0.id());
     compiler.send(limits, module).map_err(failed)?;
     compiler.await_answer()?;
     let code = match compiler.receive() {

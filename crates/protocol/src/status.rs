@@ -71,7 +71,7 @@ pub struct Counters {
     pub trigger_s: f64,
     /// The part of `step_s` spent in aggregate.
     pub aggregate_s: f64,
-    /// Processor time in all other jobs: sorting, selecting, decoding.
+    /// Processor time in all other jobs: sorting, selecting, decoding, compiling.
     pub other_s: f64,
     /// Time with a step running or queued. While an iteration is open, time is added to the first
     /// that applies of this counter and the four `*_wait_s` counters.
