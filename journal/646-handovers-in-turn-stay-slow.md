@@ -11,6 +11,7 @@ also forgot its handovers after ten minutes, which had passed before its next tu
 **Fix.** A node remembers its handovers for an hour. The delay is still at most ten minutes, and 20 s if work waits.
 
 **Test.** `five_voters_that_all_hand_over_do_not_speed_up_again`, which fails with `tests/planted/handovers-are-soon-forgotten.patch`.
+The same 40 minutes now have 22 changes, of which 4 come in the last 25 minutes.
 
 **Cost.** While no voter can be called by every node, there is still one election every ten minutes. That is how a voter whose links have
 recovered is found. After several handovers within an hour, a node that is cut off from the leader alone may stay down for ten minutes.
