@@ -403,10 +403,13 @@ impl World {
             let is_right = !can_go && !is_gone || was_stranded;
             Promise::Progress.require(is_right, format_args!("{id} gave up draining"));
         }
-        let disk = self[id.host].disk_id();
+        let (disk, address) = (self[id.host].disk_id(), self[id.host].address);
         self.kill(id.host);
+        // Without a leader, a node with a new disk has not taken over its host's member yet.
+        let is_unjoined =
+            outcome == Err(Quit::NoLeader) && self.consensus.has_voter_on(id.host, address);
         let mut members = self.ledger().members.iter().filter(|it| Some(it.disk) == disk);
-        if members.any(|member| member.health != NodeHealth::Gone) {
+        if is_unjoined || members.any(|member| member.health != NodeHealth::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
             // The node had no other node to drain to. Its operator restarts it.
             self.marks.insert("a draining node was stranded");
