@@ -261,6 +261,9 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [642](642-the-last-pair-must-be-linked.md) The last two working machines must reach each other
 - [643](643-links-to-the-leader-count.md) A silent call to the leader counts as a failed link
 - [644](644-partitioned-holders-are-not-awaited.md) Partitioned holders are awaited no longer than dead ones
+- [645](645-overstays-outlast-a-term.md) A node remembers overstays from one of its terms to the next
+- [646](646-handovers-in-turn-stay-slow.md) Voters that hand over in turn do not speed up again
+- [647](647-children-count-as-overhead.md) The time of child processes counts as the node's overhead
 
 ### Copies and disks
 
@@ -436,6 +439,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [821](821-reading-the-previous-format.md) Reading the previous format
 - [822](822-the-test-of-folds.md) The test of folds did not always split a block
 - [823](823-expiry-waits-for-a-third-copy.md) A test expected commits to expire at once
+- [840](840-what-the-fixes-cost.md) What the fixes cost in time and memory
+- [841](841-a-drain-that-was-given-up-before-joining.md) The checker took a drain that was given up for one that had ended
 - [850](850-checking-the-promises-from-outside.md) Checking the promises from outside
 - [851](851-one-auditor.md) One auditor
 - [852](852-a-pair-and-a-former-disk.md) A restarted pair waits if one disk is from a former voter

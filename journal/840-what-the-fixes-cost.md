@@ -1,0 +1,32 @@
+# 840. What the fixes cost in time and memory
+
+Status: current
+
+The stand-in ran on 0.2.0 (9c3e70b) and on the fixed code in turn, three times each, on a 32-core EPYC machine that ran nothing else.
+Nothing was tuned. Every answer was right.
+
+```sh
+make bench ARGS="--nodes 16 --size stand-in --scenario calm --retention 100 --seed 7 --limit skip --check windows"
+```
+
+Each cell has the median, and then the range. The 16 nodes ran a94cc37c, and the 1,000 ran fd17b757.
+
+| | 0.2.0 | fixed |
+|---|---|---|
+| 16 nodes, calm: a cycle, s | 3.80 (3.70 to 3.85) | 3.75 (3.73 to 4.00) |
+| processor time, s | 90 (88 to 92) | 90 (90 to 96) |
+| a node's peak memory, MB | 323 (321 to 340) | 328 (327 to 347) |
+| 16 nodes, forecast day: the slowest cycle, s | 5.17 (4.99 to 5.41) | 5.11 (5.09 to 5.89) |
+| processor time, s | 92 (88 to 98) | 95 (94 to 128) |
+| a node's peak memory, MB | 426 (417 to 447) | 435 (431 to 453) |
+| 1,000 nodes, calm: a cycle, s | 25.1 (23.2 to 25.4) | 22.8 (22.4 to 27.8) |
+| processor time, s | 635 (621 to 687) | 698 (678 to 766) |
+| a node's peak memory, MB | 85 (84 to 105) | 91 (82 to 93) |
+
+On 16 nodes every median of the fixed code is within the range of 0.2.0. An earlier comparison, of 8b0bba22, showed a cost: 3.89 s against
+3.53 s calm, and 5.14 s against 4.61 s on a forecast day. So the cost is between nothing and about 11%, and three runs cannot say more.
+
+On 1,000 nodes the processor time is about 10% higher. The times of those cycles cannot be compared, because the host kept the processors of
+0.2.0's runs waiting about twice as long.
+
+Nothing was measured on separate machines. Costs in availability are in each bug's entry, and [854](854-the-limits-of-0-2-0.md) lists the new refusals and waits.
