@@ -8,7 +8,7 @@ Status: current
 [607](607-a-drain-ends-without-a-leader.md) says. The checker looked for a member with the new disk, found none, and concluded that the node had drained.
 The node had made no such claim, so the checker was wrong.
 
-**Fix.** A node that gives up for lack of a leader, while its host still has a vote, is restarted like any other stranded node. It must still have had no
-leader, and a node that reports a finished drain must still have no vote.
+**Fix.** A node that gives up for lack of a leader, while no member has its disk and its host still has a vote, is restarted like any other stranded node.
+Every other exit is checked as before. A reviewer found that the first form also excused a member that had gone, and gave this condition.
 
 **Test.** Seed 91200835 failed on the tree that showed it, and passed there with this change alone. Seeds do not carry over between trees.

@@ -403,20 +403,19 @@ impl World {
             let is_right = !can_go && !is_gone || was_stranded;
             Promise::Progress.require(is_right, format_args!("{id} gave up draining"));
         }
-        let (disk, address) = (self[id.host].disk_id(), self[id.host].address);
+        let disk = self[id.host].disk_id();
         self.kill(id.host);
-        // Without a leader, a node with a new disk has not taken over its host's member yet.
-        let is_unjoined =
-            outcome == Err(Quit::NoLeader) && self.consensus.has_voter_on(id.host, address);
-        let mut members = self.ledger().members.iter().filter(|it| Some(it.disk) == disk);
-        if is_unjoined || members.any(|member| member.health != NodeHealth::Gone) {
+        let has_vote = self.consensus.has_voter_on(id.host, self[id.host].address);
+        let members = || self.ledger().members.iter().filter(|it| Some(it.disk) == disk);
+        // Without a leader, a node with a new disk cannot take over its host's member.
+        let is_unjoined = outcome == Err(Quit::NoLeader) && has_vote && members().next().is_none();
+        if is_unjoined || members().any(|member| member.health != NodeHealth::Gone) {
             Promise::Progress.require(outcome.is_err(), format_args!("{id} is drained, not gone"));
             // The node had no other node to drain to. Its operator restarts it.
             self.marks.insert("a draining node was stranded");
             return self.after(Duration::from_secs(1), move |world| world.start(id.host));
         }
-        let is_spared = !self.consensus.has_voter_on(id.host, self[id.host].address);
-        Promise::Progress.require(is_spared, format_args!("{id} left with its vote"));
+        Promise::Progress.require(!has_vote, format_args!("{id} left with its vote"));
         self.marks.insert("a node drained and left");
         self[id.host].retired = true;
         self.consensus.lose_disk(id.host);
