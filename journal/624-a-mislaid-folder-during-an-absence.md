@@ -34,4 +34,4 @@ Two tests of 617 required progress after both voters had restarted together. Tha
 
 ## The cost
 
-If both remaining voters restart together, they wait for the third, as in 0.2.0.
+If both remaining voters restart together, they wait for the third, as in 0.2.0. That is among the known issues.
