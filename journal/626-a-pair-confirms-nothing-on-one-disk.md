@@ -26,7 +26,7 @@ Changes wait for the second voter, which takes about a second if its node runs a
 ## What stays
 
 **The log still loses such entries,** as `a_pair_loses_entries_to_a_mislaid_folder_and_an_old_disk` shows. The survivor must commit alone to let a new partner join.
-The random seeds found it too (92090 and 93162), when their new fault of [624](624-a-mislaid-folder-during-an-absence.md) struck a pair. It now strikes only three voters.
+The random seeds found it too (92090 and 93162), when their new fault of [624](624-a-mislaid-folder-during-an-absence.md) struck a pair. It now strikes only three voters or more, and passed 2,000 fresh seeds from 55000000.
 The only cure in the log is to need an operator for an emptied folder again.
 
 **Without a simulation,** a node that does not hold the log cannot tell such a pair from a founder that is still alone, and confirms tokens and limits. That is among the known issues.
