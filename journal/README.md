@@ -441,6 +441,8 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [823](823-expiry-waits-for-a-third-copy.md) A test expected commits to expire at once
 - [840](840-what-the-fixes-cost.md) What the fixes cost in time and memory
 - [841](841-a-drain-that-was-given-up-before-joining.md) The checker took a drain that was given up for one that had ended
+- [842](842-two-seeds-that-still-fail.md) Two fresh seeds that still fail
+- [843](843-the-check-after-the-last-fixes.md) The check from outside after the last fixes
 - [850](850-checking-the-promises-from-outside.md) Checking the promises from outside
 - [851](851-one-auditor.md) One auditor
 - [852](852-a-pair-and-a-former-disk.md) A restarted pair waits if one disk is from a former voter
