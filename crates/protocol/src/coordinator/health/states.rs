@@ -45,7 +45,8 @@ pub fn next(status: NodeHealth, symptom: Symptom, quarantine: Option<Cause>) -> 
 }
 
 /// A node's recent statuses. Whether a link or a disk is well again shows only under work, so a
-/// node is tried again after a quarantine, with exponential backoff.
+/// node is tried again after a quarantine, with exponential backoff. Only a quarantine that ran to
+/// its end lengthens the next: one that was cut short has not shown that its length is too little.
 #[derive(Default)]
 pub struct StatusHistory {
     /// Its status at the last review, and since when it has had that.
@@ -53,6 +54,8 @@ pub struct StatusHistory {
     /// The cause and the end of its last quarantine.
     pub quarantine: Option<(Cause, Time)>,
     quarantine_length: Duration,
+    /// The length of the last quarantine that ran to its end.
+    completed_length: Duration,
     silence_ended: Option<Time>,
 }
 
@@ -60,6 +63,9 @@ impl StatusHistory {
     /// Records the node's status in the ledger, and starts a quarantine if one is due. The status
     /// comes from the ledger, so a new leader also quarantines the nodes that are already degraded.
     pub fn record(&mut self, status: NodeHealth, now: Time) {
+        if self.quarantine.is_some_and(|(_, until)| now >= until) {
+            self.completed_length = self.quarantine_length;
+        }
         let (was, since) = self.status.unwrap_or((NodeHealth::Down, Time::ZERO));
         if status == was {
             return;
@@ -75,8 +81,8 @@ impl StatusHistory {
             NodeHealth::Degraded(_) if self.quarantined_for(now).is_some() => {}
             NodeHealth::Degraded(cause) => {
                 let is_relapse = now < since + MAX_QUARANTINE;
-                let longer =
-                    if is_relapse { self.quarantine_length * BACKOFF } else { Duration::ZERO };
+                self.completed_length *= u32::from(is_relapse);
+                let longer = self.completed_length * BACKOFF;
                 self.quarantine_length = longer.clamp(MAX_TIMEOUT, MAX_QUARANTINE);
                 self.quarantine = Some((cause, now + self.quarantine_length));
             }
