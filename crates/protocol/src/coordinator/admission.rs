@@ -56,6 +56,9 @@ struct Place {
     /// The simulation, and whether the run is a replay. A restart changes the run's id, but not this.
     key: (SimId, bool),
     queued_at: Time,
+    /// The index of the run's newest commit when it was queued. A new leader queues all runs at
+    /// once, and this puts those that have waited longest first.
+    served_at: Option<Index>,
     /// When the run first had an iteration open in its present turn.
     turn_began: Option<Time>,
     /// The run's newest commit, and when it was first seen.
@@ -225,7 +228,7 @@ impl Admission {
             }
             let (old, rows) = (previous.remove(&id), rows(ledger, run));
             self.is_disturbed |= old.as_ref().is_some_and(|it| it.rows != rows);
-            let place = old.unwrap_or_else(|| Place::new(run, need, &previous, now));
+            let place = old.unwrap_or_else(|| Place::new(ledger, run, need, &previous, now));
             let progress =
                 if place.progress.0 == run.done { place.progress } else { (run.done, now) };
             self.places.insert(id, Place { window: 0, need, rows, progress, ..place });
@@ -253,7 +256,10 @@ impl Admission {
             let is_stalled = now >= self.places[&claim.id].progress.1 + MEMORY_TURN;
             claim.is_blocked = is_stalled && lacks_inputs(ledger, claim.run);
         }
-        claims.sort_by_key(|claim| (self.places[&claim.id].queued_at, claim.id));
+        claims.sort_by_key(|claim| {
+            let place = &self.places[&claim.id];
+            (place.queued_at, place.served_at, claim.id)
+        });
         let (mut counts, mut rounds) = (BTreeMap::<_, usize>::new(), BTreeMap::new());
         for claim in &*claims {
             let owner = &ledger.simulations[&claim.run.sim].definition.owner;
@@ -374,12 +380,20 @@ impl Admission {
 impl Place {
     /// A place at the back of the queue. A restart is not progress, so a run that replaces one of
     /// `others` has been stalled for as long as that one.
-    fn new(run: &Run, need: Need, others: &BTreeMap<RunId, Place>, now: Time) -> Place {
+    fn new(
+        ledger: &Ledger,
+        run: &Run,
+        need: Need,
+        others: &BTreeMap<RunId, Place>,
+        now: Time,
+    ) -> Place {
         let key = (run.sim, run.replay_to.is_some());
         let replaced = others.values().find(|other| other.key == key);
         let progress = replaced.map_or((run.done, now), |it| it.progress);
         let (turn_began, window, rows) = Default::default();
-        Place { key, queued_at: now, turn_began, progress, window, need, rows }
+        let start = ledger.simulations[&run.sim].state(run.done);
+        let served_at = ledger.checkpoints.get(&start).map(|it| it.since);
+        Place { key, queued_at: now, served_at, turn_began, progress, window, need, rows }
     }
 }
 

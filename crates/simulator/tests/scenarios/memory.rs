@@ -164,6 +164,23 @@ fn runs_whose_iterations_are_longer_than_a_term_all_commit() {
 }
 
 #[test]
+fn runs_take_turns_although_each_term_is_shorter_than_a_turn() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 100, SECOND / 100);
+        let sims = [(); 3].map(|()| start_experiment(&mut scene));
+        for _ in 0..20 {
+            scene.world.pass(15 * SECOND);
+            if sims.iter().all(|sim| scene.world.ledger().simulations[sim].committed > Some(0)) {
+                return;
+            }
+            scene.world.elect();
+        }
+        panic!("each new leader admits the same run");
+    });
+}
+
+#[test]
 fn a_takeover_restarts_a_run_whose_open_iterations_no_longer_fit() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
