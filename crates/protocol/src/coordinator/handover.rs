@@ -16,7 +16,8 @@ use super::Coordinator;
 use super::admission::lacks_inputs;
 use super::settings::{
     HANDOVER_BACKOFF, HANDOVER_MEMORY, INQUIRY_DELAY, INQUIRY_DELAY_PER_MEMBER, INQUIRY_TIMEOUT,
-    MAX_BLOCKED_DELAY, MAX_HANDOVER_DELAY, MAX_INQUIRED_NODES, MAX_INQUIRY_DELAY, STALL_TIME,
+    MAX_BLOCKED_DELAY, MAX_HANDOVER_DELAY, MAX_INQUIRED_NODES, MAX_INQUIRY_DELAY, PROMPT_HANDOVERS,
+    SETTLED_TIME, STALL_TIME,
 };
 use crate::ledger::{Member, NodeHealth};
 use crate::message::{PeerRequest, PeerResponse, Report};
@@ -43,6 +44,8 @@ struct Silence {
     nodes: Vec<SocketAddr>,
     /// Whether work waits for them, or may do so because a link to this leader has failed too.
     is_blocking: bool,
+    /// Whether a commit is overdue. That may be their doing, or the iteration may be a long one.
+    is_stalled: bool,
     /// Whether any of them has been silent for so long that it is down.
     is_lasting: bool,
 }
@@ -56,9 +59,9 @@ impl Silence {
             links.any(|ends| cx.id().is_some_and(|me| ends.contains(&me)))
         };
         let unheard = || ledger.members.iter().filter(|it| !it.is_reachable());
+        let is_stalled = cx.rt.now() >= progress.at + STALL_TIME;
         let is_blocking = unheard().next().is_some()
-            && (cx.rt.now() >= progress.at + STALL_TIME
-                || health.reports().any(ends_here)
+            && (health.reports().any(ends_here)
                 || ledger.check_durability().is_err()
                 || !ledger.has_machines(ledger.copies_wanted(), Member::is_reachable)
                 || ledger.active_runs().any(|(_, run)| lacks_inputs(ledger, run)));
@@ -66,13 +69,25 @@ impl Silence {
         let missed =
             || unheard().filter(|it| it.is_alive() || is_needed && it.health != NodeHealth::Gone);
         let is_lasting = missed().any(|it| !it.is_alive());
-        Silence { nodes: missed().map(|it| it.address).collect(), is_blocking, is_lasting }
+        let nodes = missed().map(|it| it.address).collect();
+        Silence { nodes, is_blocking, is_stalled, is_lasting }
     }
 
     /// How many nodes must prefer another voter. One failed link is no more the leader's fault
     /// than the other end's, so it counts only if work waits, or once it has cost a member.
     fn least_witnesses(&self) -> usize {
-        if self.is_blocking || self.is_lasting { 1 } else { 2 }
+        if self.is_blocking || self.is_stalled || self.is_lasting { 1 } else { 2 }
+    }
+
+    /// The longest time before an inquiry. A stall that several handovers have not ended is
+    /// probably a long iteration, and each further handover would make nodes repeat its steps.
+    fn max_delay(&self, handovers: u32) -> Duration {
+        let doublings = match (self.is_blocking, self.is_stalled) {
+            (true, _) => 0,
+            (false, true) => handovers.saturating_sub(PROMPT_HANDOVERS),
+            (false, false) => u32::MAX,
+        };
+        MAX_BLOCKED_DELAY.saturating_mul(2u32.saturating_pow(doublings)).min(MAX_HANDOVER_DELAY)
     }
 }
 
@@ -81,6 +96,8 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
     // Since when the silence has lasted or since the last inquiry, and the inquiries so far.
     let (mut since, mut inquiries, mut most_silent) = (cx.rt.now(), 0, 0);
     let mut round = coordinator.term.0 as usize;
+    // When this leader was last in doubt, and whether its last inquiry found a better one.
+    let (mut doubted_at, mut has_successor) = (cx.rt.now(), false);
     loop {
         cx.rt.sleep(INQUIRY_DELAY / 2).await;
         progress.update(cx, coordinator);
@@ -89,9 +106,15 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
         if std::mem::replace(&mut most_silent, before.nodes.len()) < before.nodes.len() {
             inquiries = 0;
         }
+        let is_unexplained = inquiries == 0 || has_successor;
+        if !before.nodes.is_empty() && is_unexplained {
+            doubted_at = cx.rt.now();
+        } else if cx.rt.now() >= doubted_at + SETTLED_TIME {
+            cx.leader_tracker.handovers.take();
+        }
         let handovers = || recent(cx.leader_tracker.handovers.get(), cx.rt.now());
-        let delay =
-            delay(handovers(), inquiries, before.is_blocking) + INQUIRY_DELAY_PER_MEMBER * members;
+        let delay = delay(handovers(), inquiries).min(before.max_delay(handovers()))
+            + INQUIRY_DELAY_PER_MEMBER * members;
         if before.nodes.len() < before.least_witnesses() {
             since = cx.rt.now();
         } else if cx.rt.now() >= since + delay {
@@ -99,7 +122,9 @@ pub(super) async fn watch(cx: &Rc<Peers>, coordinator: &Coordinator) {
             let witnessed = inquire(cx, coordinator, &before.nodes, round).await;
             progress.update(cx, coordinator);
             let after = Silence::of(cx, coordinator, &progress);
-            if let Some(successor) = successor(coordinator, &after, witnessed, round) {
+            let successor = successor(coordinator, &after, witnessed, round);
+            has_successor = successor.is_some();
+            if let Some(successor) = successor {
                 tracing::warn!(%successor, "handing over: nodes can call that voter, and not this one");
                 cx.leader_tracker.handovers.set((handovers() + 1, cx.rt.now()));
                 cx.rt.emit(Effect::TransferLeadership(vec![successor]));
@@ -116,10 +141,9 @@ fn recent((count, last): (u32, Time), now: Time) -> u32 {
 
 /// The time before an inquiry. It grows with each one that found nothing. It also grows with each
 /// handover, since it may be that every voter is cut off from some nodes.
-fn delay(handovers: u32, inquiries: u32, is_blocking: bool) -> Duration {
+fn delay(handovers: u32, inquiries: u32) -> Duration {
     let backoff = |count| INQUIRY_DELAY.saturating_mul(HANDOVER_BACKOFF.saturating_pow(count));
-    let delay = backoff(inquiries).min(MAX_INQUIRY_DELAY).max(backoff(handovers));
-    delay.min(if is_blocking { MAX_BLOCKED_DELAY } else { MAX_HANDOVER_DELAY })
+    backoff(inquiries).min(MAX_INQUIRY_DELAY).max(backoff(handovers).min(MAX_HANDOVER_DELAY))
 }
 
 /// For each other voter, those of a sample of the `silent` nodes that can call it and not this one.
@@ -188,7 +212,7 @@ mod tests {
         let (mut voters, mut now) = ([(0, Time::ZERO); 5], Time::ZERO);
         for term in 0..100 {
             let (voter, began) = (&mut voters[term % 5], now);
-            while now < began + delay(recent(*voter, now), 0, false) {
+            while now < began + delay(recent(*voter, now), 0) {
                 now += INQUIRY_DELAY;
             }
             *voter = (recent(*voter, now) + 1, now);

@@ -313,3 +313,39 @@ fn holders_that_cannot_be_called_are_awaited_no_longer_than_dead_ones() {
         commit_more(&mut scene, leader);
     });
 }
+
+#[test]
+fn a_cut_after_a_calm_is_not_delayed_by_the_handovers_for_earlier_cuts() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 6, 0);
+        for _ in 0..14 {
+            let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
+            separate(&mut scene, &[leader], &[worker]);
+            scene.world.pass(60 * SECOND);
+            assert!(scene.member(worker).is_reachable());
+            scene.world.heal();
+            scene.world.pass(90 * SECOND);
+        }
+    });
+}
+
+#[test]
+fn a_long_iteration_does_not_keep_voters_handing_over_as_if_work_waited() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 7, 0);
+        let (sim, workers) = (scene.sim, workers(&scene));
+        for (&voter, &worker) in hosts_but(&scene, &workers).iter().zip(workers.iter().cycle()) {
+            separate(&mut scene, &[voter], &[worker]);
+        }
+        scene.world.set_times(SECOND / 100, 10 * SECOND);
+        scene.world.call(Request::Run { sim, until: 1000 }).unwrap();
+        scene.world.pass(600 * SECOND);
+        let mut leaders = Vec::new();
+        for _ in 0..300 {
+            scene.world.pass(SECOND);
+            leaders.extend(scene.world.leader());
+        }
+        leaders.dedup();
+        assert!(leaders.len() <= 6, "{leaders:?} led within five minutes");
+    });
+}
