@@ -22,6 +22,11 @@ impl Clock {
         reading.saturating_sub(self.reading(now)).div_f64(self.rate) + Duration::from_micros(1)
     }
 
+    /// Whether the clock runs at the true rate.
+    pub fn is_true(&self) -> bool {
+        self.rate == 1.0
+    }
+
     pub fn disturb(&mut self, now: Duration, jump: Duration, rate: f64) {
         *self = Clock { since: (now, self.reading(now) + jump), rate };
     }

@@ -219,6 +219,7 @@ impl World {
         if self.clients.active || self.confirmed_leader().is_none() {
             self.consensus.leaderless_at = self.now;
         }
+        self.note_contacts(self.confirmed_leader());
         if let Some(leader) = self.confirmed_leader() {
             self.consensus.election_at = self.now + ELECTION_TIMEOUT;
             self.reconfigure(leader);

@@ -200,7 +200,10 @@ impl World {
     /// Asks the node on `host` to hand over its work and stop, as SIGTERM does.
     pub fn drain(&mut self, host: HostId) {
         self[host].leaving = true;
-        if let Some(id) = self[host].process.as_ref().map(|process| process.id) {
+        let now = self.now;
+        if let Some(process) = &mut self[host].process {
+            process.contact.told_at.get_or_insert(process.clock.reading(now));
+            let id = process.id;
             self.tell(id, Event::Drain);
         }
     }

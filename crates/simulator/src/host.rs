@@ -11,7 +11,7 @@ use stratus_protocol::{
 };
 use stratus_store::{Disk, Entry, Failure, SimulatedDisk, Store};
 
-use crate::check::Promise;
+use crate::check::{Contact, Promise};
 use crate::clock::Clock;
 use crate::disk::{DiskQueue, found};
 use crate::ids::{CLUSTER, HostId, ProcessId};
@@ -75,6 +75,7 @@ pub(crate) struct Process {
     pub has_unseen_damage: bool,
     /// The last leader hint that consensus gave the process.
     pub leader_hint: Option<SocketAddr>,
+    pub contact: Contact,
     /// The log's last index when the process started.
     index_at_start: stratus_protocol::Index,
     /// The number of seeds that the process was started with.
@@ -239,6 +240,7 @@ impl World {
             is_unlinked: false,
             has_unseen_damage: false,
             leader_hint: None,
+            contact: Contact::default(),
             index_at_start: self.ledger().index,
             seeds: self.hosts.len(),
             alarm: None,
@@ -391,6 +393,8 @@ impl World {
             let is_excused = self.now < self.consensus.leaderless_at + LEADERLESS_EXCUSE;
             Promise::Progress
                 .require(is_excused, format_args!("{id} gave up a drain with a leader"));
+            self.check_leaderless_exit(id);
+            self.marks.insert("a drain was given up for lack of a leader");
         } else if let (Err(_), Some(process)) = (&outcome, &self[id.host].process) {
             let ledger = process.node.ledger();
             let can_go = ledger.has_machines(2, |it| it.is_alive() && !it.draining);

@@ -126,6 +126,12 @@ impl World {
         self.awake(a).and(self.awake(b)).is_some() && self.answers_pings(a, b)
     }
 
+    /// Whether the nodes on `a` and `b` can call each other, with messages of any size.
+    pub(crate) fn is_fully_linked(&self, a: HostId, b: HostId) -> bool {
+        let losses = [self.network.losses(a, b), self.network.losses(b, a)];
+        self.linked(a, b) && losses.iter().all(|it| it.is_empty())
+    }
+
     /// Whether the connections from `a` to `b` stay alive, which takes no main thread.
     fn answers_pings(&self, a: HostId, b: HostId) -> bool {
         let runs =

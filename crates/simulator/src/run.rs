@@ -152,8 +152,10 @@ impl World {
         self.until("the voters are in place", |world| world.has_all_its_voters());
         self.perhaps_begin_work();
         self.clients.shunned = afflict_network(self);
+        let commits = self.ledger().commits;
         self.exercise_all();
-        self.marks.insert("work went on during a partial partition");
+        let has_committed = self.ledger().commits > commits;
+        self.marks.extend(has_committed.then_some("work went on during a partial partition"));
         self.clients.shunned.clear();
         self.heal();
         self.hear_from_every_node();

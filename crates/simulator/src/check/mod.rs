@@ -5,6 +5,8 @@
 //! | `log.rs` | every entry: commits against the reference and the disks, batches, retention |
 //! | `disks.rs` | what each disk has flushed, and whether listed holders really hold |
 //! | `drains.rs` | the copies that are left when a node has drained |
+//! | `leaderless.rs` | how long a node had no leader, when it gives up a drain |
+//! | `accounts.rs` | the bytes on each disk, against what is reserved |
 //! | `replies.rs` | every reply to a client, against what was true when it asked |
 //! | `changes.rs` | every change of a tag, retention, goal, token or limit, against the open calls |
 //! | `history.rs` | pages of commits and batches, against all that the log has recorded |
@@ -18,6 +20,7 @@ mod disks;
 mod drains;
 mod forks;
 mod history;
+mod leaderless;
 mod log;
 mod reference;
 mod replies;
@@ -31,6 +34,7 @@ use stratus_protocol::ledger::{Ack, Definition, Fork, Member, Simulation, Stored
 use stratus_protocol::{Iteration, SimId, StateId};
 
 pub(crate) use changes::{GUEST, Settings};
+pub(crate) use leaderless::Contact;
 pub(crate) use replies::Circumstances;
 
 /// A guarantee that a checker can find violated.
