@@ -1,6 +1,6 @@
 # 777. `copysign` of a NaN stays open
 
-Status: current
+Status: replaced by 940
 
 ## How it showed
 
@@ -18,4 +18,4 @@ The compiler takes every NaN as positive, because WebAssembly leaves the sign of
 | fail if the sign bit is set | whether a model fails would depend on the machine |
 | fail for every NaN | models that pass a missing value through `copysign`, which now get Python's answer |
 
-None of these was built. The script is `copysign_ignores_the_sign_of_a_nan.py`, among the known issues.
+None of these was built. [Journal 940](940-copysign-of-a-nan-fails.md) builds a narrower form of the last.

@@ -4,6 +4,7 @@ import collections
 import enum
 import functools
 import itertools
+import math
 from dataclasses import InitVar, dataclass
 from typing import NamedTuple
 
@@ -321,6 +322,95 @@ def clips_float32_between_a_float_and_a_float64(x, n):
 @stopped("along one dimension")
 def takes_a_matrix_of_quantiles(x, n):
     return np.percentile([x, 1.0], np.ones((2, n))).sum()
+
+
+@stopped("nothing to average")
+def averages_no_columns(x, n):
+    return np.average(np.ones((2, n)), 0).sum()
+
+
+@stopped("depends on its values")
+def shifts_no_integers_by_an_empty_list(x, n):
+    counts = np.arange(n)
+    counts >>= list(range(n))
+    return counts.sum()
+
+
+@stopped("no quantiles")
+def takes_no_quantiles_of_nothing(x, n):
+    return np.percentile(np.ones((2, n)), range(n)).sum()
+
+
+# The sign of a NaN
+
+
+@stopped("sign from a NaN")
+def takes_the_sign_of_a_missing_value(x, n):
+    return math.copysign(1, -(math.nan if x < 0 else x))
+
+
+@stopped("sign from a NaN")
+def takes_the_sign_of_a_constant_nan(x, n):
+    return x + math.copysign(1, 0 * math.inf)
+
+
+@stopped("sign from a NaN")
+def takes_the_signs_of_an_array_with_a_nan(x, n):
+    return np.copysign(2.0, np.sqrt(np.array([1.0, x]))).sum()
+
+
+@agrees
+def passes_a_missing_value_through_copysign(x, n):
+    value = math.nan if x < 0 else -x
+    root = math.copysign(math.sqrt(abs(value)), value) + math.modf(value)[0]
+    return 9.0 if math.isnan(root) else root
+
+
+# Keys
+
+
+@stopped("unhashable")
+def stores_a_list_in_an_empty_dict(x, n):
+    table = {}
+    table[[x]] = 1
+    return len(table)
+
+
+@stopped("unhashable")
+def looks_for_a_list_in_an_empty_dict(x, n):
+    return {}.get([x], 2.0)
+
+
+@stopped("unhashable")
+def looks_for_a_list_among_no_keys(x, n):
+    keys = {}.keys()
+    return float([x] in keys)
+
+
+@stopped("unhashable")
+def looks_for_a_list_among_no_pairs(x, n):
+    return float(([x], 1) in {}.items())
+
+
+@stopped("unhashable")
+def has_a_list_as_its_key_on_one_path(x, n):
+    return len({(1, [x] if n > 2 else None): 1})
+
+
+@stopped("unhashable")
+def has_a_key_of_some_lists(x, n):
+    return len({tuple([x] for _ in range(n)): 1})
+
+
+@stopped("unhashable")
+def makes_a_set_of_a_namedtuple_with_a_list(x, n):
+    return len({Vector(x, [n])})
+
+
+@agrees
+def has_keys_of_many_kinds(x, n):
+    table = {tuple(range(n)): 1, Vector(x, n): 2, None: 3}
+    return len(table) + ((n, x) in {1: x}.items()) + (n in {1, 2})
 
 
 # Iterators

@@ -335,7 +335,9 @@ def test_the_sign_of_a_nan_cannot_be_seen():
     def aggregate(cell, total):
         cell.t = math.copysign(1, cell.t * math.inf)
 
-    assert stratus.reference(model, {"t": [0.0, -1.0]})["t"].values.tolist() == [1, -1]
+    assert stratus.reference(model, {"t": [1.0, -1.0]})["t"].values.tolist() == [1, -1]
+    with pytest.raises(stratus.ModelError, match=r"(?s)math\.copysign\(1, cell.*sign from a NaN"):
+        stratus.reference(model, {"t": [0.0, -1.0]})
 
 
 @pytest.mark.parametrize("make", [stratus.models.barnes, stratus.models.cressman])

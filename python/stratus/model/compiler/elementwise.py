@@ -87,6 +87,8 @@ def update(flow: Flow, target: Array, result: Array) -> None:
             f"an array of {target.dtype} cannot hold {result.dtype}. Write `a = a + b`, or make "
             "the array with floats."
         )
+    if target.dtype.kind != "f" and Mark.FLOAT_IF_EMPTY not in target.marks:
+        arrays.check_dtype_is_known(flow, result)
     arrays.assign(flow, target, result)
 
 

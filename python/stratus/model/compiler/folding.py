@@ -88,12 +88,17 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
         return NotImplemented
     except (ArithmeticError, LookupError, ValueError) as error:
         flow.fail(f"{type(error).__name__}: {error}")
-    if not _is_data(result):
+    if not _is_data(result) or (not flow.as_in_0_2 and _sees_a_nans_sign(function, given)):
         return NotImplemented
     if flow.as_in_0_2 or not _is_rounded(result):
         return result
     with np.errstate(all="ignore"):
         return _as_on_a_node(result, function, given, named)
+
+
+def _sees_a_nans_sign(function: Any, arguments: list[Any]) -> bool:
+    """The sign of a NaN that the client has computed depends on its processor."""
+    return function in (math.copysign, np.copysign, np.signbit) and math.isnan(arguments[-1])
 
 
 def _is_rounded(result: Any) -> bool:

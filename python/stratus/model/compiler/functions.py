@@ -55,18 +55,40 @@ DOUBTFUL_ZERO = (
     "the result depends on the sign of a zero, which an integer does not have. Where an argument "
     "comes from an integer such as 0, write a float such as 0.0."
 )
+SIGN_OF_A_NAN = (
+    "ValueError: `copysign` cannot take its sign from a NaN, since that sign depends on the "
+    "processor. Test it with `math.isnan` first"
+)
+
+
+def _with_sign_of(flow: Flow, size: Any, sign: Any) -> Value:
+    """`copysign`, which takes a NaN as positive."""
+    x, y = as_float(flow, size), as_float(flow, sign)
+    _refuse_doubtful_zeros(flow, sign)
+    return x.intrinsic("copysign", y.where(y.equals(y), 1.0))
+
+
+def _refuse_doubtful_zeros(flow: Flow, *arguments: Any) -> None:
+    if any(type_of(flow, argument).doubtful_zero for argument in arguments):
+        raise UserCodeError(DOUBTFUL_ZERO)
+
+
+def _copysign(flow: Flow, size: Any, sign: Any) -> Value:
+    """This is the only way to see the sign of a NaN. So a result that is a NaN may have any."""
+    x, y = as_float(flow, size), as_float(flow, sign)
+    if not flow.as_in_0_2 and (y.op != "constant" or math.isnan(y.detail)):
+        flow.require(y.equals(y) | x.compare("!=", x), SIGN_OF_A_NAN)
+    _refuse_doubtful_zeros(flow, sign)
+    return _with_sign_of(flow, x, y)
 
 
 def _compute(flow: Flow, name: str, *arguments: Any) -> Value:
     """C's function of this name."""
-    first, *others = (as_float(flow, argument) for argument in arguments)
-    if name in ("atan2", "copysign"):
-        signed = arguments[name == "copysign" :]
-        if any(type_of(flow, argument).doubtful_zero for argument in signed):
-            raise UserCodeError(DOUBTFUL_ZERO)
     if name == "copysign":
-        # Processors disagree about the sign of a NaN, and this is how a model could see it.
-        return first.intrinsic(name, others[0].where(others[0].equals(others[0]), 1.0))
+        return _copysign(flow, *arguments)
+    first, *others = (as_float(flow, argument) for argument in arguments)
+    if name == "atan2":
+        _refuse_doubtful_zeros(flow, *arguments)
     if name == "pow":
         return arithmetic.power(flow, first, others[0])
     if name == "exp" and not flow.as_in_0_2:
@@ -209,6 +231,7 @@ promote, origin, assume_float = primitive(_promote), primitive(_origin), primiti
 fma = primitive(lambda flow, *values: flow.call_math("fma", *(as_float(flow, it) for it in values)))
 rint = primitive(lambda flow, value: as_float(flow, value).intrinsic("rint"))
 is_numpys_boolean = primitive(lambda flow, value: python_type(value) is np.bool_)
+with_sign_of = primitive(_with_sign_of)
 round_to_integer = primitive(_rounding("rint"))
 logarithm, hypot_of_two = primitive(_math_function("log")), primitive(_math_function("hypot"))
 

@@ -6,7 +6,14 @@ from typing import Any
 from stratus.model.compiler import lists
 from stratus.model.compiler.arrays import index_of, positions, steps
 from stratus.model.compiler.library.maths import Complex
-from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, as_key, has_step, refuse
+from stratus.model.compiler.library.primitives import (
+    ABSENT,
+    as_in_0_2,
+    as_key,
+    check_key,
+    has_step,
+    refuse,
+)
 from stratus.model.compiler.lists import as_tuple, shorten
 from stratus.model.compiler.registry import Intrinsic, implements, methods_of
 from stratus.model.compiler.values import Instance
@@ -247,21 +254,25 @@ class Dict:
         return self.key_list
 
     def __contains__(self, key):
+        check_key(key)
         return _has_key(self.key_list, key)
 
     def __getitem__(self, key):
+        check_key(key)
         for index in range(len(self.key_list)):
             if as_key(self.key_list[index]) == as_key(key):
                 return self.value_list[index]
         raise KeyError("the key is not in the dict")
 
     def get(self, key, default=None, /):
+        check_key(key)
         for index in range(len(self.key_list)):
             if as_key(self.key_list[index]) == as_key(key):
                 return self.value_list[index]
         return default
 
     def __setitem__(self, key, value):
+        check_key(key)
         for index in range(len(self.key_list)):
             if as_key(self.key_list[index]) == as_key(key):
                 self.value_list[index] = value
@@ -275,13 +286,13 @@ class Dict:
         return self[key]
 
     def keys(self):
-        return Items(self.key_list)
+        return Items(self.key_list) if as_in_0_2() else Keys(self.key_list)
 
     def values(self):
         return Items(self.value_list)
 
     def items(self):
-        return Pairs(self)
+        return Pairs(self) if as_in_0_2() else _SearchedPairs(self)
 
     def update(self, other=(), /, **named):
         for key, value in other.items() if isinstance(other, dict) else other:
@@ -316,6 +327,13 @@ class Items:
 
 
 @dataclass(frozen=True, eq=False)
+class Keys(Items):
+    def __contains__(self, key):
+        check_key(key)
+        return _has_key(self.items, key)
+
+
+@dataclass(frozen=True, eq=False)
 class Pairs:
     of: Any
 
@@ -331,6 +349,14 @@ class Pairs:
 
     def in_order(self):
         return _IndexedPairs(self.of)
+
+
+@dataclass(frozen=True, eq=False)
+class _SearchedPairs(Pairs):
+    def __contains__(self, pair):
+        if not isinstance(pair, tuple) or len(pair) != 2:
+            return False
+        return pair[0] in self.of and bool(self.of[pair[0]] == pair[1])
 
 
 @dataclass(frozen=True, eq=False)
@@ -371,9 +397,12 @@ class Set:
         refuse("the order of a set is not defined. Loop over a tuple or a list.")
 
     def __contains__(self, value):
+        if not isinstance(value, set):
+            check_key(value)
         return _has_key(self.members, value)
 
     def add(self, value, /):
+        check_key(value)
         if value not in self:
             self.members.append(value)
 

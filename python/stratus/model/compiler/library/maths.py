@@ -18,6 +18,7 @@ from stratus.model.compiler.functions import (
     promote,
     rint,
     round_to_integer,
+    with_sign_of,
 )
 from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, is_number, refuse
 from stratus.model.compiler.registry import implements, methods_of
@@ -53,7 +54,7 @@ def round_number(number, ndigits=None):
     whole, error = rint(scaled), fma(number, scale, -scaled)
     # Python rounds the exact value, so a tie that only the product's rounding made is no tie.
     if abs(scaled - whole) == 0.5 and error != 0:
-        whole = math.copysign(rint(scaled + math.copysign(0.5, error)), 1.0 if scaled > 0 else -1.0)
+        whole = with_sign_of(rint(scaled + with_sign_of(0.5, error)), 1.0 if scaled > 0 else -1.0)
     return whole / scale
 
 
@@ -99,7 +100,7 @@ def radians(angle, /):
 @implements(math.modf)
 def modf(number, /):
     whole = float(np.trunc(float(number)))
-    return math.copysign(0.0 if math.isinf(number) else float(number) - whole, number), whole
+    return with_sign_of(0.0 if math.isinf(number) else float(number) - whole, number), whole
 
 
 @implements(math.isclose)

@@ -12,7 +12,10 @@ from stratus.model.compiler.registry import intrinsic, primitive
 from stratus.model.compiler.values import (
     Choice,
     Generator,
+    HeapList,
+    Instance,
     Origin,
+    Scalar,
     describe,
     is_constant,
     number_type,
@@ -54,20 +57,49 @@ def _as_key(flow: Flow, value: Any) -> Any:
     return float(value) if is_constant(value) else value.value
 
 
-def _is_unhashable(value: Any) -> bool:
-    if type(value) is tuple:
-        return any(map(_is_unhashable, value))
-    return not isinstance(value, Choice) and python_type(value) in (list, dict, np.ndarray)
+def _hashed_parts(value: Any) -> tuple[Any, ...]:
+    """The values from which Python computes this one's hash, or those that it may be."""
+    if isinstance(value, Choice):
+        return tuple(value.options)
+    if isinstance(value, Instance) and python_type(value).__hash__ is tuple.__hash__:
+        return value.values
+    return value if isinstance(value, tuple) else ()
 
 
-def _checked_key(flow: Flow, value: Any) -> Any:
-    if _is_unhashable(value) and not flow.as_in_0_2:
-        flow.fail("TypeError: unhashable type: a key cannot hold a list, a dict or an array")
-    return _as_key(flow, value)
+def _has_no_hash(flow: Any, value: Any) -> bool:
+    if isinstance(value, Scalar):
+        return value in flow.no_dimensions
+    return not isinstance(value, Choice) and python_type(value).__hash__ is None
 
 
-_checked_key.takes_choices = True  # type: ignore[attr-defined]
-as_key = primitive(_checked_key)
+def _may_be_unhashable(flow: Flow, value: Any) -> bool:
+    if isinstance(value, HeapList) or _has_no_hash(flow, value):
+        return True
+    return any(_may_be_unhashable(flow, part) for part in _hashed_parts(value))
+
+
+def _check_items(values: Any) -> None:
+    for value in values:
+        check_key(value)
+
+
+def _check_key(flow: Any, value: Any) -> None:
+    """Python hashes a key even if there is no other to compare it with."""
+    if flow.as_in_0_2 or not _may_be_unhashable(flow, value):
+        return
+    if isinstance(value, Choice):
+        flow.cases(value, lambda option: _check_key(flow, option))
+    elif _has_no_hash(flow, value):
+        flow.fail("TypeError: unhashable type: a key cannot hold a list, a dict, a set or an array")
+    elif isinstance(value, HeapList):
+        flow.invoke(_check_items, value)
+    else:
+        for part in _hashed_parts(value):
+            _check_key(flow, part)
+
+
+_as_key.takes_choices = _check_key.takes_choices = True  # type: ignore[attr-defined]
+as_key, check_key = primitive(_as_key), primitive(_check_key)
 refuse, is_pushed, present = primitive(_refuse), primitive(_is_pushed), primitive(_present)
 is_number = primitive(lambda flow, value: number_type(value) is not None)
 is_known = primitive(lambda flow, value: is_constant(value))
