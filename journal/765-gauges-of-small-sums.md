@@ -2,7 +2,7 @@
 
 Status: current
 
-Journal 774 and 775 change what a fork inherits, and what a gauge counts.
+Journal 774 and 775 change what a fork inherits, and what a gauge counts. [Journal 941](941-nodes-probe-small-values.md) judges the other sums too.
 
 ## How it showed
 

@@ -165,7 +165,9 @@ def test_a_source_that_the_default_quantum_would_lose_is_refused_before_it_start
         simulation.run(6)
     assert simulation.status()["committed"] == 5
     accepting = small_sums.model_of(small_sums.scaled_by_the_state, stratus.Sum(2**-24))
-    cluster.simulation(name, accepting).run(6)
+    simulation.fork(f"{name}-accepting", model=accepting).run(6)
+    with pytest.raises(stratus.ModelError, match=r"(?s)in iteration 6, .*too small.*needs a fork"):
+        cluster.open(name).run(6)
 
 
 @pytest.mark.parametrize("trigger", [small_sums.late, small_sums.late_and_weighted])
@@ -189,6 +191,52 @@ def test_a_lost_source_from_another_handle_stops_a_cluster_as_it_does_the_refere
     finer = small_sums.model_of(trigger, stratus.Sum(2**-60), reach=2)
     state = other.fork(f"{name}-finer", model=finer).run(100)
     assert np.array_equal(state["q"], stratus.reference(finer, initial, [(1, batch)], 100)["q"])
+
+
+def _scattered(rate):
+    return {"x": np.linspace(0, 4999, 300), "rate": np.linspace(rate / 10, rate, 300)}
+
+
+@pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+@pytest.mark.parametrize(
+    ("trigger", "rate"),
+    [*((it, 1e-8) for it in small_sums.LOST), (small_sums.washout, 0.1)],
+)
+def test_nodes_stop_a_lost_source_that_reads_the_state_or_the_iteration(
+    cluster, name, monkeypatch, trigger, rate
+):
+    model, batch = small_sums.model_of(trigger, reach=2), _scattered(rate)
+    initial = {"q": np.full(5000, 1e-8), "density": 1.2}
+    cluster.simulation(name, model, initial)
+    other = cluster.open(name)
+    other.observe(batch)
+    with pytest.raises(stratus.ModelError, match="too small") as found:
+        other.run(10)
+    monkeypatch.setattr(small_sums.SmallSums, "run", lambda *_: None)
+    with pytest.raises(stratus.ModelError) as wanted:
+        stratus.reference(model, initial, [(1, batch)], 10)
+    assert str(wanted.value).removeprefix("The model failed ") in str(found.value)
+
+
+@pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+@pytest.mark.parametrize(
+    ("trigger", "q", "rates"),
+    [
+        (small_sums.pulse, 0, 1.0),
+        (small_sums.washout, 1e-12, 0.1),
+        (small_sums.nudging_unless_far, 290 + 1e-8, 290.0),
+        (small_sums.along_a_beam, 0, 3.0),
+    ],
+)
+def test_nodes_take_values_that_are_small_only_for_now(cluster, name, trigger, q, rates):
+    model = small_sums.model_of(trigger, reach=1)
+    initial = {"q": np.full(5000, float(q)), "density": 1.2}
+    batch = _scattered(1) | {"rate": np.full(300, rates)}
+    cluster.simulation(name, model, initial)
+    other = cluster.open(name)
+    other.observe(batch)
+    wanted = stratus.reference(model, initial, [(1, batch)], 20)
+    assert np.array_equal(other.run(20)["q"], wanted["q"])
 
 
 def test_small_values_stay_legal_after_large_ones_and_in_a_fork(cluster, name):

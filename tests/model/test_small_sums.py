@@ -8,9 +8,22 @@ import pytest
 
 import stratus
 from stratus import Model, ModelError, Sum, nearby
+from stratus.crosscheck.small_sums import SmallSums
 from stratus.models import storm
 
 pytestmark = pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+
+
+@pytest.fixture
+def nodes_alone(monkeypatch):
+    """Turns the client's sample off, as it is for observations that another client has sent."""
+    monkeypatch.setattr(SmallSums, "run", lambda *_: None)
+
+
+@pytest.fixture(autouse=True, params=["with_the_client", "nodes_alone"])
+def _each_route(request):
+    if request.param == "nodes_alone":
+        request.getfixturevalue("nodes_alone")
 
 
 def model_of(trigger, fold=None, reach=0, lifetime=None):
@@ -255,3 +268,83 @@ def through_a_recursion(obs, state, emit):
 )
 def test_nodes_judge_only_values_that_cannot_converge_or_grow(trigger, gauged):
     assert model_of(trigger, reach=2).compile(1).gauged == gauged
+
+
+def per_density(obs, state, emit):
+    emit(int(obs.x), q=obs.rate / state[int(obs.x)].density)
+
+
+def beside_its_own_factor(obs, state, emit):
+    density = state.interpolate(obs).density
+    emit.spread(obs, lambda distance: math.exp(-distance), q=obs.rate * density, other=density)
+
+
+def beside_a_misfit(obs, state, emit):
+    density = state[int(obs.x)].density
+    for i in nearby(obs):
+        w = 1 / (1 + (i - obs.x) ** 2 + i / 9)
+        emit(i, q=w * obs.rate * (1 + density), other=w * (5 - density))
+
+
+def above_a_threshold(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * (state[int(obs.x)].density - 1.199))
+
+
+def ramp(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * state.iteration)
+
+
+def daily(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * (1 + math.sin(state.iteration / 4)))
+
+
+LOST = [per_density, beside_its_own_factor, beside_a_misfit, above_a_threshold, ramp, daily]
+
+
+@pytest.mark.parametrize("periodic", [False, True])
+@pytest.mark.parametrize("trigger", LOST)
+def test_a_source_that_reads_the_state_or_the_iteration_is_not_lost(trigger, periodic):
+    with pytest.raises(ModelError, match="`q` are too small"):
+        released(model_of(trigger, reach=2), [1e-8], until=1, periodic=periodic)
+
+
+def washout(obs, state, emit):
+    emit(int(obs.x), q=-obs.rate * state[int(obs.x)].q)
+
+
+def test_a_rate_times_a_field_that_stays_small_is_not_lost():
+    with pytest.raises(ModelError, match="in iteration 2, the values of `q` are too small"):
+        released(model_of(washout), [0.1], INITIAL | {"q": np.full(9, 1e-8)})
+
+
+def test_a_rate_times_a_field_that_has_yet_to_arrive_or_has_decayed_is_legal():
+    model = Model({"q": "f8", "t": "f8"}, {"rate": "f8"}, {"q": Sum()}, neighbours=1, lifetime=None)
+
+    @model.trigger
+    def deposit(obs, state, emit):
+        if state[int(obs.x)].q >= 0:
+            emit(int(obs.x), q=obs.rate * state[int(obs.x)].t)
+
+    @model.aggregate
+    def diffuse(cell, total, state):
+        cell.t += 0.01 * (state[cell.x - 1].t + state[cell.x + 1].t - 2 * cell.t)
+        cell.q += total.q
+
+    assert released(model, [0.1], {"q": 0, "t": np.arange(9) == 0}).any()
+
+    model, batches = model_of(washout), [(1, {"x": [4.0], "rate": [0.5]})]
+    middle, end = (stratus.reference(model, INITIAL | {"q": 1}, batches, it) for it in (30, 40))
+    assert stratus.reference(model, middle, batches, 40, start=30).equals(end)
+
+
+@pytest.mark.parametrize("wind", [0, 3, 30])
+def test_a_copy_of_the_storm_with_default_sums_takes_level_beams(wind):
+    folds = {name: Sum() for name in storm.transition}
+    model = Model(storm.state, storm.observation, folds, 2, 50, statistics=storm.statistics)
+    model.trigger(storm.trigger_function)
+    model.aggregate(storm.aggregate_function)
+    initial = dict.fromkeys(storm.state, np.full((5, 5, 5), wind, "f4"))
+    gate = {"z": 2, "y": 2, "x": 2, "ez": -4.4e-8, "ey": 0.6, "ex": 0.8, "vr": 42, "dbz": 20}
+    batch = {name: np.array([value], "f4") for name, value in gate.items()}
+    found, wanted = (stratus.reference(it, initial, [(1, batch)], 9) for it in (model, storm))
+    assert found.equals(wanted)

@@ -102,6 +102,7 @@ impl Specimen {
             let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
             let parts = ["large", "small", "rounded", "large_count", "small_count"];
             model.statistics.extend(parts.map(named));
+            model.statistics.extend(["misfit", "small_state", "pulse"].map(named));
         }
         assert_ne!(model.gauges().count(), 0);
         Specimen::of(model)
@@ -209,6 +210,22 @@ fn gauges_of_small_values_do_not_depend_on_the_division_or_the_path() {
             case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
             prop_assert_eq!(specimen.divided(&case)?, specimen.whole(&case)?);
         });
+    }
+}
+
+#[test]
+fn excuses_for_small_values_are_counted_once_in_every_division() {
+    for name in ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"] {
+        let (specimen, excused) = (Specimen::named(name).with_gauges(), std::cell::Cell::new(0));
+        proptest!(ProptestConfig::with_cases(48), |(mut case in cases(60))| {
+            case.numbers.iter_mut().for_each(|number| *number /= 4096.0);
+            let whole = specimen.whole(&case)?;
+            let named = specimen.model.statistics.iter().zip(&whole.statistics);
+            let counts = named.filter(|(it, _)| it.name.ends_with(":small_state"));
+            excused.set(excused.get() + counts.map(|(_, count)| count).sum::<i128>());
+            prop_assert_eq!(specimen.divided(&case)?, whole);
+        });
+        assert!(excused.get() > 0, "no observation of {name} was excused");
     }
 }
 

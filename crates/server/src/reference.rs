@@ -73,14 +73,14 @@ pub fn run() -> anyhow::Result<()> {
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
         while let Some(loss) = large_sums.find_loss(&model, &outcome.statistics) {
-            // A cluster remembers large values from before the start. A gauged value does not
-            // depend on the state, so the batches of that time can show them again.
+            // A cluster remembers large values from before the start. The batches of that time
+            // can show them again.
             let Some(first) = earlier.pop_last() else {
                 let message = format!("in iteration {iteration}, {loss}");
                 return report(&mut output, &Report::Failure(message));
             };
             if let Ok(past) = step(first, &cells) {
-                large_sums.note(&model, first, &past.statistics);
+                large_sums.recall(&model, first, &past.statistics);
             }
         }
         large_sums.note(&model, iteration, &outcome.statistics);

@@ -1,9 +1,9 @@
 """Refuses a run in which every value of a `Sum()` is too small for the default quantum.
 
-Nodes judge the sums whose values depend on the observation alone (`crates/kernel/src/gauge.rs`).
-A value that depends on the state or the iteration may be small because it has converged, or has yet
-to grow. So before each run the client tries such a trigger in plain Python, for some observations,
-with other states and in coming iterations. A sum that has had a large value is not examined again.
+Nodes judge each sum as they compute it (`crates/kernel/src/gauge.rs`). If its values depend on the
+state or the iteration, the client also tries the trigger in plain Python before each run, for some
+observations, with other states and in coming iterations. So the user is told before the simulation
+fails, and also if release 0.2 began it. A sum that has had a large value is not examined again.
 """
 
 import contextlib
@@ -53,7 +53,7 @@ class SmallSums:
 
     def __init__(self, model: Model, grid: Grid) -> None:
         sums = default_sums(model.transition) if model.trigger_function else {}
-        #: The sums that nodes do not judge, and those of them that have had no large value yet.
+        #: The sums that are not steady, and those of them that have had no large value yet.
         self._changing = sums.keys() - (model.compile(len(grid.shape)).gauged if sums else [])
         self._open = set(self._changing)
         #: The sums that are tiny if the state is 0, and large if it is 1: misfits of tiny fields.
@@ -218,8 +218,9 @@ class _Emitted(plain.Step):
             f"Nothing was run: the values of `{name}` are too small for the default quantum of its "
             f"Sum, {self._quanta[name]:.2g}. In a sample the largest is {largest:.2g}, "
             f"in iteration {self._largest_at[name]}, and rounding changes them by {share:.0%}. "
-            f"Declare it as Sum(quantum=2**{exponent}). To accept the rounding, and to go on with "
-            "a simulation that has begun, write Sum(quantum=2**-24)."
+            f"Declare it as Sum(quantum=2**{exponent}). To accept the rounding, write "
+            "Sum(quantum=2**-24). A simulation that exists needs a fork for that, with `model=` "
+            "and `later_batches=True`, unless release 0.2 began it."
         )
 
 

@@ -29,6 +29,12 @@ _MODULES: dict[str, bytes] = {}
 MAX_KEPT_MODULES = 32
 #: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
 GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
+#: The statistics that follow those, by what the sum's values are computed from.
+EXCUSES = {
+    "observation": (),
+    "state": ("misfit", "small_state"),
+    "iteration": ("misfit", "small_state", "pulse"),
+}
 #: The most statistics that nodes take, with those of the gauges.
 MAX_STATISTICS = 256
 
@@ -48,15 +54,21 @@ class CompiledModel:
     key: str = field(repr=False, compare=False)
     #: For the trigger and the aggregate, the lines that can keep it off the fast path.
     obstacles: dict[str, list[Site]] = field(repr=False, compare=False)
-    #: The sums for which nodes check that the default quantum does not lose all the values.
-    gauged: list[str] = field(repr=False, compare=False)
+    #: The sums for which nodes check that the default quantum does not lose all the values,
+    #: each with the statistics that they keep for that.
+    gauges: dict[str, tuple[str, ...]] = field(repr=False, compare=False)
+
+    @property
+    def gauged(self) -> list[str]:
+        """The sums that a gauge alone can judge, since their values depend on no state or time."""
+        return [name for name, parts in self.gauges.items() if parts == GAUGE_PARTS]
 
     def to_json(self) -> dict[str, Any]:
         """The form that nodes take, ready for `json.dumps`."""
         model = self.resolved
         reach = {"emit": model.emit, "read": self.read, "neighbours": model.neighbours}
         quanta = {name: float(fold.quantum) for name, fold in model.statistics.items()}
-        quanta |= {f"{name}:{part}": 1.0 for name in self.gauged for part in GAUGE_PARTS}
+        quanta |= {f"{name}:{part}": 1.0 for name, parts in self.gauges.items() for part in parts}
         return {
             "state": _schema(model.state),
             "observation": _schema(model.observation),
@@ -98,9 +110,9 @@ def compile_model(model: ResolvedModel, lifetime: int | None, **code: Any) -> Co
         "assignments": ["\n".join(map(str, sites)) for sites in translation.assignments],
         "missing_axes": 3 - model.ndim,
     }
-    gauged = _gauged(model, translation.steady)
+    gauges = _gauges(model, translation)
     return CompiledModel(
-        model, lifetime, translation.read, module, source, key, translation.obstacles, gauged
+        model, lifetime, translation.read, module, source, key, translation.obstacles, gauges
     )
 
 
@@ -110,9 +122,14 @@ def default_sums(transition: dict[str, Fold]) -> dict[str, float]:
     return {name: it for name, it in sums.items() if isinstance(it, DefaultQuantum)}
 
 
-def _gauged(model: ResolvedModel, steady: list[str]) -> list[str]:
-    room = max(MAX_STATISTICS - len(model.statistics), 0) // len(GAUGE_PARTS)
-    return [name for name in default_sums(model.transition) if name in steady][:room]
+def _gauges(model: ResolvedModel, translation: "Translation") -> dict[str, tuple[str, ...]]:
+    sums = [name for name in default_sums(model.transition) if name in translation.sources]
+    wanted = {name: GAUGE_PARTS + EXCUSES[translation.sources[name]] for name in sums}
+    gauges, room = {}, MAX_STATISTICS - len(model.statistics)
+    for name in sorted(wanted, key=lambda it: len(wanted[it])):
+        if (room := room - len(wanted[name])) >= 0:
+            gauges[name] = wanted[name]
+    return gauges
 
 
 def cache_key(model: ResolvedModel, **code: Any) -> str:

@@ -13,11 +13,13 @@ from stratus.model import Model, Sum
 
 #: Damping that is added to a cell's total weight. With only 0.5, errors grow by 1% each cycle.
 DAMPING = 32
+#: The default quantum, stated: a misfit below it in m/s or dBZ is no loss, and needs no check.
+MISFIT = Sum(quantum=2**-24)
 
 storm = Model(
     state={"u": "f4", "v": "f4", "w": "f4", "dbz": "f4"},
     observation={"ez": "f4", "ey": "f4", "ex": "f4", "vr": "f4", "dbz": "f4"},
-    transition={"u": Sum(), "v": Sum(), "w": Sum(), "dbz": Sum(), "weight": Sum()},
+    transition={"u": MISFIT, "v": MISFIT, "w": MISFIT, "dbz": MISFIT, "weight": Sum()},
     statistics={"count": Sum(quantum=1), "miss": Sum(), "miss_squared": Sum()},
     reach=2,
     lifetime=50,

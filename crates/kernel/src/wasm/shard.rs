@@ -83,6 +83,24 @@ impl ShardWriter {
     }
 }
 
+/// Adds to the statistics of a shard's totals.
+pub(super) fn add(
+    model: &Model,
+    region: &Region,
+    totals: Totals,
+    statistics: &[i128],
+) -> Result<Totals, Failure> {
+    if statistics.iter().all(|&quanta| quanta == 0) {
+        return Ok(totals);
+    }
+    let mut bytes = Vec::from(totals.0);
+    let sums = bytes[lane_bytes(model, region)?..].as_chunks_mut().0;
+    for (sum, quanta) in sums.iter_mut().zip(statistics) {
+        *sum = (i128::from_le_bytes(*sum) + quanta).to_le_bytes();
+    }
+    Ok(Totals(bytes.into()))
+}
+
 fn lane_bytes(model: &Model, region: &Region) -> Result<usize, Failure> {
     match model.ordered {
         true => Err(Failure::uncertain("an ordered model's observations cannot be divided")),

@@ -104,7 +104,7 @@ class State(View):
         if name == "shape":
             return tuple(flow.scope.frame(Slot.SHAPE + axis) for axis in flow.model.axes)
         if name == "iteration":
-            flow.sources.changing.add(iteration := flow.scope.frame(Slot.ITERATION))
+            flow.sources.iteration.add(iteration := flow.scope.frame(Slot.ITERATION))
             return iteration
         return flow.parameters if name == "parameters" else Intrinsic(self.interpolate)
 
@@ -130,7 +130,7 @@ class State(View):
 
 
 def _state_cell(flow: "ModelFlow", values: list[Value]) -> Instance:
-    flow.sources.changing.update(values)
+    flow.sources.state.update(values)
     return Instance(StateCell, tuple(flow.model.state), tuple(values))
 
 

@@ -10,6 +10,7 @@ mod fold;
 mod instance;
 mod interpolation;
 mod plane_ring;
+mod probe;
 
 use std::borrow::Cow;
 use std::ops::Range;
@@ -25,7 +26,7 @@ use super::prefetch::prefetch;
 use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
-use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Totals};
+use crate::{Failure, Gauge, Input, Model, Outcome, PartSink, PhaseTimes, Reach, Totals};
 use arena::ArenaSize;
 use fold::{MAX_PATCH_CELLS, name_observation};
 use instance::{Instance, Stop};
@@ -44,6 +45,8 @@ pub(super) struct Sandbox {
     finite: FiniteCheck,
     idle: Pool<Instance>,
     arena: Arc<ArenaSize>,
+    /// The gauges for which observations are probed.
+    gauges: Vec<Gauge>,
 }
 
 impl Sandbox {
@@ -57,7 +60,12 @@ impl Sandbox {
         let arena = Arc::default();
         let instance = Instance::new(&model, &module, safepoint, &arena)?;
         idle.put(instance.bytes(), instance);
-        Ok(Sandbox { model, module, safepoint, finite, idle, arena })
+        let gauges = model.gauges().filter(Gauge::is_probed).collect();
+        Ok(Sandbox { model, module, safepoint, finite, idle, arena, gauges })
+    }
+
+    pub fn model(&self) -> &Model {
+        &self.model
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -126,16 +134,13 @@ impl Sandbox {
         arena_bytes: usize,
         mut finish: impl FnMut(&mut Sweep<'_>, u32) -> Result<(), Failure>,
     ) -> Result<Vec<i128>, Failure> {
-        let Sandbox { model, module, safepoint, finite, idle, arena } = self;
+        let Sandbox { model, finite, .. } = self;
         check_input(model, input)?;
-        let new = || {
-            safepoint(false, model.module.len())?;
-            Instance::new(model, module, *safepoint, arena)
-        };
-        let mut instance = idle.take().map_or_else(new, Ok)?;
+        let mut instance = self.take_instance()?;
         instance.allow_arena(arena_bytes);
         let _watched = watch();
-        let mut sweep = Sweep::start(model, &mut instance, finite, input)?;
+        let mut sweep = Sweep::start(model, model.reach, &mut instance, finite, input)?;
+        sweep.instance.parts().1.begin(input.region)?;
         let lag = i64::from(model.reach.emit[0]);
         let planes = i64::from(input.region.low[0])..i64::from(input.region.high[0]);
         for z in planes.start - lag..planes.end + lag {
@@ -146,11 +151,24 @@ impl Sandbox {
             }
         }
         let statistics = instance.parts().1.statistics(shards);
+        self.put_back(instance);
+        Ok(statistics)
+    }
+
+    fn take_instance(&self) -> Result<Instance, Failure> {
+        let Sandbox { model, module, safepoint, idle, arena, .. } = self;
+        let new = || {
+            safepoint(false, model.module.len())?;
+            Instance::new(model, module, *safepoint, arena)
+        };
+        idle.take().map_or_else(new, Ok)
+    }
+
+    fn put_back(&self, mut instance: Instance) {
         instance.measure();
         if instance.bytes() <= MAX_IDLE_BYTES {
-            idle.put(instance.bytes(), instance);
+            self.idle.put(instance.bytes(), instance);
         }
-        Ok(statistics)
     }
 }
 
@@ -170,8 +188,10 @@ struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
+    /// The window holds the state within the halo of `reach`.
     fn start(
         model: &'a Model,
+        reach: Reach,
         instance: &'a mut Instance,
         finite: &'a FiniteCheck,
         input: &'a Input<'a>,
@@ -180,9 +200,9 @@ impl<'a> Sweep<'a> {
         let totals_bytes = (MAX_PATCH_CELLS + 1) * model.transition.len() * 8;
         let items = instance.free;
         let output = (items + totals_bytes.max(MAX_ITEMS * row_bytes)).next_multiple_of(64);
-        let window = PlaneRing::new(model, input, output + MAX_PATCH_CELLS * model.state.bytes());
+        let ring = output + MAX_PATCH_CELLS * model.state.bytes();
+        let window = PlaneRing::new(model, reach, input, ring);
         instance.reserve(window.end())?;
-        instance.parts().1.begin(input.region)?;
         instance.set(slot::ITERATION, [input.iteration as i64]);
         instance.set(slot::SHAPE, input.grid.shape().map(i64::from));
         let edges = around(input.grid, &input.grid.whole(), [u32::MAX; 3]);

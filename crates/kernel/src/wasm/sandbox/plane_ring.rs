@@ -8,7 +8,7 @@ use stratus_grid::{Cells, Region};
 
 use crate::wasm::prefetch::prefetch;
 use crate::wasm::span::around;
-use crate::{Input, Model};
+use crate::{Input, Model, Reach};
 
 /// How far ahead the old state is prefetched. The processor's own prefetcher stops at each page,
 /// and does not follow the short rows that are cut from a neighbouring block.
@@ -39,8 +39,7 @@ pub(super) struct PlaneRing<'a> {
 impl<'a> PlaneRing<'a> {
     /// The input must have passed `check_input`. A gap in its state would be read as whatever the
     /// previous step left in the memory.
-    pub fn new(model: &Model, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
-        let reach = model.reach;
+    pub fn new(model: &Model, reach: Reach, input: &Input<'a>, address: usize) -> PlaneRing<'a> {
         let mut pieces = Vec::new();
         for image in input.grid.images(&input.region, reach.halo()) {
             pieces.extend(input.state.iter().filter_map(|cells| {
@@ -69,6 +68,11 @@ impl<'a> PlaneRing<'a> {
     /// The first address after the ring.
     pub fn end(&self) -> usize {
         self.address + self.depth * self.plane_bytes()
+    }
+
+    /// The addresses of all its cells.
+    pub fn addresses(&self) -> Range<usize> {
+        self.address..self.end()
     }
 
     /// The address that plane `z`'s cell at y = x = 0 would have.

@@ -1,0 +1,183 @@
+//! Tells a small source from a sound value that is small only for now.
+//!
+//! A value that is computed from the state or the iteration may be small because it has converged,
+//! or has yet to grow. Its size does not show that, but its response to a change does. So a few
+//! observations of each batch are triggered again, if their values are small.
+
+use stratus_grid::Dtype;
+
+use crate::gauge::{Excuse, LARGE_QUANTA};
+use crate::{Failure, Gauge};
+
+/// Moving the state multiplies it by this.
+const MOVE: f64 = 1.0 + 1.0 / 1024.0;
+/// A misfit has converged if moving the state makes it this many times as large.
+const CONVERGED_RATIO: f64 = 16.0;
+/// Sizes that differ by less than this share are equal.
+const TOLERANCE: f64 = 1e-6;
+/// A value that is large within this many iterations is a pulse, however it grows.
+const SOON_ITERATIONS: u64 = 64;
+/// How far from the present iteration a pulse is looked for.
+const HORIZON_ITERATIONS: u64 = 1 << 16;
+
+/// How an observation is triggered.
+#[derive(Clone, Copy)]
+pub(super) enum Probe {
+    /// As in the step.
+    Unchanged,
+    /// With every float of the state moved by 0.1%.
+    Moved,
+    /// With every field that is smaller than 1 raised to 1, or to -1.
+    Lifted,
+    /// With every field 0.
+    Zeroed,
+    /// In another iteration.
+    Iteration(u64),
+}
+
+impl Probe {
+    /// Changes the field of the state at the start of `bytes`.
+    pub fn change(self, dtype: Dtype, bytes: &mut [u8]) {
+        let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
+        let new = match self {
+            Probe::Moved if is_float => old * MOVE,
+            Probe::Lifted if old.abs() < 1.0 => 1.0_f64.copysign(old),
+            Probe::Zeroed => 0.0,
+            _ => return,
+        };
+        let field = &mut bytes[..dtype.bytes()];
+        match dtype {
+            Dtype::F4 => field.copy_from_slice(&(new as f32).to_le_bytes()),
+            Dtype::F8 => field.copy_from_slice(&new.to_le_bytes()),
+            Dtype::I4 => field.copy_from_slice(&(new as i32).to_le_bytes()),
+            Dtype::I8 => field.copy_from_slice(&(new as i64).to_le_bytes()),
+        }
+    }
+}
+
+/// The magnitudes of what one observation emits to one sum.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Emitted {
+    total: f64,
+    largest: f64,
+}
+
+impl Emitted {
+    /// Values that are not finite are left out. They would fail a step.
+    pub fn add(&mut self, values: impl Iterator<Item = f64>) {
+        for size in values.map(f64::abs).filter(|size| size.is_finite()) {
+            self.total += size;
+            self.largest = self.largest.max(size);
+        }
+    }
+
+    fn is_large(self, gauge: &Gauge) -> bool {
+        self.largest >= LARGE_QUANTA * gauge.quantum
+    }
+}
+
+/// Triggers one observation, and returns what it emits to each field of the transition.
+type Run<'a> = &'a mut dyn FnMut(Probe) -> Result<Vec<Emitted>, Failure>;
+
+/// Adds one observation's excuses to the statistics of `gauges`.
+pub(super) fn count_excuses(
+    gauges: &[Gauge],
+    iteration: u64,
+    run: Run<'_>,
+    statistics: &mut [i128],
+) -> Result<(), Failure> {
+    let now = run(Probe::Unchanged)?;
+    if gauges.iter().all(|gauge| now[gauge.field].is_large(gauge)) {
+        return Ok(());
+    }
+    let moved = run(Probe::Moved)?;
+    let mut observation = Observation { run, iteration, now, moved };
+    for gauge in gauges {
+        if let Some(excuse) = observation.find_excuse(gauge)? {
+            gauge.count(statistics, excuse);
+        }
+    }
+    Ok(())
+}
+
+struct Observation<'a> {
+    run: Run<'a>,
+    iteration: u64,
+    now: Vec<Emitted>,
+    moved: Vec<Emitted>,
+}
+
+impl Observation<'_> {
+    fn find_excuse(&mut self, gauge: &Gauge) -> Result<Option<Excuse>, Failure> {
+        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
+        if now.is_large(gauge) {
+            return Ok(None);
+        }
+        // A misfit may be exactly zero in this observation, and a last bit in another.
+        if moved.is_large(gauge) || now.total > 0.0 && moved.total > CONVERGED_RATIO * now.total {
+            return Ok(Some(Excuse::Misfit));
+        }
+        if now.total == 0.0 {
+            return Ok(None);
+        }
+        if gauge.reads_the_iteration() && self.is_pulse(gauge)? {
+            return Ok(Some(Excuse::Pulse));
+        }
+        let lifted = (self.run)(Probe::Lifted)?;
+        let may_grow = lifted[gauge.field].is_large(gauge);
+        let partners = self.partners(gauge, &lifted);
+        if !may_grow && partners.is_empty() {
+            return Ok(None);
+        }
+        let zeroed = (self.run)(Probe::Zeroed)?;
+        let at_zero = zeroed[gauge.field];
+        let reads_the_state =
+            [moved, lifted[gauge.field], at_zero].iter().any(|it| !is_close(it.total, now.total));
+        let is_part = |&other: &usize| self.keeps_ratio(gauge.field, other, &zeroed);
+        if at_zero.total > 0.0 && reads_the_state && partners.iter().any(is_part) {
+            return Ok(Some(Excuse::Misfit));
+        }
+        // What is small but not zero with no state is the misfit of a field that is always small.
+        let is_tiny_field = at_zero.total > 0.0 && !at_zero.is_large(gauge);
+        Ok((may_grow && !is_tiny_field).then_some(Excuse::SmallState))
+    }
+
+    /// The large sums of which this one is a fixed multiple, as one component of a misfit is of
+    /// another.
+    fn partners(&self, gauge: &Gauge, lifted: &[Emitted]) -> Vec<usize> {
+        let probes = [&self.now[..], &self.moved, lifted];
+        let is_partner = |&other: &usize| {
+            other != gauge.field
+                && probes.iter().any(|it| it[other].is_large(gauge))
+                && probes.iter().all(|it| self.keeps_ratio(gauge.field, other, it))
+        };
+        (0..self.now.len()).filter(is_partner).collect()
+    }
+
+    fn keeps_ratio(&self, a: usize, b: usize, probed: &[Emitted]) -> bool {
+        is_close(probed[a].total * self.now[b].total, probed[b].total * self.now[a].total)
+    }
+
+    /// Whether the value was large earlier, or will be. A small rate times the iteration becomes
+    /// large too, so a distant value counts only if it grows faster than that.
+    fn is_pulse(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let (present, now) = (self.iteration, self.now[gauge.field]);
+        let distances = std::iter::successors(Some(1_u64), |it| Some(it + it.div_ceil(4)));
+        let around =
+            |distance| [present.saturating_add(distance), present.saturating_sub(distance)];
+        let others = distances.take_while(|&it| it <= HORIZON_ITERATIONS).flat_map(around);
+        for other in others.filter(|&it| it > 1).chain([1]) {
+            let then = (self.run)(Probe::Iteration(other))?[gauge.field];
+            let is_soon = other <= present.saturating_add(SOON_ITERATIONS);
+            let is_steep = then.total / now.total > 2.0 * other as f64 / present as f64;
+            if then.is_large(gauge) && (is_soon || is_steep) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn is_close(a: f64, b: f64) -> bool {
+    (a - b).abs() <= TOLERANCE * a.max(b)
+}
