@@ -20,7 +20,7 @@ that (`crates/kernel/src/wasm/excuses.rs`). It triggers a sampled observation ag
 
 | excuse | the question | the sound model of journal 765 |
 |---|---|---|
-| `misfit` | is it large, or 16 times as large, with the state moved by 0.1%? | nudging from a converged state |
+| `misfit` | is it large, or 16 times as large, with each value of the state moved by its own share, up to 0.1%? | nudging from a converged state |
 | `misfit` | is it a fixed multiple of a large sum in every state that is tried, and not zero in a state of zeros? | a level beam |
 | `pulse` | is it large in an earlier iteration, within 64, or later and faster than in proportion to time? | a Gaussian pulse |
 | `small_state` | is it large with the state's small fields raised to 1, and not small with a state of zeros? | a field at its floor |
@@ -39,6 +39,8 @@ Take a washout, `-rate * q`, where `q` is 1e-12. In one simulation that is a flo
 it is a real mixing ratio, and that source never comes. They have the same module, state and batches for 19 iterations, so any rule stops both or neither.
 The first is common and sound, so values of this form below 6e-11 stay legal, and the second is among the README's known issues.
 Likewise the first iteration of a field that stays at 1e-8 is that of a front's arrival. It is committed, and the second fails.
+The other sound models have such twins too: a run that ends before its pulse has grown, and a source that is a fixed multiple of a large misfit.
+docs/models.md lists each as legal.
 
 ## The test
 
@@ -53,5 +55,6 @@ Likewise the first iteration of a field that stays at 1e-8 is that of a front's 
 - The storm states the default quantum for its misfits, so it has the same bits and no new cost.
 - A sound run stops, with the error that names a quantum, if its sum has never been large and no sampled row has an excuse, or if a front stalls
   while all its values are between 6e-11 and 4e-6. A table that is divided into other batches has another sample.
+- A reference with a `start` and earlier batches takes a small field for one that has decayed, and does not stop for it.
 - To accept the rounding, a simulation that exists now needs a fork, as it does for a steady sum. One that 0.2 began has no gauges.
 - A trigger that never returns with a changed state fails the run after 5 s, and the error says so.

@@ -348,3 +348,36 @@ def test_a_copy_of_the_storm_with_default_sums_takes_level_beams(wind):
     batch = {name: np.array([value], "f4") for name, value in gate.items()}
     found, wanted = (stratus.reference(it, initial, [(1, batch)], 9) for it in (model, storm))
     assert found.equals(wanted)
+
+
+def down_the_gradient(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * (state[int(obs.x) + 1].q - state[int(obs.x)].q))
+
+
+def towards_another_field(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * (state[int(obs.x)].density - state[int(obs.x)].q))
+
+
+def washout_in_dense_air(obs, state, emit):
+    if state[int(obs.x)].density > 1.1:
+        washout(obs, state, emit)
+
+
+@pytest.mark.parametrize(
+    ("trigger", "q"),
+    [
+        (down_the_gradient, 290 + 1e-13 * np.arange(9)),
+        (towards_another_field, 1.2 + 1e-13),
+        (washout_in_dense_air, 1e-12),
+    ],
+)
+def test_differences_that_have_converged_and_a_floor_under_a_condition_are_legal(trigger, q):
+    released(model_of(trigger), [0.5], INITIAL | {"q": np.full(9, q)})
+
+
+def test_a_steady_source_is_no_rounded_zero_of_a_field_of_the_state():
+    def trigger(obs, state, emit):
+        emit(int(obs.x), q=obs.rate, other=state[int(obs.x)].density)
+
+    with pytest.raises(ModelError, match="`q` are too small"):
+        released(model_of(trigger), [1e-11], INITIAL | {"density": 101_325})

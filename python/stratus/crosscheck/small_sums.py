@@ -103,6 +103,9 @@ class SmallSums:
                 return
             if seen.has_read:
                 lost = self._without_misfits(lost, seen, coming, read)
+                # A uniform state may have failed a condition on another field.
+                self._try(coming, read, lifts=True)
+                self._open |= lost & self._of_tiny_fields
             # Other batches may be like these: those of later cycles, and of an earlier script.
             for first, last in (committed + 1, max(until, committed + HORIZON)), (1, committed):
                 if lost & self._open:
@@ -157,11 +160,17 @@ class SmallSums:
         return list(itertools.islice(calls, MAX_WORK))
 
     def _try(
-        self, calls: list[Call], read: Reader | None, scale: float = 1, closes: bool = True
+        self,
+        calls: list[Call],
+        read: Reader | None,
+        scale: float = 1,
+        closes: bool = True,
+        lifts: bool = False,
     ) -> "_Emitted | None":
-        """Triggers some observations. Without `read`, every field of the state is `scale`."""
+        """Triggers some observations. Without `read`, every field of the state is `scale`.
+        With `lifts`, each float of the state that is smaller than 1 is raised to that."""
         seen, limited = _Emitted(self.model, self._grid), time_limit(self.model, LIMIT_S)
-        cells = _LazyState(self.model, self._grid, read, scale)
+        cells = _LazyState(self.model, self._grid, read, scale, lifts)
         try:
             for work, (row, iteration) in enumerate(calls):
                 if not self._open or work + seen.transitions > MAX_WORK:
@@ -227,9 +236,11 @@ class _Emitted(plain.Step):
 class _LazyState:
     """The state around one observation, which is read only if the trigger uses it."""
 
-    def __init__(self, model: Model, grid: Grid, read: Reader | None, scale: float) -> None:
+    def __init__(
+        self, model: Model, grid: Grid, read: Reader | None, scale: float, lifts: bool
+    ) -> None:
         self.shape, self.ndim, self.has_read = grid.shape, len(grid.shape), False
-        self._grid, self._read, self._scale = grid, read, scale
+        self._grid, self._read, self._scale, self._lifts = grid, read, scale, lifts
         self._reach = [max(cells, 1) for cells in model.resolve(self.ndim).read[-self.ndim :]]
         self._uniform = np.full(1, scale, record_dtype(model.state))
         self._windows: dict[plain.Index, Window] = {}
@@ -249,6 +260,8 @@ class _LazyState:
         for name in self._uniform.dtype.names or ():
             if cell.dtype[name].kind == "f":
                 cell[name] *= self._scale
+                if self._lifts and abs(cell[name][0]) < 1:
+                    cell[name] = np.copysign(1, cell[name])
         return cell[0]
 
     def _window(self, read: Reader) -> Window:

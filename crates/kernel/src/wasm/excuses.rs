@@ -9,8 +9,8 @@ use stratus_grid::Dtype;
 use crate::gauge::{Excuse, LARGE_QUANTA};
 use crate::{Failure, Gauge};
 
-/// Moving the state multiplies it by this.
-const MOVE: f64 = 1.0 + 1.0 / 1024.0;
+/// Moving the state changes each value by at least half of this share, and at most all of it.
+const MOVE: f64 = 1.0 / 1024.0;
 /// A misfit has converged if moving the state makes it this many times as large.
 const CONVERGED_RATIO: f64 = 16.0;
 /// Sizes that differ by less than this share are equal.
@@ -25,7 +25,7 @@ const HORIZON_ITERATIONS: u64 = 1 << 16;
 pub(super) enum Probe {
     /// As in the step.
     Unchanged,
-    /// With every float of the state moved by 0.1%.
+    /// With every float of the state moved by up to 0.1%.
     Moved,
     /// With every field that is smaller than 1 raised to 1, or to -1.
     Lifted,
@@ -36,11 +36,13 @@ pub(super) enum Probe {
 }
 
 impl Probe {
-    /// Changes the field of the state at the start of `bytes`.
-    pub fn change(self, dtype: Dtype, bytes: &mut [u8]) {
+    /// Changes the field of the state at the start of `bytes`. Values with another `number` are
+    /// moved by another share, so that a difference of two cells or two fields changes too.
+    pub fn change(self, dtype: Dtype, bytes: &mut [u8], number: usize) {
+        let share = f64::from((number as u32).wrapping_mul(0x9e37_79b9)) / f64::from(u32::MAX);
         let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
         let new = match self {
-            Probe::Moved if is_float => old * MOVE,
+            Probe::Moved if is_float => old * (1.0 + MOVE * (1.0 - share / 2.0)),
             Probe::Lifted if old.abs() < 1.0 => 1.0_f64.copysign(old),
             Probe::Zeroed => 0.0,
             _ => return,

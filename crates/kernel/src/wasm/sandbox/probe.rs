@@ -95,9 +95,10 @@ impl Sweep<'_> {
     fn load_changed_state(&mut self, z: i64, probe: Probe) {
         let memory = self.instance.parts().0;
         self.window.advance(z, memory);
-        for cell in memory[self.window.addresses()].chunks_exact_mut(self.model.state.bytes()) {
-            for (field, offset) in self.model.state.offsets() {
-                probe.change(field.dtype, &mut cell[offset..]);
+        let (cells, state) = (&mut memory[self.window.addresses()], &self.model.state);
+        for (index, cell) in cells.chunks_exact_mut(state.bytes()).enumerate() {
+            for (number, (field, offset)) in state.offsets().enumerate() {
+                probe.change(field.dtype, &mut cell[offset..], index * state.0.len() + number);
             }
         }
     }
