@@ -91,6 +91,19 @@ fn a_forks_name_gives_the_same_fork_only_with_the_same_options() {
 }
 
 #[test]
+fn a_fork_can_be_repeated_after_its_retention_or_its_parents_has_changed() {
+    let (mut forecast, _) = forecast();
+    fork(&mut forecast, &[], |_| {}).unwrap();
+    let child = made(&forecast).id;
+    for (sim, retention) in [(child, 7), (forecast.sim, 9)] {
+        forecast.cluster.command(Command::SetRetention { sim, retention }).unwrap();
+        let repeated = fork(&mut forecast, &[], |_| {});
+        assert!(matches!(repeated, Ok(Applied::Simulation(it)) if it == child), "{repeated:?}");
+        assert_eq!(made(&forecast).definition.retention, 7);
+    }
+}
+
+#[test]
 fn forks_of_two_simulations_that_share_a_commit_are_different_forks() {
     let (mut forecast, _) = forecast();
     let sibling = forecast.fork("sibling".into());
