@@ -17,6 +17,8 @@ use crate::host::Host;
 use crate::ids::HostId;
 use crate::network::Network;
 
+const AUDIT_PERIOD: Duration = Duration::from_secs(4);
+
 /// The most events in one run. Only a node that is in a busy loop reaches this.
 const MAX_EVENTS: u64 = 4_000_000;
 
@@ -132,7 +134,13 @@ impl World {
         self.consensus.add_voter(HostId(0), HostId(0).address());
         self.every(Duration::from_millis(50), World::tend_consensus);
         self.every(Duration::from_millis(100), World::tend_network);
-        self.every(Duration::from_secs(4), World::audit_holders);
+        self.every(AUDIT_PERIOD, World::audit_holders);
+    }
+
+    /// Goes on until just after the next audit of the listed holders.
+    pub fn pass_an_audit(&mut self) {
+        let since_ms = self.now.as_millis() % AUDIT_PERIOD.as_millis();
+        self.pass(AUDIT_PERIOD - Duration::from_millis(since_ms as u64));
     }
 
     /// The ledger as of the newest entry that the log has committed, which no node may know yet.
