@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::settings::{BACKOFF, DOWN_TIMEOUT, MAX_QUARANTINE, MAX_TIMEOUT};
+use super::settings::{BACKOFF, DOWN_TIMEOUT, MAX_LINK_QUARANTINE, MAX_QUARANTINE, MAX_TIMEOUT};
 use crate::Time;
 use crate::ledger::{Cause, NodeHealth};
 
@@ -83,7 +83,7 @@ impl StatusHistory {
                 let is_relapse = now < since + MAX_QUARANTINE;
                 self.completed_length *= u32::from(is_relapse);
                 let longer = self.completed_length * BACKOFF;
-                self.quarantine_length = longer.clamp(MAX_TIMEOUT, MAX_QUARANTINE);
+                self.quarantine_length = longer.clamp(MAX_TIMEOUT, longest(cause));
                 self.quarantine = Some((cause, now + self.quarantine_length));
             }
             _ => self.quarantine = None,
@@ -93,4 +93,8 @@ impl StatusHistory {
     pub fn quarantined_for(&self, now: Time) -> Option<Cause> {
         self.quarantine.filter(|&(_, until)| now < until).map(|(cause, _)| cause)
     }
+}
+
+fn longest(cause: Cause) -> Duration {
+    if cause == Cause::Partitioned { MAX_LINK_QUARANTINE } else { MAX_QUARANTINE }
 }
