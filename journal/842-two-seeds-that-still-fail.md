@@ -19,3 +19,4 @@ nothing replaced that member. So five machines count, and one is shown as down u
 
 Two nodes stayed degraded for 120 s after the faults had ended. The fourth copy was given up 5 s after they were up again, which was 4 s too late. The checker's limit is unchanged.
 We did not find out whether those nodes had to stay degraded for so long, and have no test but the seed.
+[890](890-a-fourth-copy-outlasted-two-quarantines.md) has the cause and the fix.

@@ -129,3 +129,25 @@ fn only_one_of_four_holders_gives_up_its_copy_and_no_late_claim_lists_it_again()
     assert_eq!(all(&|node| Command::DropReplicas(node, vec![Name::Parcel(id)])), 3);
     assert_eq!(all(&|node| Command::AddReplicas(node, claim.clone())), 3);
 }
+
+#[test]
+fn a_fourth_copy_is_given_up_beside_slow_holders_but_not_beside_those_that_are_cut_off() {
+    for (cause, left) in [(Cause::Slow, 3), (Cause::Partitioned, 4), (Cause::Silent, 4)] {
+        let mut forecast = on_disks(&[40.0; 4]);
+        send(&mut forecast).unwrap();
+        let (nodes, cluster) = (forecast.acked_by(), &mut forecast.cluster);
+        let id = *cluster.ledger().parcels.keys().next().unwrap();
+        let as_of = cluster.ledger().index;
+        let claim = Holdings { as_of, parcels: vec![id], ..Holdings::default() };
+        for &node in &nodes {
+            cluster.command(Command::AddReplicas(node, claim.clone())).unwrap();
+        }
+        for late in &nodes[2..] {
+            cluster.apply_decision(Decision::Health(late.node, NodeHealth::Degraded(cause)));
+        }
+        for &node in &nodes {
+            cluster.command(Command::DropReplicas(node, vec![Name::Parcel(id)])).unwrap();
+        }
+        assert_eq!(cluster.ledger().holders(Name::Parcel(id)).len(), left);
+    }
+}
