@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratus_grid::Region;
 use stratus_planner::NodeId;
 
-use crate::ledger::{Ack, Applied, Call, CommitRecord, Definition, Fork, Resource, Token};
+use crate::ledger::{Ack, Applied, Call, CommitRecord, Definition, Fork, Resource, Rivals, Token};
 use crate::{Error, Iteration, Reader, SimId, Status};
 
 /// Who makes a request. The default is the cluster itself, or the holder of its folder's token.
@@ -35,8 +35,9 @@ pub enum Request {
     /// Store one of [`Ledger::pieces`](crate::Ledger::pieces) of the initial state.
     Load { sim: SimId, piece: usize, cells: Bytes },
     /// Take in a batch, as packed records of the model's observation fields: [`Response::Ack`].
-    /// `sender` is the client's address, if it is known.
-    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr> },
+    /// `sender` is the client's address, if it is known. A new batch is a conflict if the simulation
+    /// has one of `rivals`.
+    Observe { sim: SimId, id: String, rows: Bytes, sender: Option<IpAddr>, rivals: Option<Rivals> },
     /// Start to run up to this iteration.
     Run { sim: SimId, until: Iteration },
     /// Stop at the newest commit, and give up the iterations that are being computed.

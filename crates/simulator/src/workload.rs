@@ -31,7 +31,13 @@ impl World {
 
     /// Sends a batch, and waits for its acknowledgment.
     pub fn observe(&mut self, sim: SimId, id: &str, rows: Vec<u8>) -> Result<Ack, Error> {
-        match self.call(Request::Observe { sim, id: id.into(), rows: rows.into(), sender: None })? {
+        match self.call(Request::Observe {
+            sim,
+            id: id.into(),
+            rows: rows.into(),
+            sender: None,
+            rivals: None,
+        })? {
             Response::Ack(ack) => Ok(ack),
             other => unreachable!("the checker has refused {other:?}"),
         }
@@ -194,7 +200,13 @@ impl World {
         }
         // Every other batch comes from a client on one of the first two hosts.
         let sender = [HostId(0), HostId(1)].get(count % 4).map(|host| host.address().ip());
-        Request::Observe { sim: sim.id, id: self.new_name("batch"), rows: rows.into(), sender }
+        Request::Observe {
+            sim: sim.id,
+            id: self.new_name("batch"),
+            rows: rows.into(),
+            sender,
+            rivals: None,
+        }
     }
 
     /// Resends a batch. With the same id it is a duplicate. With a new id, or in a fork that left
@@ -205,7 +217,7 @@ impl World {
         let Some(id) = self.pick(ids) else { return Request::Sync };
         let rows = self.oracle.rows[&id].clone();
         let id = if self.one_in(4) { self.new_name("batch") } else { id };
-        Request::Observe { sim: sim.id, id, rows, sender: None }
+        Request::Observe { sim: sim.id, id, rows, sender: None, rivals: None }
     }
 
     fn random_read(&mut self, sim: &Simulation, iteration: Iteration) -> Request {

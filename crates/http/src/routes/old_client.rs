@@ -9,6 +9,7 @@ use std::sync::Mutex;
 use aws_lc_rs::digest::{Context, SHA256};
 use axum::http::{HeaderMap, header};
 use bytes::Bytes;
+use stratus_protocol::ledger::Rivals;
 use stratus_protocol::{Request, SimId};
 
 use super::history::batches;
@@ -48,26 +49,29 @@ pub(super) fn is_sender(headers: &HeaderMap, simulation: &str) -> bool {
 }
 
 /// Refuses a new batch with a default id, if the simulation may have its rows under another.
+/// Otherwise returns its rivals, which may be on their way.
 pub(super) async fn check(
     server: &Shared,
     caller: &Caller,
     sim: SimId,
     id: &str,
     body: &[Bytes],
-) -> Result<()> {
+) -> Result<Option<Rivals>> {
     let part = part_of_file(id);
     if part.is_none() && !is_hash_of(id, body).await? {
-        return Ok(());
+        return Ok(None);
     }
     server.cluster.sync(caller.arrived).await?;
-    let may_be_repeated = match part {
-        Some((file, row)) => {
-            has(server, sim, file).await? || has_row(server, sim, file, row).await?
-        }
-        None => has_default_id(server, sim).await?,
+    let rivals = match part {
+        // The present client sends a batch with a file's name before any other part of that file.
+        Some((file, row)) => (!has(server, sim, file).await?
+            && !has_row(server, sim, file, row).await?)
+            .then(|| Rivals::Id(file.to_owned())),
+        None => (count_without_default_id(server, sim).await?)
+            .map(|from_sequence| Rivals::Prefix { prefix: DEFAULT_PREFIX.into(), from_sequence }),
     };
-    if !may_be_repeated || has(server, sim, id).await? {
-        return Ok(());
+    if rivals.is_some() || has(server, sim, id).await? {
+        return Ok(rivals);
     }
     Err(Kind::Conflict.with_message(format!(
         "the batch {id:?} has an id that the client of Stratus 0.2.0 made, and the simulation may \
@@ -102,7 +106,7 @@ async fn has(server: &Shared, sim: SimId, id: &str) -> Result<bool> {
     }
 }
 
-/// Whether a batch has this row of a Parquet file. The present client divides the gaps anew.
+/// Whether a batch has this row of a Parquet file. That client may divide a file in two ways.
 async fn has_row(server: &Shared, sim: SimId, file: &str, row: u64) -> Result<bool> {
     let mut next = (file.ends_with(".parquet") || file.ends_with(".pq")).then_some(0);
     while let Some(from) = next {
@@ -119,19 +123,22 @@ async fn has_row(server: &Shared, sim: SimId, file: &str, row: u64) -> Result<bo
     Ok(false)
 }
 
-async fn has_default_id(server: &Shared, sim: SimId) -> Result<bool> {
-    let mut next = Some(server.searched.get(sim));
+/// The number of batches, or `None` if one has a default id of the present kind.
+async fn count_without_default_id(server: &Shared, sim: SimId) -> Result<Option<u64>> {
+    let mut searched = server.searched.get(sim);
+    let mut next = Some(searched);
     while let Some(from) = next {
         let page = batches(server, sim, from, u64::MAX).await?;
         if page.items.iter().any(|(id, _)| is_default(id)) {
-            return Ok(true);
+            return Ok(None);
         }
         if let Some((_, last)) = page.items.last() {
-            server.searched.set(sim, last.sequence + 1);
+            searched = last.sequence + 1;
+            server.searched.set(sim, searched);
         }
         next = page.next;
     }
-    Ok(false)
+    Ok(Some(searched))
 }
 
 fn is_default(id: &str) -> bool {

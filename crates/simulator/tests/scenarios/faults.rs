@@ -31,8 +31,13 @@ fn work_is_refused_while_two_copies_cannot_be_made_and_resumes_by_itself() {
         let (node, sim) = (scene.member(host).id, scene.sim);
         scene.world.until("it is late", |it| it.ledger().member(node).health != NodeHealth::Up);
         scene.world.call_once(host, Request::Sync, 60 * SECOND).unwrap().unwrap();
-        let batch =
-            Request::Observe { sim, id: "batch".into(), rows: scene.rows(5).into(), sender: None };
+        let batch = Request::Observe {
+            sim,
+            id: "batch".into(),
+            rows: scene.rows(5).into(),
+            sender: None,
+            rivals: None,
+        };
         let reply = scene.world.call_once(host, batch, 60 * SECOND);
         assert!(matches!(reply, Some(Err(Error::Unavailable(why))) if why.contains("disk")));
         scene.world.read(sim, 0).unwrap();
@@ -362,8 +367,13 @@ fn two_machines_of_five_take_no_batch_until_the_others_are_removed() {
             scene.world.pass(16 * SECOND);
         }
         assert_eq!(scene.world.ledger().copies_wanted(), 3);
-        let request =
-            Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
+        let request = Request::Observe {
+            sim,
+            id: "a".into(),
+            rows: scene.rows(3).into(),
+            sender: None,
+            rivals: None,
+        };
         let reply = scene.world.call_once(victims[3], request, 30 * SECOND);
         assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
 
@@ -392,8 +402,13 @@ fn two_machines_of_four_take_no_batch_until_another_is_removed() {
             scene.world.pass(16 * SECOND);
             assert_eq!(scene.world.ledger().member(node).health, NodeHealth::Down);
         }
-        let request =
-            Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
+        let request = Request::Observe {
+            sim,
+            id: "a".into(),
+            rows: scene.rows(3).into(),
+            sender: None,
+            rivals: None,
+        };
         let reply = scene.world.call_once(others[2], request, 30 * SECOND);
         assert!(!matches!(reply, Some(Ok(_))), "{reply:?}");
 

@@ -143,7 +143,7 @@ fn an_endless_retention_refuses_new_work_while_every_commit_can_still_be_read() 
         let rows = scene.rows(1).into();
         for request in [
             Request::Run { sim, until: 200_000 },
-            Request::Observe { sim, id: "a".into(), rows, sender: None },
+            Request::Observe { sim, id: "a".into(), rows, sender: None, rivals: None },
             Request::Tag { sim, tag: "a".into(), iteration: 3 },
         ] {
             assert!(is_refused_for_space(&mut scene, request));
@@ -205,6 +205,7 @@ fn batches_are_refused_before_they_take_the_space_of_a_replay() {
             id: number.to_string(),
             rows: scene.rows(1000).into(),
             sender: None,
+            rivals: None,
         };
         !is_refused_for_space(&mut scene, request)
     });
@@ -329,7 +330,7 @@ fn a_batch_that_is_larger_than_the_room_on_any_disk_takes_no_node_out_of_work() 
     let (sim, hosts) = (scene.sim, scene.world.hosts());
     hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, 3 << 19));
     let rows = scene.rows(100_000).into();
-    let batch = Request::Observe { sim, id: "large".into(), rows, sender: None };
+    let batch = Request::Observe { sim, id: "large".into(), rows, sender: None, rivals: None };
     let reply = scene.world.call_once(hosts[0], batch, 60 * SECOND);
     assert!(matches!(reply, Some(Err(Error::Unavailable(_)))), "{reply:?}");
     scene.world.pass(2 * SECOND);
@@ -347,7 +348,10 @@ fn a_machine_that_replaces_a_lost_one_takes_over_the_copies_that_filled_the_othe
         scene.world.run(sim, 20).unwrap();
         let mut batches = (0..).map(|number: u32| {
             let (id, rows) = (number.to_string(), scene.rows(2000).into());
-            is_refused_for_space(&mut scene, Request::Observe { sim: idle, id, rows, sender: None })
+            is_refused_for_space(
+                &mut scene,
+                Request::Observe { sim: idle, id, rows, sender: None, rivals: None },
+            )
         });
         batches.find(|&is_refused| is_refused);
         scene.world.destroy(lost);

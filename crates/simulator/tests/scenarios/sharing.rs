@@ -65,8 +65,13 @@ fn a_node_that_is_full_of_reads_still_takes_the_forecasts_batches() {
             scene.world.until("it joins", |world| world.is_up_to_date(host));
             let read = Request::Read { sim, iteration: 20, region, field: None, if_stored: false };
             scene.world.call_and_forget(host, read, 30 * SECOND);
-            let batch =
-                Request::Observe { sim, id: "a".into(), rows: scene.rows(3).into(), sender: None };
+            let batch = Request::Observe {
+                sim,
+                id: "a".into(),
+                rows: scene.rows(3).into(),
+                sender: None,
+                rivals: None,
+            };
             match scene.world.call_once(host, batch, 30 * SECOND) {
                 Some(Ok(_)) => assert_eq!(priority, 1),
                 Some(Err(Error::Busy(_))) => assert_eq!(priority, 0),

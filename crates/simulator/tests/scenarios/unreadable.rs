@@ -97,7 +97,7 @@ fn hung_reads_on_a_node_that_still_writes_stop_neither_a_run_nor_a_reader() {
         scene.world.call_and_forget(leader, Request::Run { sim, until: 6 }, SECOND);
         for number in 0..60 {
             let (id, rows) = (number.to_string(), scene.rows(1).into());
-            let batch = Request::Observe { sim: other, id, rows, sender: None };
+            let batch = Request::Observe { sim: other, id, rows, sender: None, rivals: None };
             scene.world.call_and_forget(leader, batch, SECOND);
             scene.world.pass(SECOND);
         }
