@@ -21,8 +21,7 @@ It refuses a new batch of such a request in three cases:
 - the id is `name#row` of a Parquet file, and another part of that file has this row.
 
 The check comes before the batch is logged. So it misses the same rows if the two clients send them at the same moment, while
-the simulation has no such batch yet. Closing that needs the ledger to know the kinds of id, which was not tried.
-It is a known issue.
+the simulation has no such batch yet. [955](955-rivals-of-a-batch.md) closes that.
 
 ## The test
 

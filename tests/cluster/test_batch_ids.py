@@ -1,12 +1,17 @@
 """Each row counts once, however it is encoded or divided, and other tables count too."""
 
 import contextlib
+import dataclasses
 import datetime
 import http.client
 import itertools
+import os
 import re
 import subprocess
 import sys
+import threading
+import types
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from urllib.parse import urlsplit
 
@@ -22,6 +27,7 @@ from cluster.cases import counting, nudging
 from stratus.client import batches
 from stratus.client.connections import Attempt
 from stratus.client.division import Parts
+from stratus.client.sending import Sender
 from stratus.client.transport import segment
 
 SHAPE = (2, 4, 4)
@@ -395,3 +401,187 @@ def test_another_file_of_the_same_name_fills_no_gap(simulation, tmp_path):
     pq.write_table(rows(1000), path)
     simulation.ingest(path)
     assert counted(simulation) == 1000
+
+
+def before_first_call(monkeypatch, method, action):
+    """Runs `action` once, just before the present client calls a method of its `Sender`."""
+    original, pending = getattr(Sender, method), [action]
+
+    def overtaken(*arguments):
+        while pending:
+            pending.pop()()
+        return original(*arguments)
+
+    monkeypatch.setattr(Sender, method, overtaken)
+
+
+def test_a_table_that_0_2_0_sends_after_the_lookup_counts_once(cluster, simulation, monkeypatch):
+    before_first_call(monkeypatch, "_upload", lambda: post_as_0_2_0(cluster, simulation, rows(3)))
+    assert [simulation.observe(rows(3))] == list(simulation.batches())
+    assert counted(simulation) == 3
+
+
+@pytest.mark.parametrize("batch_rows", [300, 5000])
+@pytest.mark.parametrize("sent", [[], [800]])
+def test_a_part_that_0_2_0_sends_after_the_listing_counts_once(
+    cluster, simulation, tmp_path, monkeypatch, sent, batch_rows
+):
+    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
+
+    def send(first):
+        part = table.slice(first, 400)
+        assert post_as_0_2_0(cluster, simulation, part, f"a.parquet#{first}") == 200
+
+    for first in sent:
+        send(first)
+    before_first_call(monkeypatch, "_upload", lambda: send(400))
+    with contextlib.suppress(stratus.ConflictError):
+        simulation.ingest(tmp_path, batch_rows=batch_rows)
+    assert counted(simulation) <= 1000
+    simulation.ingest(tmp_path, batch_rows=batch_rows)
+    assert counted(simulation) == 1000
+
+
+@pytest.mark.parametrize("id", [None, "a.parquet#0"])
+def test_rows_that_both_releases_send_at_once_count_once(cluster, name, id):
+    """Here the checks of both requests mostly end before either batch is recorded."""
+    model, start = counting(reach=0, lifetime=1), threading.Barrier(2)
+    for number in range(10):
+        simulation = cluster.simulation(f"{name}-{number}", model, {"count": 0}, shape=SHAPE)
+        sender = simulation._sender()
+        batch = sender.prepare(rows(3), id and "a.parquet")
+
+        def new(sender=sender, batch=batch):
+            start.wait()
+            with contextlib.suppress(stratus.ConflictError):
+                sender._upload(dataclasses.replace(batch, new_from=0))
+
+        with ThreadPoolExecutor(1) as pool:
+            sending = pool.submit(new)
+            start.wait()
+            assert post_as_0_2_0(cluster, simulation, rows(3), id) in (200, 409)
+            sending.result()
+        assert counted(simulation) == 3
+        simulation.delete()
+
+
+@pytest.mark.parametrize("file", ["a.parquet", "a.parq"])
+def test_the_client_of_0_2_0_adds_nothing_to_a_file_that_was_finished(
+    cluster, simulation, tmp_path, file
+):
+    pq.write_table(table := rows(1000), tmp_path / file)
+    send = partial(post_as_0_2_0, cluster, simulation)
+    assert send(table.slice(0, 300), f"{file}#0") == 200
+    simulation.ingest(tmp_path / file)
+    assert [send(table.slice(600, 300), f"{file}#600"), send(table, file)] == [409, 409]
+    assert counted(simulation) == 1000
+
+
+def test_the_client_of_0_2_0_does_not_divide_a_file_in_two_ways(cluster, simulation):
+    send = partial(post_as_0_2_0, cluster, simulation)
+    assert [send(rows(400), "a.parquet#0"), send(rows(300), "a.parquet#300")] == [200, 409]
+
+
+@pytest.mark.parametrize(
+    "table",
+    [
+        lambda n: rows(1).to_pandas().set_axis(pd.interval_range(n, periods=1)),
+        lambda n: pa.table(rows(1).to_pandas().set_axis(pd.CategoricalIndex([f"site {n}"]))),
+        lambda n: types.MappingProxyType(dict(report(f"2026-05-0{n + 1}").set_index("time"))),
+    ],
+)
+def test_labels_of_any_type_in_any_mapping_tell_tables_apart(simulation, table):
+    assert [simulation.observe(table(n)).sequence for n in (0, 1, 0)] == [0, 1, 0]
+
+
+def test_a_file_that_grows_after_it_was_divided_counts_no_row_twice(
+    simulation, tmp_path, monkeypatch
+):
+    pq.write_table(rows(1000), path := tmp_path / "a.parquet")
+    before_first_call(monkeypatch, "_jobs_of_file", lambda: pq.write_table(rows(2000), path))
+    with pytest.raises(stratus.InvalidError, match="changed while it was read"):
+        simulation.ingest(path, batch_rows=400)
+    simulation.ingest(path, batch_rows=400)
+    assert counted(simulation) == 2000
+
+
+@pytest.mark.parametrize("method", ["_claim", "_jobs_of_file"])
+def test_a_file_that_is_replaced_after_it_was_compared_fills_no_gap(
+    simulation, tmp_path, monkeypatch, method
+):
+    simulation.observe(rows(1000).slice(400, 400), id="a.parquet#400")
+    pq.write_table(rows(1000), path := tmp_path / "a.parquet")
+    pq.write_table(rows(1000, t=1), other := tmp_path / "other")
+    before_first_call(monkeypatch, method, lambda: other.replace(path))
+    with pytest.raises((stratus.InvalidError, stratus.ConflictError)):
+        simulation.ingest(path)
+    assert counted(simulation) == 400
+
+
+def test_a_file_that_is_written_over_while_it_is_sent_is_refused(simulation, tmp_path, monkeypatch):
+    write = partial(pq.write_table, row_group_size=400, compression="none", use_dictionary=False)
+    write(rows(2000), path := tmp_path / "a.parquet")
+    os.utime(path, (0, 0))
+    before_first_call(monkeypatch, "_upload", lambda: write(rows(2000, t=1), path))
+    with pytest.raises(stratus.InvalidError, match="changed while it was read"):
+        simulation.ingest(path, batch_rows=400, threads=1)
+    write(rows(2000), path)
+    simulation.ingest(path, batch_rows=400)
+    assert counted(simulation) == 2000
+
+
+def test_another_file_that_begins_alike_fills_no_gap(simulation, tmp_path):
+    simulation.observe(rows(400), id="a.parquet")
+    simulation.observe(rows(200, t=800), id="a.parquet#800")
+    pq.write_table(pa.concat_tables([rows(400), rows(600)]), path := tmp_path / "a.parquet")
+    with pytest.raises(stratus.ConflictError, match="other values"):
+        simulation.ingest(path, threads=1)
+    assert counted(simulation) == 600
+    pq.write_table(rows(1000), path)
+    simulation.ingest(path)
+    assert counted(simulation) == 1000
+
+
+def test_the_default_id_of_a_file_of_places_is_that_of_the_rows_that_are_sent(
+    cluster, name, tmp_path, monkeypatch
+):
+    grid = stratus.Grid.around(35, -97, shape=SHAPE, spacing=1000)
+    simulation = cluster.simulation(name, counting(reach=0, lifetime=1), {"count": 0}, grid=grid)
+    place = {"latitude": [35.0], "longitude": [-97.0], "height": [0.0]}
+    first, second = (pa.table(place | {"t": [t]}) for t in (1.0, 2.0))
+    pq.write_table(first, path := tmp_path / "a.parquet")
+    encode = batches.encode
+
+    def then_replace(*arguments):
+        body = encode(*arguments)
+        pq.write_table(second, path)
+        return body
+
+    monkeypatch.setattr(batches, "encode", then_replace)
+    assert [simulation.observe(table).sequence for table in (path, first, second)] == [0, 0, 1]
+
+
+def test_a_folder_with_a_parquet_files_name_is_not_passed_over(cluster, name, tmp_path):
+    (tmp_path / "job.py").write_text(f"import sys; sys.path += {sys.path!r}\n{JOB}")
+    (dataset := tmp_path / "drop" / "b.parquet").mkdir(parents=True)
+    for path in dataset.parent / "a.parquet", dataset / "part-0.parquet":
+        pq.write_table(rows(10), path)
+    words = ["run", tmp_path / "job.py", dataset.parent, "--name", name, "--cluster", cluster.dir]
+    done = subprocess.run([sys.executable, "-m", "stratus", *words], capture_output=True)
+    assert (done.returncode, b"b.parquet" in done.stderr) == (1, True)
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_fork_without_a_files_name_does_not_keep_the_rest_of_it(simulation, tmp_path, is_old):
+    pq.write_table(rows(1000), path := tmp_path / "a.parquet")
+    if is_old:
+        simulation.observe(rows(400), id="a.parquet#0")
+    ids = [ack.id for ack in simulation.ingest(path, batch_rows=400)]
+
+    def kept(name, without):
+        name = f"{simulation.name}-{name}"
+        return counted(simulation.fork(name, without=without, later_batches=True))
+
+    with pytest.raises(stratus.InvalidError, match=r"a\.parquet#400"):
+        kept("some", ["a.parquet"])
+    assert [kept("none", ids), kept("rest", ["a.parquet#0"])] == [0, 600]

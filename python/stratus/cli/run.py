@@ -157,6 +157,8 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"
 
     def send(path: Path) -> list["Ack"]:
         try:
+            if path.is_dir():
+                raise InvalidError(f"{path} is a folder. To send its files, name it by itself.")
             if path.suffix in SUFFIXES:
                 return simulation.ingest(path, threads=PART_THREADS, progress=False)
             return [_send_scan(simulation, path, dropped)]
@@ -183,11 +185,12 @@ def _ingest(simulation: "Simulation", paths: Sequence[Path]) -> tuple[list["Ack"
 
 
 def _files(source: Path) -> list[Path]:
-    from stratus.client.batches import visible
+    from stratus.client.batches import SUFFIXES, visible
 
     if not source.is_dir():
         return [source]
-    found = [path for path in visible(source) if path.is_file()]
+    # A folder or a broken link with a table's name is refused by that name, and not passed over.
+    found = [path for path in visible(source) if path.is_file() or path.suffix in SUFFIXES]
     if not found:
         raise InvalidError(f"There are no files in {source}.")
     return found

@@ -74,7 +74,16 @@ def _serialized(table: pa.Table) -> Pieces:
 
 
 def rereadable(observations: Any) -> Any:
-    """The same table, in a form that can be read twice, as a stream cannot."""
+    """The same table, in a form that can be read twice, as a stream cannot.
+
+    A file that is not sent as it is may be replaced between two reads.
+    """
+    if isinstance(observations, str | os.PathLike):
+        path = Path(observations)
+        if "x" not in (file := open_parquet(path)).schema_arrow.names:
+            _check_size(file.metadata.num_rows, path.stat().st_size)
+            with reading(path):
+                return file.read()
     is_stream = hasattr(observations, "__arrow_c_stream__") and not hasattr(observations, "items")
     if is_stream and not isinstance(observations, pa.Table | pa.RecordBatch):
         return pa.table(observations)
@@ -93,7 +102,7 @@ def all_columns(
         pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
         pairs = _pairs(observations)
-    is_dict = isinstance(observations, dict)
+    is_dict = isinstance(observations, Mapping) and not hasattr(observations, "coords")
     holders = (
         [observations[key] for key in sorted(observations, key=str)] if is_dict else [observations]
     )
@@ -105,7 +114,7 @@ def all_columns(
     for name, column in pairs:
         # An index of integers that has no name only numbers the rows.
         kind = str(getattr(column, "type", getattr(column, "dtype", "")))
-        if name.startswith("__index_level_") and "int" in kind:
+        if name.startswith("__index_level_") and re.match(r"(?i)u?int\d", kind):
             continue
         if name in PLACE and split_units(column)[1]:
             with contextlib.suppress(InvalidError):

@@ -2,14 +2,18 @@
 
 The batches are of one size, so the first fixes all the others. Those of 0.2.0 were not, and any of
 them may be missing. Such a file keeps the batches that it has, and its gaps are filled.
+
+A node takes no new part of a file from the client of 0.2.0 once it has a batch with the file's
+name. So that batch is always sent first. For a file that 0.2.0 began, it has no rows.
 """
 
+import contextlib
 import itertools
 import re
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow as pa
 
@@ -37,14 +41,15 @@ class Parts:
 
     def __init__(self) -> None:
         self._rows: dict[str, dict[int, int]] = {}
-        self._next_sequence = 0
+        #: All the batches with lower sequences have been read.
+        self.next_sequence = 0
 
     def update(self, batches_from: Callable[[int], Iterable[Ack]]) -> None:
         """Reads the batches that were added since the last call."""
-        for ack in batches_from(self._next_sequence):
+        for ack in batches_from(self.next_sequence):
             if ack.rows and (match := _PART_ID.fullmatch(ack.id)):
                 self._rows.setdefault(match[1], {})[int(match[2])] = ack.rows
-            self._next_sequence = ack.sequence + 1
+            self.next_sequence = ack.sequence + 1
 
     def of(self, name: str) -> dict[int, int]:
         """The sizes of a file's parts, by their first rows."""
@@ -60,8 +65,14 @@ class Division:
     #: The first batch, if it was sent before.
     known: Known | None
     starts: Sequence[int]
+    #: The file as it was when its rows were counted.
+    version: "Version | None"
+    #: Whether the simulation has some of its later batches, and lacks others.
+    is_half_sent: bool = False
     #: The starts of the batches that fill gaps. The first batch does not fix their sizes.
     gaps: Collection[int] = ()
+    #: If the file is new, no batch with a lower sequence is a part of it.
+    new_from: int | None = None
 
     def batches(self) -> Iterator[tuple[int, Any]]:
         """Each batch with its first row's number. The file is read a batch at a time."""
@@ -69,34 +80,80 @@ class Division:
             yield 0, self.path
             return
         file = open_parquet(self.path)
+        if _version(self.path) != self.version:
+            raise self._changed()
         spans = list(itertools.pairwise([*self.starts, file.metadata.num_rows]))
         sizes = [stop - start for start, stop in spans]
-        if sizes[-1] <= 0:
-            raise InvalidError(f"{self.path} changed while it was read. Send it again.")
         with reading(self.path):
             read, held = file.iter_batches(max(sizes)), pa.table({})
             for start, size in zip(self.starts, sizes, strict=True):
                 while held.num_rows < size:
                     kept = held.to_batches() if held.num_rows else []
                     held = pa.Table.from_batches([*kept, next(read)])
+                if self._is_written_over():
+                    raise self._changed()
                 yield start, held.slice(0, size)
                 held = held.slice(size)
+
+    def _is_written_over(self) -> bool:
+        """An open file stays the same if it is only removed, or another is moved to its path."""
+        now, then = _version(self.path), self.version
+        return bool(now and then and now.inode == then.inode and now != then)
+
+    def _changed(self) -> InvalidError:
+        return InvalidError(f"{self.path} changed while it was read. Send it again.")
+
+
+class Version(NamedTuple):
+    """What changes when a file is written or replaced."""
+
+    inode: int
+    size_bytes: int
+    written_ns: int
+
+
+def _version(path: Path) -> Version | None:
+    with contextlib.suppress(OSError):
+        found = path.stat()
+        return Version(found.st_ino, found.st_size, found.st_mtime_ns)
+    return None
 
 
 def division(path: Path, batch_rows: int, find: Find, parts: Parts) -> Division:
     """How to divide a file, given the batches that the simulation has."""
     # The parts are taken first, so that another client's are not seen without their first batch.
-    stored = parts.of(path.name)
-    total, known = count_rows([path]), find(path.name)
-    if stored and (0 in stored or not known):
+    seen, stored = parts.next_sequence, parts.of(path.name)
+    version, total, known = _version(path), count_rows([path]), find(path.name)
+    if stored and (0 in stored or not known or not known.ack.rows):
         # 0.2.0 called the first of several batches `name#0`, and did not wait for it.
-        first_id, starts = f"{path.name}#0", _around(path, stored, total, batch_rows)
-        return Division(path, first_id, find(first_id), starts, {*starts} - stored.keys())
+        first_id, around = f"{path.name}#0", _around(path, stored, total, batch_rows)
+        gaps = {*around} - stored.keys()
+        return Division(path, first_id, find(first_id), around, version, bool(gaps), gaps)
     if known and (rows := known.ack.rows) and (rows == total or stored):
         batch_rows = rows
-    if total <= batch_rows and path.stat().st_size <= MAX_BYTES:
-        return Division(path, path.name, known, ())
-    return Division(path, path.name, known, range(0, total, batch_rows))
+    is_small = total <= batch_rows and path.stat().st_size <= MAX_BYTES
+    starts = () if is_small else range(0, total, batch_rows)
+    is_half_sent = bool(stored and {*starts[1:]} - stored.keys())
+    new_from = None if known else seen
+    return Division(path, path.name, known, starts, version, is_half_sent, new_from=new_from)
+
+
+def left_out(ids: Sequence[str], find: Find, parts: Parts) -> list[str]:
+    """The batches that a fork is to leave out. `name#0` is a divided file's first batch.
+
+    Raises if the name of such a file comes alone, which may mean one batch or the whole file.
+    """
+    matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
+    for id in set(ids) - {match[1] for match in matches.values()}:
+        if (stored := parts.of(id)) and (first := find(id)):
+            rows = first.ack.rows
+            if later := [f"{id}#{n}" for n in sorted(stored) if not rows or n % rows == 0]:
+                raise InvalidError(
+                    f"{id} was sent in several batches. To leave out all of it, also list "
+                    f"{later}. To leave out its first batch alone, give '{id}#0'."
+                )
+    firsts = {id: match[1] for id, match in matches.items() if match[2] == "0" and not find(id)}
+    return [firsts[id] if id in firsts and find(firsts[id]) else id for id in ids]
 
 
 def _around(path: Path, stored: Mapping[int, int], total: int, batch_rows: int) -> list[int]:

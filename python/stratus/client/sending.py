@@ -8,6 +8,9 @@ from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
+
+import numpy as np
 
 from stratus import binary, errors
 from stratus.client import batches
@@ -32,6 +35,16 @@ class Batch:
     old_id: str | None = None
     #: Whether another table could have had that id: it covered only what 0.2.0 sent.
     is_ambiguous: bool = False
+    #: If it begins a new file, the sequence from which 0.2.0 may have sent parts of that file.
+    new_from: int | None = None
+
+    def condition(self) -> str:
+        """The query by which a node refuses the batch if 0.2.0 has sent its rows meanwhile."""
+        if self.old_id is not None:
+            return "?" + urlencode({"unless_id": self.old_id})
+        if self.new_from is not None:
+            return "?" + urlencode({"unless_prefix": f"{self.id}#", "from_sequence": self.new_from})
+        return ""
 
     def copied(self) -> "Batch":
         """The same batch, in memory that its caller cannot change."""
@@ -47,8 +60,10 @@ class Sender:
         description: dict[str, Any],
         grid: Grid,
         sent: Callable[[Ack, batches.Pieces], None],
+        batches_from: Callable[[int], Iterable[Ack]],
     ) -> None:
         self._transport, self._grid, self._sent = transport, grid, sent
+        self._batches_from = batches_from
         self._path = f"/v1/simulations/~{description['id']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
@@ -71,7 +86,7 @@ class Sender:
         if known and known.fingerprint == self._fingerprint(batch.body):
             ack = known.ack
         else:
-            ack = self._sent_by_old_release(batch) or self._upload(batch)
+            ack = self._sent_by_old_release(batch) or self._upload_unless_overtaken(batch)
         self._sent(ack, batch.body)
         return ack
 
@@ -109,19 +124,39 @@ class Sender:
         client that would divide it in another way gets a conflict before it adds any row. For the
         same reason, the batches that fill gaps wait for each other.
         """
-        divide = partial(division, batch_rows=batch_rows, find=self.find, parts=parts)
+        divide = partial(self._divide, batch_rows=batch_rows, parts=parts)
         for file in bounded_map(divide, paths, threads):
-            yield from self._jobs_of_file(file)
+            yield from self._jobs_of_file(self._resumed(file, divide))
+
+    def _resumed(self, file: Division, divide: Callable[[Path], Division]) -> Division:
+        """The division by which a file may be finished, if it was half sent."""
+        if file.is_half_sent:
+            self._compare_stored(file)
+        if not file.gaps:
+            return file
+        self._claim(file.path.name)
+        # 0.2.0 may have filled some gaps between the listing and the claim.
+        if (again := divide(file.path)) != file:
+            self._compare_stored(again)
+        return again
+
+    def _divide(self, path: Path, batch_rows: int, parts: Parts) -> Division:
+        parts.update(self._batches_from)
+        return division(path, batch_rows, self.find, parts)
+
+    def _claim(self, name: str) -> None:
+        """Sends a batch with no rows, after which 0.2.0 can add no part of this file."""
+        if not self.find(name):
+            empty = {field: np.empty(0, kind) for field, kind in self._fields.items()}
+            self._upload(self.prepare(empty, name))
 
     def _jobs_of_file(self, file: Division) -> Iterator[Job]:
-        if file.gaps:
-            self._compare_stored(file)
         before: Future[Ack] = Future()
         may_be_known = file.known is not None or bool(file.gaps)
         for start, table in file.batches():
             id = f"{file.path.name}#{start}" if start else file.first_id
             if start == 0:
-                send = partial(_naming, id, partial(self._send_table, id, table, file.known))
+                send = partial(_naming, id, partial(self._send_first, file, table))
             else:
                 send = partial(self._send_after, before, id, table, may_be_known)
             if start == 0 or start in file.gaps:
@@ -142,14 +177,26 @@ class Sender:
     def _send_table(self, id: str, table: Any, known: Known | None = None) -> Ack:
         return self.send(self.prepare(table, id), known)
 
+    def _send_first(self, file: Division, table: Any) -> Ack:
+        batch = replace(self.prepare(table, file.first_id), new_from=file.new_from)
+        return self.send(batch, file.known)
+
     def _send_after(self, before: "Future[Ack]", id: str, table: Any, may_be_known: bool) -> Ack:
         before.result()
         if may_be_known:
             return self.send_again(id, table)
         return _naming(id, partial(self._send_table, id, table))
 
+    def _upload_unless_overtaken(self, batch: Batch) -> Ack:
+        try:
+            return self._upload(batch)
+        except errors.ConflictError:
+            if ack := self._sent_by_old_release(batch):
+                return ack
+            raise
+
     def _upload(self, batch: Batch) -> Ack:
-        path = f"{self._path}/batches/{segment(batch.id)}"
+        path = f"{self._path}/batches/{segment(batch.id)}{batch.condition()}"
         try:
             _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
         except errors.InvalidError as refusal:

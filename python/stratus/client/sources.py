@@ -3,6 +3,7 @@
 A lazy array opens each chunk by its path, so it does not notice when its folder is replaced.
 """
 
+import contextlib
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -11,16 +12,31 @@ from typing import Any
 from stratus.decoding import is_labelled
 
 
+def local_path(where: Any) -> Path:
+    """The path that xarray opens for this name, which may begin with `~` or `file://`."""
+    path = Path(os.fspath(where).removeprefix("file://"))
+    with contextlib.suppress(RuntimeError):  # There is no such user.
+        return path.expanduser()
+    return path
+
+
+def url_given(source: Any) -> str | None:
+    """The URL whose cells a source claims to have, unless that names a local path."""
+    where = source if isinstance(source, str) else getattr(source, "encoding", {}).get("source")
+    is_remote = isinstance(where, str) and "://" in where and not where.startswith("file://")
+    return where if is_remote else None
+
+
 def paths_behind(source: Any, fields: Sequence[str]) -> set[Path]:
     """The paths behind these fields of a source, as far as they are known."""
     if isinstance(source, str | os.PathLike):
-        return {Path(source)}
+        return {local_path(source)}
     if not isinstance(source, Mapping):
         return set()
     arrays = [source[name] for name in fields if name in source]
     paths = {path for array in arrays for path in _behind(array)}
     if any(map(_is_lazy, arrays)) and (where := getattr(source, "encoding", {}).get("source")):
-        paths.add(Path(where))
+        paths.add(local_path(where))
     return paths
 
 
@@ -30,7 +46,7 @@ def paths_given(source: Any, fields: Sequence[str]) -> set[Path]:
         return paths_behind(source, fields)
     kept = [name for name in fields if name in source and getattr(source[name], "encoding", True)]
     where = getattr(source, "encoding", {}).get("source")
-    return paths_behind(source, kept) | ({Path(where)} if where else set())
+    return paths_behind(source, kept) | ({local_path(where)} if where else set())
 
 
 def _is_lazy(array: Any) -> bool:
@@ -42,7 +58,7 @@ def _behind(array: Any) -> Iterator[Path]:
     library = type(array).__module__.partition(".")[0]
     if _is_lazy(array):
         if where := array.encoding.get("source"):
-            yield Path(where)
+            yield local_path(where)
         yield from _behind(getattr(array, "variable", array)._data)
     elif library == "xarray" and not is_labelled(array):
         yield from _behind(_wrapped(array))
