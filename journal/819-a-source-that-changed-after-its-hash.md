@@ -24,8 +24,8 @@ Three cases cannot be compared with anything, and load what the source gives: a 
 unseeded noise does; a source that was already damaged behind a function; and an array of another library, or a chunk that is
 rewritten in place, during the one read that copies it to the temporary folder.
 
-Unseeded noise that is so sparse that two reads of a slab can agree looks like a source that changed once, and may be refused.
-The error says to seed it. More reads would make that rarer, but would take a file that is being rewritten for noise more often.
+Unseeded noise that is so sparse that two reads of a slab can agree looked like a source that changed once, and was refused.
+[956](956-sparse-noise-in-an-initial-state.md) fixes that.
 
 ## The test
 

@@ -1,5 +1,7 @@
 """Where iteration 0 can come from."""
 
+import contextlib
+import itertools
 import os
 import shutil
 from collections import Counter
@@ -16,6 +18,8 @@ from stratus.client.rechunk import unchunked
 
 CASE = Case((20, 300, 401))
 SMALL = Case()
+#: One slab, and a few pieces.
+SPARSE = (8, 300, 300)
 
 
 def test_several_clients_load_parts_of_a_function_at_once(cluster, name):
@@ -309,3 +313,49 @@ def test_one_client_can_load_noise_that_depends_on_the_box_or_the_call(cluster, 
         return {"t": random.random([side.stop - side.start for side in box])}
 
     assert cluster.simulation(name, nudging(), initial, shape=CASE.shape).committed == 0
+
+
+def specks(reads):
+    """Zeros, but for one cell in these reads of boxes that are larger than a sample's."""
+    count = itertools.count()
+
+    def initial(*box):
+        cells = np.zeros([side.stop - side.start for side in box], "f4")
+        if cells.size > 1000 and (read := next(count)) in reads:
+            cells.flat[read] = 1
+        return {"t": cells}
+
+    return initial
+
+
+@pytest.mark.parametrize("read", range(12))
+def test_noise_so_sparse_that_one_read_has_it_is_loaded_as_it_was_hashed(cluster, name, read):
+    simulation = cluster.simulation(name, nudging(), specks({read}), shape=SPARSE)
+    if simulation.read(0).t.any():
+        with pytest.raises(stratus.ConflictError, match="another initial state"):
+            cluster.simulation(name, nudging(), specks(()))
+    assert simulation.committed == 0
+
+
+@pytest.mark.parametrize("first", [(), range(1000), range(0, 1000, 2), range(2, 1000)])
+@pytest.mark.parametrize("second", [(), range(1, 1000), range(1, 1000, 2)])
+def test_a_resumed_load_never_mixes_two_draws_of_noise(cluster, name, monkeypatch, first, second):
+    with monkeypatch.context() as halved, contextlib.suppress(stratus.ConflictError):
+        halved.setattr("stratus.client.simulation._share", lambda pieces, _: pieces[:1])
+        cluster.simulation(name, nudging(), specks(first), shape=SPARSE, part=(0, 1))
+    assert cluster.open(name).committed == -1
+    with contextlib.suppress(stratus.ConflictError):
+        # The hash of both draws can only be that of zeros.
+        assert not cluster.simulation(name, nudging(), specks(second)).read(0).t.any()
+
+
+def test_an_array_that_keeps_changing_is_not_taken_for_noise(cluster, name, monkeypatch):
+    values, cells = np.zeros(SPARSE, "f4"), Initial.cells
+
+    def rewritten(self, box):
+        values[:] += 1
+        return cells(self, box)
+
+    monkeypatch.setattr(Initial, "cells", rewritten)
+    with pytest.raises(stratus.ConflictError, match="was replaced"):
+        cluster.simulation(name, nudging(), {"t": values})

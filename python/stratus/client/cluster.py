@@ -142,7 +142,7 @@ class Cluster:
             initial: An array or a number for each field; an xarray Dataset; the path of a Zarr or
                 NetCDF store; or a function from one slice for each axis to a dict of fields,
                 which several threads will call, more than once for each cell. It is loaded piece
-                by piece.
+                by piece. A load of random numbers that have no seed cannot be resumed or shared.
             grid: Where the cells are. By default, what `initial` says. If both say, they must
                 agree, though an axis may run the other way.
             shape: The grid's shape, if neither `grid` nor `initial` gives it.

@@ -4,6 +4,8 @@ import hashlib
 import itertools
 import math
 import os
+import secrets
+import threading
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -13,7 +15,7 @@ import numpy as np
 from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
-from stratus.client.sources import paths_behind, paths_given
+from stratus.client.sources import local_path, paths_behind, paths_given, url_given
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES, Grid
@@ -30,6 +32,8 @@ MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
 SAMPLES, SAMPLE_SIDE = 32, 4
 THREADS = 4
+#: Sparse noise soon gives a slab's hashed cells again. A source that has changed never does.
+MAX_READS = 64
 
 
 class Initial:
@@ -54,6 +58,7 @@ class Initial:
         self._versions = {path: found for path in paths if (found := exports.version(path))}
         #: Each slab with its digest, once all the cells have been hashed.
         self._hashed: list[tuple[Box, bytes]] = []
+        self._cutting = threading.Lock()
         opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -70,6 +75,10 @@ class Initial:
                 for name in _names(self._dtype, opened)
             }
         self._fields = {} if self._function else self._prepared(given)
+        is_computed = bool(self._function) or any(map(_is_computed, self._fields.values()))
+        #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
+        self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
+        self._may_load_noise = self._may_be_noise and resumed is None and not is_shared
         shape = shape or _implied_shape(self._fields) or (resumed or {}).get("shape")
         if shape is None:
             raise InvalidError(
@@ -110,31 +119,30 @@ class Initial:
 
     def fingerprint(self, *, in_full: bool = False) -> str:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
-        sample = _combined(self._digests(_samples(self.shape)))
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
-            return sample
+            return self._sample()
         slabs = list(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))
-        digests = self._digests(slabs)
+        digests = self._settled(slabs) if self._may_load_noise else self._digests(slabs)
+        if digests is None:
+            # No other call can have these cells, so none may go on with their load.
+            return f"{self._sample()}-{secrets.token_hex(8)}"
         self._hashed = list(zip(slabs, digests, strict=True))
-        return f"{sample}-{_combined(digests)}"
+        return f"{self._sample()}-{_combined(digests)}"
 
     def reader(self, boxes: Sequence[Box]) -> Callable[[Box], np.ndarray]:
-        """`cells` for these boxes, which raises if they are no longer those that were hashed.
+        """`cells` for these boxes, which raises if it cannot get those that were hashed.
 
         The boxes cut across the slabs. So they are hashed too, and the slabs are then compared.
         """
         if not boxes or not self._hashed:
             return self.cells
         digests = dict(zip(map(_corner, boxes), self._digests(boxes), strict=True))
-        hull = _hull(boxes)
-        slabs = [(slab, digest) for slab, digest in self._hashed if _overlap(slab, hull)]
-        if not all(list(bounded_map(self._is_repeatable, slabs, THREADS))):
-            return self.cells
+        for _ in bounded_map(self._hashed_cells, self._slabs_of(_hull(boxes)), THREADS):
+            pass
 
         def read(box: Box) -> np.ndarray:
-            if _digest(cells := self.cells(box)) != digests[_corner(box)]:
-                raise _replaced("The source of `initial`")
-            return cells
+            cells = self.cells(box)
+            return cells if _digest(cells) == digests[_corner(box)] else self._from_slabs(box)
 
         return read
 
@@ -180,14 +188,53 @@ class Initial:
     def _digests(self, boxes: Iterable[Box]) -> list[bytes]:
         return list(bounded_map(lambda box: _digest(self.cells(box)), boxes, THREADS))
 
-    def _is_repeatable(self, hashed: tuple[Box, bytes]) -> bool:
-        """False if a slab differs at each read, as unseeded noise does. Raises if it changed."""
-        slab, first = hashed
-        if (second := _digest(self.cells(slab))) == first:
-            return True
-        if _digest(self.cells(slab)) == second:
-            raise _replaced("The source of `initial`")
-        return False
+    def _sample(self) -> str:
+        return _combined(self._digests(_samples(self.shape)))
+
+    def _settled(self, slabs: Sequence[Box]) -> list[bytes] | None:
+        """The digests on which two reads in a row agree. `None` if a slab changes twice first."""
+        digests, changed = self._digests(slabs), set[int]()
+        while (again := self._digests(slabs)) != digests:
+            differing = {n for n, digest in enumerate(again) if digest != digests[n]}
+            if differing & changed:
+                return None
+            digests, changed = again, changed | differing
+        return digests
+
+    def _slabs_of(self, box: Box) -> list[tuple[Box, bytes]]:
+        return [(slab, digest) for slab, digest in self._hashed if _overlap(slab, box)]
+
+    def _hashed_cells(self, hashed: tuple[Box, bytes]) -> np.ndarray:
+        """The cells that a slab had when it was hashed. Raises if the source has changed."""
+        slab, digest = hashed
+        for _ in range(MAX_READS if self._may_be_noise else 1):
+            if _digest(cells := self.cells(slab)) == digest:
+                return cells
+        raise _replaced("The source of `initial`")
+
+    def _from_slabs(self, box: Box) -> np.ndarray:
+        """The cells of a box, cut from the slabs as they were hashed."""
+        cells = np.empty([side.stop - side.start for side in box], self._dtype)
+        # A slab is far larger than a piece, and many threads read pieces.
+        with self._cutting:
+            for slab, digest in self._slabs_of(box):
+                cells[_within(slab, box)] = self._hashed_cells((slab, digest))[_within(box, slab)]
+        return cells
+
+
+def _is_computed(field: Any) -> bool:
+    """Whether a field's values are made anew for each read."""
+    if is_labelled(field):
+        return not field.variable._in_memory
+    return hasattr(field, "shape") and not isinstance(field, np.ndarray | np.generic)
+
+
+def _within(box: Box, outer: Box) -> Box:
+    """The part of a box that lies in `outer`, counted from the corner of `outer`."""
+    return tuple(
+        slice(max(a.start, b.start) - b.start, min(a.stop, b.stop) - b.start)
+        for a, b in zip(box, outer, strict=True)
+    )
 
 
 def _digest(cells: np.ndarray) -> bytes:
@@ -332,6 +379,8 @@ def _opened(source: Any, model: "Model") -> Any:
     found = list(filter(exports.is_export, paths_given(source, list(model.state))))
     for path in found:
         exports.check(path, list(model.state))
+    if url := url_given(source):
+        exports.check_remote(url, list(model.state))
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened
@@ -357,8 +406,8 @@ def _open(path: str | os.PathLike[str], fields: Sequence[str]) -> Mapping[Any, A
 
     try:
         if Path(path).suffix == ".npz":
-            return dict(np.load(path))
-        is_zarr = Path(path).is_dir() or "://" in str(path)
+            return dict(np.load(local_path(path)))
+        is_zarr = local_path(path).is_dir() or "://" in str(path)
         dataset = xr.open_dataset(
             path,
             engine="zarr" if is_zarr else None,
