@@ -16,6 +16,7 @@ Each side looked for the other's ids before its batch was logged ([833](833-the-
 
 A batch names its *rivals*, and the entry that records it leaves it out if the simulation has one. The gateway searches the sealed
 batches, and the ledger the rest, as for the batch's own id. Each side names the other, so the second to be logged loses, in either order.
+A gateway syncs before it reports a rival, because a stale replica may lack the batch itself. Our first version did not.
 
 | batch | its rivals |
 |---|---|

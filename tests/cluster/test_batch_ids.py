@@ -585,3 +585,13 @@ def test_a_fork_without_a_files_name_does_not_keep_the_rest_of_it(simulation, tm
     with pytest.raises(stratus.InvalidError, match=r"a\.parquet#400"):
         kept("some", ["a.parquet"])
     assert [kept("none", ids), kept("rest", ["a.parquet#0"])] == [0, 600]
+
+
+def test_a_batch_with_a_rival_is_acknowledged_again_at_once_by_every_node(cluster, simulation):
+    clients = [stratus.connect(node.url, cluster.token, discover=False) for node in cluster.nodes]
+    senders = [client.open(simulation.name)._sender() for client in clients]
+    for number, sender in enumerate(senders * 10):
+        batch = sender.prepare(table := rows(1, t=number), None)
+        as_0_2_0(simulation, table)
+        ack = simulation.observe(table, id=batch.id)
+        assert sender._upload(batch) == ack
