@@ -1,8 +1,12 @@
 """An address that is not one of the cluster's nodes gets no token, and fails no call."""
 
+import base64
 import contextlib
 import hashlib
+import hmac
 import http.client
+import io
+import json
 import os
 import pickle
 import socket
@@ -101,6 +105,47 @@ def test_a_proxy_that_closes_each_connection_is_used(cluster):
         client = stratus.connect(url, cluster.token, discover=False)
         login = client.storage_options["headers"]["Authorization"].split()[1]
         assert Client(url, login).ok("GET", "/v1/whoami")["role"] == "admin"
+
+
+def test_the_login_behind_a_proxy_that_closes_each_connection_is_not_the_token(cluster):
+    with listening(0, cluster.nodes[0], closes=True) as (url, _):
+        client = stratus.connect(url, cluster.token, discover=False)
+        for each in client, pickle.loads(pickle.dumps(client)):
+            login = each.storage_options["headers"]["Authorization"].split()[1]
+            assert cluster.token not in login
+            assert Client(url, login).ok("GET", "/v1/whoami")["role"] == "admin"
+
+
+def test_the_login_of_a_client_that_nodes_see_under_two_accounts_is_not_the_token(cluster):
+    client, own = stratus.connect(cluster.url, cluster.token), os.geteuid()
+    for accounts, status in ([own, own + 1], 200), ([own + 1, own + 2], 401):
+        client._transport.pool.verifier.accounts = set(map(str, accounts))
+        login = client.storage_options["headers"]["Authorization"].split()[1]
+        assert cluster.token not in login
+        assert Client(cluster.url, login).send("GET", "/v1/whoami").status == status
+
+
+def test_a_stranger_who_answers_before_a_closing_proxy_returns_has_no_say_in_the_login(wounded):
+    port, running = wounded.nodes[3].http_port, wounded.nodes[0]
+    with listening(port, running, closes=True) as (url, _):
+        client = pickle.loads(pickle.dumps(stratus.connect(url, wounded.token, discover=False)))
+    verifier, attempt = client._transport.pool.verifier, Attempt(client._transport.pool, url)
+    with ThreadPoolExecutor() as pool:
+        with socket.create_server(("127.0.0.1", port)) as stranger:
+            asking = "GET", "/v1/whoami", client._transport.headers, None
+            outcome = pool.submit(attempt.send, *asking, reuse=False)
+            while (victim := stranger.accept()[0]).getpeername() != own_address(attempt):
+                victim.close()
+        with victim, listening(port, running, closes=True):
+            # This is what a node would sign for a relay of another account.
+            proof = Client(running.url, None).ok("GET", victim.recv(1 << 16).split()[1].decode())
+            signed = f"{proof['signed'].rpartition(' ')[0]} {os.geteuid() + 1}"
+            code = hmac.digest(verifier._hash, signed.encode(), "sha256")
+            body = {"signed": signed, "proof": base64.urlsafe_b64encode(code).decode().rstrip("=")}
+            victim.sendall(b"HTTP/1.0 200 OK\r\n\r\n" + json.dumps(body).encode())
+            victim.close()
+            assert outcome.result().status == 200
+    assert verifier.accounts == {str(os.geteuid())}
 
 
 def test_another_cluster_at_an_old_address_fails_no_call(wounded):
@@ -249,6 +294,27 @@ def test_a_stranger_who_relays_a_proof_and_hangs_up_has_no_say_in_the_login(woun
     assert not client._transport.pool.verifier.accounts
     with listening(port, running):
         assert wounded.token not in str(client.storage_options)
+
+
+def test_a_stranger_who_leaves_a_response_behind_a_proof_is_not_believed(wounded):
+    port, running = wounded.nodes[3].http_port, wounded.nodes[0]
+    with listening(port, running) as (url, _):
+        client = pickle.loads(pickle.dumps(stratus.connect(url, wounded.token, discover=False)))
+    attempt = Attempt(client._transport.pool, url)
+    with ThreadPoolExecutor() as pool:
+        with socket.create_server(("127.0.0.1", port)) as stranger:
+            asking = "GET", "/v1/whoami", client._transport.headers, None
+            outcome = pool.submit(attempt.send, *asking, reuse=False)
+            while (victim := stranger.accept()[0]).getpeername() != own_address(attempt):
+                victim.close()
+        with victim:
+            proof = Client(running.url, None).send("GET", victim.recv(1 << 16).split()[1].decode())
+            # The proof fills the client's buffer exactly, so what follows stays in its socket.
+            head = b"HTTP/1.1 200 OK\r\nContent-Length: %6d\r\n\r\n"
+            padded = proof.body.ljust(io.DEFAULT_BUFFER_SIZE - len(head % 0))
+            victim.sendall(head % len(padded) + padded + head % 2 + b"{}", socket.MSG_MORE)
+        assert outcome.exception()
+    assert not client._transport.pool.verifier.accounts
 
 
 def test_the_command_prints_a_login_for_curl_and_browsers(cluster):

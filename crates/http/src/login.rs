@@ -14,20 +14,28 @@ use crate::caller::{Hash, hash};
 
 const PREFIX: &str = "stratus-login.";
 
+/// The part of a login that is for one account.
 pub(crate) struct Login {
     /// The first eight bytes of the token's hash, as a big-endian number.
     pub key: u64,
-    pub account: u32,
+    account: u32,
     masked: Vec<u8>,
 }
 
 impl Login {
-    /// Reads `stratus-login.KEY.ACCOUNT.MASKED`.
-    pub fn parse(text: &str) -> Option<Login> {
-        let parts = text.strip_prefix(PREFIX)?.splitn(3, '.');
-        let [key, account, masked] = Vec::from_iter(parts).try_into().ok()?;
+    /// Whether `text` is meant as a login, and not as a token's secret.
+    pub fn is_meant(text: &str) -> bool {
+        text.starts_with(PREFIX)
+    }
+
+    /// Finds `account` in `stratus-login.KEY.ACCOUNT.MASKED`. The last two parts are repeated for a
+    /// client that reaches nodes from several accounts, such as directly and through a proxy.
+    pub fn parse(text: &str, account: u32) -> Option<Login> {
+        let (key, parts) = text.strip_prefix(PREFIX)?.split_once('.')?;
+        let parts = Vec::from_iter(parts.split('.'));
+        let [_, masked] = parts.as_chunks().0.iter().find(|[id, _]| id.parse() == Ok(account))?;
         let masked = BASE64_URL_SAFE_NO_PAD.decode(masked).ok().filter(|it| !it.is_empty())?;
-        Some(Login { key: key.parse().ok()?, account: account.parse().ok()?, masked })
+        Some(Login { key: key.parse().ok()?, account, masked })
     }
 
     /// Whether this was made for its account from the secret whose hash is `token`.

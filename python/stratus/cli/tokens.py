@@ -26,7 +26,7 @@ def create(cluster: Cluster, name: str, role: str) -> None:
 @token.command("login")
 @login.connected()
 def login_(cluster: Cluster) -> None:
-    """Print what to give curl or the dashboard in place of your token.
+    """Print what to give curl or Prometheus in place of your token.
 
     Over plain HTTP on loopback it works only from your account, so it is of no use to somebody who
     listens at a stopped node's port. Over HTTPS it is the token itself.

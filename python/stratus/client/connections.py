@@ -128,18 +128,20 @@ class Attempt:
             # The node may have closed the idle connection. If so, retry on a new connection.
             with contextlib.suppress(OSError, http.client.HTTPException):
                 return self._exchange(kept, method, path, headers, body)
-        connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
-        if (verifier := self._pool.verifier) and self.url not in verifier.proxies:
+        verifier = self._pool.verifier
+        is_known_proxy = verifier is not None and self.url in verifier.proxies
+        connection = self._open(is_checked=is_known_proxy)
+        if verifier and not is_known_proxy:
             if refusal := self._challenge(connection, verifier):
                 return refusal
             if self._seems_proxy:
+                # That connection is closed, so its owner is unknown. Ask again, on one whose owner
+                # is checked first, or a stranger's relay could choose the account of the login.
                 connection.close()
-                connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
-        if verifier and self._account is None:
-            with contextlib.ExitStack() as unless_checked:
-                unless_checked.callback(connection.close)
-                check_tunnel(self.url, connection.sock)
-                unless_checked.pop_all()
+                with contextlib.closing(self._open(is_checked=True)) as checked:
+                    if refusal := self._challenge(checked, verifier):
+                        return refusal
+                connection = self._open(is_checked=True)
         return self._exchange(connection, method, path, headers, body)
 
     def abandon(self) -> None:
@@ -149,6 +151,16 @@ class Attempt:
             if self._socket is not None:
                 # Bypass `SSLSocket.shutdown`, which discards state that the sending thread uses.
                 socket.socket.shutdown(self._socket, socket.SHUT_RDWR)
+
+    def _open(self, *, is_checked: bool) -> http.client.HTTPConnection:
+        """A new connection. If it `is_checked`, it does not end at another user's program."""
+        connection = self._pool.open(self.url, self.CONNECT_TIMEOUT_S)
+        if is_checked:
+            with contextlib.ExitStack() as unless_checked:
+                unless_checked.callback(connection.close)
+                check_tunnel(self.url, connection.sock)
+                unless_checked.pop_all()
+        return connection
 
     def _challenge(
         self, connection: http.client.HTTPConnection, verifier: Verifier
@@ -169,13 +181,11 @@ class Attempt:
                 is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
                 message = f"{self.url} says: {answer.complaint['message']}"
                 raise RejectedError(message, by_own_cluster=is_ours)
-            is_indirect, account = verifier.check(self.url, nonce, ends, answer.body)
+            is_indirect, self._account = verifier.check(self.url, nonce, ends, answer.body)
             if is_indirect and response.will_close:
                 self._seems_proxy = True
-            else:
-                if is_indirect:
-                    check_tunnel(self.url, connection.sock)
-                self._account = account
+            elif is_indirect:
+                check_tunnel(self.url, connection.sock)
             verifier.cluster, is_proved = cluster, True
             return None
         finally:
@@ -192,7 +202,7 @@ class Attempt:
         if verifier := self._pool.verifier:
             if self._account is not None:
                 verifier.accounts.add(self._account)
-            elif self._seems_proxy and response.status == 200 and response.will_close:
+            if self._seems_proxy and response.status == 200 and response.will_close:
                 verifier.proxies.add(self.url)
 
     def _use(self, connection: http.client.HTTPConnection) -> None:

@@ -12,6 +12,7 @@ import ipaddress
 import json
 import os
 import secrets
+import selectors
 import socket
 import sys
 from collections.abc import Collection, Iterator
@@ -23,6 +24,8 @@ CLUSTER_HEADER = "Stratus-Cluster"
 #: Lower user ids are those of root and of system services, such as a web proxy.
 FIRST_USER = 1000
 LOGIN_PREFIX = "stratus-login."
+#: Established, being accepted, and listening, as `/proc/net/tcp` numbers them.
+_OPEN_STATES = {"01", "03", "0A"}
 
 
 class RejectedError(Exception):
@@ -54,16 +57,20 @@ class Verifier:
 
     def __getstate__(self) -> dict[str, Any]:
         # A copy may be used on another machine.
-        return self.__dict__ | {"accounts": set()}
+        return self.__dict__ | {"accounts": set(), "proxies": set()}
 
     def login(self, token: str) -> str:
-        """The token in a form that works only from this account, if the nodes can tell accounts."""
-        if len(accounts := self.accounts.copy()) != 1 or (account := accounts.pop()) == "-":
+        """The token in a form that works only from the `accounts`, if the nodes can tell them."""
+        if "-" in (accounts := sorted(self.accounts.copy())):
             return token
-        secret, salt = token.encode(), f"login-{account}".encode()
+        parts = (f"{account}.{self._masked(token.encode(), account)}" for account in accounts)
+        return f"{LOGIN_PREFIX}{self._key}.{'.'.join(parts)}"
+
+    def _masked(self, secret: bytes, account: str) -> str:
+        salt = f"login-{account}".encode()
         mask = hashlib.pbkdf2_hmac("sha256", self._hash, salt, 1, len(secret))
-        masked = base64.urlsafe_b64encode(bytes(a ^ b for a, b in zip(secret, mask, strict=True)))
-        return f"{LOGIN_PREFIX}{self._key}.{account}.{masked.decode().rstrip('=')}"
+        masked = bytes(a ^ b for a, b in zip(secret, mask, strict=True))
+        return base64.urlsafe_b64encode(masked).decode().rstrip("=")
 
     def challenge(self, dialled: str) -> tuple[str, str]:
         """A new nonce, and the path that asks the node at the address `dialled` to sign it."""
@@ -123,23 +130,33 @@ def check_tunnel(url: str, link: socket.socket) -> None:
     host, port = link.getpeername()[:2]
     if not ipaddress.ip_address(host).is_loopback:
         return
-    for owner in _owners(host, port, link.getsockname()[1]):
+    sockets = list(_sockets(host, port, link.getsockname()[1]))
+    for owner, _ in sockets:
         if owner >= FIRST_USER and owner != os.geteuid():
             raise RejectedError(f"{url} is not a node, but a relay of another user ({owner})")
+    # A closed socket has no owner, and may have left a false response to the next request.
+    if not all(state in _OPEN_STATES for _, state in sockets) or _is_readable(link):
+        raise ConnectionResetError(f"{url} closed the connection, or answered too early")
 
 
-def _owners(host: str, port: int, client_port: int) -> Iterator[int]:
-    """The users whose sockets listen at an address, or have accepted this client there."""
+def _is_readable(link: socket.socket) -> bool:
+    with selectors.DefaultSelector() as selector:
+        selector.register(link, selectors.EVENT_READ)
+        return bool(selector.select(0))
+
+
+def _sockets(host: str, port: int, client_port: int) -> Iterator[tuple[int, str]]:
+    """The owner and state of the sockets that listen at an address, or have this client there."""
     for table in "tcp", "tcp6":
         with contextlib.suppress(OSError), Path("/proc/net", table).open() as lines:
-            for _, local, remote, *rest in map(str.split, lines):
+            for _, local, remote, state, *rest in map(str.split, lines):
                 if local.endswith(f":{port:04X}") and int(remote[-4:], 16) in (0, client_port):
                     words = [int(local[at : at + 8], 16) for at in range(0, len(local) - 5, 8)]
                     packed = b"".join(word.to_bytes(4, sys.byteorder) for word in words)
                     address = ipaddress.ip_address(packed)
                     address = getattr(address, "ipv4_mapped", None) or address
                     if address.is_unspecified or str(address) == host:
-                        yield int(rest[4])
+                        yield int(rest[3]), state
 
 
 def _identity(folder: Path) -> str | None:
