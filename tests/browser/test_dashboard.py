@@ -4,11 +4,13 @@ import os
 import random
 import re
 import shutil
+import socket
 from pathlib import Path
 
 import pytest
 
 import stratus
+from cluster.test_strangers import listening
 from stratus.models import storm
 from stratus.synthetic import SyntheticStorm
 
@@ -95,6 +97,33 @@ def test_a_token_shows_only_its_own_simulations_until_it_is_revoked(
     cluster.revoke_token("on-call")
     expect(page.locator("#login")).to_be_visible()
     expect(page.locator("#board")).to_be_hidden()
+
+
+def test_whoever_has_a_stopped_nodes_port_gets_no_pasted_token(page, expect):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        node = cluster.nodes[0]
+        sign_in(page, node.url, cluster.token)
+        expect(page.locator("#board")).to_be_visible()
+        node.kill()
+        with socket.create_server(("127.0.0.1", node.http_port)) as stranger:
+            heard = ""
+            while "Bearer" not in heard:
+                with stranger.accept()[0] as victim:
+                    heard = victim.recv(1 << 16).decode()
+        assert cluster.token not in heard
+        assert cluster.token not in page.evaluate("JSON.stringify(sessionStorage)")
+
+
+def test_a_token_that_is_pasted_once_a_stranger_has_the_port_is_not_sent(page, expect):
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        node = cluster.nodes[0]
+        page.goto(node.url)
+        page.fill("#token", cluster.token)
+        node.kill()
+        with listening(node.http_port) as (_, heard):
+            page.click("#login button")
+            expect(page.locator("#refusal")).to_contain_text("did not prove")
+        assert cluster.token not in str(heard)
 
 
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):

@@ -1,6 +1,7 @@
 // Signs in, asks for the cluster's status once a second, and shows it.
 
 import { cycleOf, showCycle } from "./cycle.js";
+import { loginFor } from "./login.js";
 import { Maps } from "./maps.js";
 import { Refusal, json, token } from "./node.js";
 import { showNodes } from "./nodes.js";
@@ -90,9 +91,13 @@ function link(sim, current) {
   );
 }
 
-$("login").onsubmit = (event) => {
+$("login").onsubmit = async (event) => {
   event.preventDefault();
-  token.set($("token").value.trim());
+  try {
+    token.set(await loginFor($("token").value.trim()));
+  } catch (error) {
+    return signIn(error.message);
+  }
   location.reload();
 };
 $("leave").onclick = () => {

@@ -23,6 +23,7 @@ const FILES: &[(&str, &str, &str)] = &[
     asset!("canvas.js", "text/javascript"),
     asset!("cycle.js", "text/javascript"),
     asset!("logo.svg", "image/svg+xml"),
+    asset!("login.js", "text/javascript"),
     asset!("main.js", "text/javascript"),
     asset!("maps.js", "text/javascript"),
     asset!("node.js", "text/javascript"),
