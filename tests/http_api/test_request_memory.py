@@ -146,3 +146,26 @@ def test_lists_of_simulations_with_many_fields_are_built_one_entry_at_a_time(clu
         for listing in pool.map(ada.ok, ["GET"] * 2, ["/v1/simulations", "/v1/status"]):
             assert len(listing["simulations"]) == 201
     assert memory_mib(node) - before < 64
+
+
+def test_a_users_requests_for_the_status_hold_few_views_of_the_cluster(cluster):
+    admin = Client(cluster.url, cluster.token)
+    path = admin.simulation("parent", shape=[1], retention=0)
+    names = [f"fork-{number}" for number in range(100)]
+    for name in names:
+        admin.ok("POST", f"{path}/fork", {"name": name})
+        admin.ok("POST", f"/v1/simulations/{name}/run", {"until": 200})
+    for name in names:
+        admin.run(f"/v1/simulations/{name}", 200)
+    eve = Client(cluster.nodes[1].url, cluster.create_token("eve", "read"))
+    before = sum(memory_mib(node, "VmRSS") for node in cluster.nodes)
+    for node in cluster.nodes:
+        Path(f"/proc/{node.pid}/clear_refs").write_text("5")
+    with contextlib.ExitStack() as stack:
+        links = [stack.enter_context(contextlib.closing(eve.connect())) for _ in range(250)]
+        for link in links:
+            link.connect()
+        for link in links:
+            link.request("GET", "/v1/status", headers={"Authorization": f"Bearer {eve.token}"})
+        assert 200 in [stack.enter_context(link.getresponse()).status for link in links]
+    assert sum(map(memory_mib, cluster.nodes)) - before < 40
