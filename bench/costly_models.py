@@ -47,6 +47,11 @@ def time_to_compile() -> dict:
     return _model(b"\0\x0b", 20_000)
 
 
+def large_native_code() -> dict:
+    """A 2 kB module that compiles to over a megabyte: 20 functions of 1,000 parameters."""
+    return _model(b"\0\x0b", 20)
+
+
 def _model(aggregate: bytes, wide_functions: int) -> dict:
     """The JSON of a model with a trigger that does nothing."""
     wide = b"\x60" + _vector([b"\x7f"] * 1000) * 2

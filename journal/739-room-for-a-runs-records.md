@@ -1,6 +1,6 @@
 # 739. A long run took its owner 2% past the disk quota
 
-Status: current
+Status: replaced by 925
 
 **How it showed.** After [730](730-what-quotas-left-out.md), a stream of batches beside an endless run ended at 102% of `disk_bytes`.
 

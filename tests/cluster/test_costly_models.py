@@ -6,6 +6,7 @@ The slow steps here would take hours, so a wait that ends shows that they were s
 import contextlib
 import ctypes
 import os
+import re
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -129,6 +130,19 @@ def test_a_module_that_costs_too_much_to_compile_is_refused(cluster, name, make)
     assert answer.error == (400, "invalid")
     assert "256 MiB or 8 s to compile" in answer.json["error"]["message"]
     assert not cluster.simulations()
+
+
+def test_the_native_code_of_a_small_module_is_counted(cluster, name):
+    def counted(node):
+        metrics = Client(node.url, cluster.token).send("GET", "/metrics").body.decode()
+        return int(re.findall(r'memory_bytes{use="kernels"} (\d+)', metrics)[0])
+
+    client, path = Client(cluster.url, cluster.token), f"/v1/simulations/{name}"
+    eventually(lambda: not any(map(counted, cluster.nodes)))
+    client.ok("PUT", path, {"shape": [1, 1], "model": costly_models.large_native_code()})
+    client.ok("PUT", f"{path}/pieces/0", bytes(16))
+    client.run(path, 1)
+    assert max(map(counted, cluster.nodes)) > 1_000_000
 
 
 def test_a_compiler_holds_up_nobody_else_even_if_it_never_ends(cluster, name):

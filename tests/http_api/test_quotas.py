@@ -213,10 +213,23 @@ def test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit(cluster
     with ThreadPoolExecutor(16) as pool:
         while ada.ok("GET", path)["status"] == "running":
             list(pool.map(send_until_refused, itertools.islice(_numbers, 16)))
-            # The largest seal is a tenth of this small limit, and needs a node that is far behind.
-            assert used(ada, "disk_bytes") < 1.1 * limit
+            assert used(ada, "disk_bytes") <= limit
     for node in cluster.nodes:
-        assert used(replace(ada, url=node.url), "disk_bytes") < 1.1 * limit
+        assert used(replace(ada, url=node.url), "disk_bytes") <= limit
+
+
+@pytest.mark.parametrize("room", [0, 100_000])
+def test_the_records_of_a_run_cannot_take_a_user_past_the_limit(cluster, user, room):
+    ada = user()
+    path = ada.simulation("full", retention=0, shape=[2, 2])
+    cluster.set_limits(name_of(ada), disk_bytes=(limit := used(ada, "disk_bytes") + room))
+    answer = ada.send("POST", f"{path}/run", {"until": 10**9})
+    assert answer.status == (200 if room else 507)
+    while (sim := ada.ok("GET", path))["status"] == "running":
+        assert used(ada, "disk_bytes") <= limit
+    assert sim["committed"] >= room // 300
+    for node in cluster.nodes:
+        assert used(replace(ada, url=node.url), "disk_bytes") <= limit
 
 
 def test_a_refusal_that_the_ledger_keeps_is_short(user):

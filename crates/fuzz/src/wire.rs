@@ -49,7 +49,7 @@ pub(crate) fn messages(input: &[u8]) {
         disk_bytes: 1 << 30,
         epoch: None,
         last_crash: None,
-        checker: stratus_kernel::check,
+        checker: |model| stratus_kernel::check(model).map(|()| 0),
         loader: Arc::new(stratus_kernel::load),
     };
     let mut node = Node::new(config, Vec::new());

@@ -47,30 +47,33 @@ struct Cached {
 /// A child that is killed when it is dropped.
 struct Compiler(Child);
 
-/// Refuses a model that is not valid, or that costs too much to compile.
-pub(crate) fn check(model: &Model) -> Result<(), Failure> {
-    kernel(model, ADMISSION_LIMITS, Failure::certain).map(drop)
+/// Refuses a model that is not valid, or that costs too much to compile. Returns the size of its
+/// native code.
+pub(crate) fn check(model: &Model) -> Result<u64, Failure> {
+    let (compiled, native_bytes) = compiled(model, ADMISSION_LIMITS, Failure::certain)?;
+    compiled.kernel(model, scheduler::safepoint).map(|_| native_bytes as u64)
 }
 
 /// Makes a model that was admitted ready to run.
 pub(crate) fn load(model: &Model) -> Result<Arc<dyn Kernel>, Failure> {
-    kernel(model, LOAD_LIMITS, Failure::uncertain)
+    compiled(model, LOAD_LIMITS, Failure::uncertain)?.0.kernel(model, scheduler::safepoint)
 }
 
-fn kernel(
+/// A model's native code, and its size.
+fn compiled(
     model: &Model,
     limits: Limits,
     over_limit: fn(String) -> Failure,
-) -> Result<Arc<dyn Kernel>, Failure> {
+) -> Result<(Compiled, usize), Failure> {
     stratus_kernel::check_declaration(model)?;
     let cached = {
         let mut cache = CACHE.lock();
         cache.iter().position(|it| it.module == model.module).and_then(|at| cache.remove(at))
     };
     let entry = cached.map_or_else(|| compile(&model.module, limits, over_limit), Ok)?;
-    let compiled = entry.compiled.clone();
+    let found = (entry.compiled.clone(), entry.bytes - entry.module.len());
     remember(entry);
-    compiled.kernel(model, scheduler::safepoint)
+    Ok(found)
 }
 
 fn remember(entry: Cached) {

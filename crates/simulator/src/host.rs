@@ -223,7 +223,7 @@ impl World {
             relays: self.relays,
             min_prefetch_bytes: 2,
             last_crash: self[host].last_crash.clone(),
-            checker: |_| Ok(()),
+            checker: |_| Ok(0),
             loader: kernel::loader(processor.gauge.clone()),
         };
         self[host].process = Some(Process {

@@ -262,11 +262,12 @@ impl Ledger {
                     let sim = self.simulation_mut(id)?;
                     sim.lsm[Table::Commits].all.push(commits.0);
                     sim.lsm.commits_end = iterations.end;
-                    sim.drop_sealed_commits();
-                    let sim = self.simulation(id)?;
-                    if self.check_quota_for_records(sim, sim.until).is_err() {
-                        self.cancel(id)?;
+                    if sim.is_counted_in_full() {
+                        let sealed_bytes = sim.made_record_bytes(iterations);
+                        sim.unsealed_bytes = sim.unsealed_bytes.saturating_sub(sealed_bytes);
+                        sim.recount();
                     }
+                    sim.drop_sealed_commits();
                 }
             }
             LsmChange::Merge { table, inputs, output } => {

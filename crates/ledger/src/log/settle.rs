@@ -15,6 +15,7 @@ impl Ledger {
             if self.simulations.contains_key(&id) {
                 self.finish_loading(id);
                 self.expire(id);
+                self.reserve_records(id);
                 owners.extend(self.update_fork_base(id));
             }
             let is_active = self.simulations.get(&id).is_some_and(|sim| self.has_work(sim));

@@ -8,11 +8,21 @@ use twox_hash::XxHash3_128;
 use crate::Definition;
 
 /// Stands for a module that has been taken out of a [`Definition`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Eq, Serialize, Deserialize)]
 pub struct StoredModule {
     hash: u128,
     /// The module's size.
     pub bytes: u64,
+    /// The size of its native code on the node that checked it, or 0 if that is unknown.
+    #[serde(with = "crate::since_format_7")]
+    pub native_bytes: u64,
+}
+
+impl PartialEq for StoredModule {
+    /// The native code of one module differs between processors.
+    fn eq(&self, other: &StoredModule) -> bool {
+        (self.hash, self.bytes) == (other.hash, other.bytes)
+    }
 }
 
 impl Definition {
@@ -21,7 +31,7 @@ impl Definition {
     pub fn take_module(&mut self) -> Option<Bytes> {
         let module = Some(std::mem::take(&mut self.model.module)).filter(|it| !it.is_empty())?;
         let (hash, bytes) = (XxHash3_128::oneshot(&module), module.len() as u64);
-        self.stored_module = Some(StoredModule { hash, bytes });
+        self.stored_module = Some(StoredModule { hash, bytes, native_bytes: 0 });
         let contents = (module, std::mem::take(&mut self.model.source));
         Some(postcard::to_stdvec(&contents).expect("bytes and strings can be encoded").into())
     }

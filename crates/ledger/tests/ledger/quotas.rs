@@ -1,8 +1,9 @@
 //! All that a user's commands make the cluster hold counts against that user's quotas.
 
+use stratus_grid::Digest;
 use stratus_ledger::{
-    Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, NewFile,
-    Proposal, Resource, Role, Token,
+    Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, LsmConfig,
+    NewFile, Proposal, Resource, Role, Summary, Token,
 };
 
 use crate::age::Forecast;
@@ -78,27 +79,82 @@ fn a_fork_is_charged_for_the_batch_tables_of_its_deleted_ancestors() {
     assert_eq!(used(&it, Resource::DiskBytes), 0);
 }
 
-#[test]
-fn an_endless_run_stops_when_its_expired_commits_fill_the_quota() {
-    for (record_bytes, is_stopped) in [(1, false), (1 << 20, true)] {
-        let mut it = adas();
-        let run = Command::Run { sim: it.sim, until: u64::MAX };
-        it.cluster.command(run.clone()).unwrap();
-        let limit = used(&it, Resource::DiskBytes);
-        limit_disk(&mut it, limit);
-        let commits = it.segment(50..51, record_bytes);
-        let change = LsmChange::SealCommits { iterations: 50..50, commits };
+/// Makes one commit with the longest record, and seals what has expired. False if the run is over.
+fn commit_and_seal(it: &mut Forecast) -> bool {
+    let next = it.simulation().committed.unwrap() + 1;
+    if next > it.simulation().until {
+        return false;
+    }
+    let (run, mut commit) = (it.cluster.ledger().head(it.sim).unwrap().0, it.commit_everywhere());
+    let statistics = vec![i128::MAX; it.simulation().definition.model.statistics.len()];
+    commit.summary = Summary { digest: Digest(u64::MAX), statistics };
+    commit.busiest_ms = u32::MAX;
+    let open = Decision::Open { run, chain_blocks: 0 };
+    let decisions = vec![open, Decision::StartIterations(run, next), Decision::Commit(run, commit)];
+    it.cluster.append(&it.cluster.entry(decisions, Vec::new()));
+    if let Some(iterations) = LsmConfig::default().due_commits(it.simulation()) {
+        let rows = it.simulation().history.range(iterations.clone());
+        let bytes = rows.map(|(_, row)| 12 + postcard::to_stdvec(row).unwrap().len() as u64).sum();
+        let commits = it.segment(iterations.clone(), bytes);
+        let change = LsmChange::SealCommits { iterations, commits };
         it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
-        assert_eq!(it.simulation().until == 50, is_stopped);
-        assert_eq!(matches!(it.cluster.command(run), Err(Error::TooLarge(_))), is_stopped);
+    }
+    true
+}
+
+/// Runs without an end until the run is refused or cancelled, and returns the most disk it held.
+fn run_to_the_limit(it: &mut Forecast) -> u64 {
+    let _ = it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX });
+    let mut most = used(it, Resource::DiskBytes);
+    while commit_and_seal(it) {
+        most = most.max(used(it, Resource::DiskBytes));
+        assert!(it.simulation().committed < Some(100_000), "the run was never stopped");
+    }
+    most
+}
+
+fn adas_without_retention() -> Forecast {
+    let mut it = adas();
+    it.cluster.command(Command::SetRetention { sim: it.sim, retention: 0 }).unwrap();
+    it
+}
+
+#[test]
+fn the_records_of_a_run_never_pass_the_quota() {
+    for room in [0, 1000, 50_000, 500_000] {
+        let mut it = adas_without_retention();
+        let limit = used(&it, Resource::DiskBytes) + room;
+        limit_disk(&mut it, limit);
+        assert!(run_to_the_limit(&mut it) <= limit);
+        assert!(it.simulation().committed.unwrap() - 50 >= room.saturating_sub(50_000) / 400);
+        // Short runs take what is left, and no more.
+        while let until = it.simulation().until + 7
+            && it.cluster.command(Command::Run { sim: it.sim, until }).is_ok()
+        {
+            while commit_and_seal(&mut it) {
+                assert!(used(&it, Resource::DiskBytes) <= limit);
+            }
+        }
     }
 }
 
 #[test]
-fn an_endless_run_stops_before_its_expired_commits_pass_the_quota() {
-    let mut it = adas();
+fn a_limit_that_has_fallen_stops_a_run_only_once_its_records_are_many() {
+    let mut it = adas_without_retention();
+    let large = NewFile { bytes: 32 * 100_000, ..it.file() };
+    fork(&mut it, "large", 50, Some(large)).unwrap();
+    limit_disk(&mut it, 32 * 100_000);
+    let before = used(&it, Resource::DiskBytes);
+    let added = run_to_the_limit(&mut it) - before;
+    assert!((100_000..200_000).contains(&added), "{added}");
     let run = Command::Run { sim: it.sim, until: u64::MAX };
-    it.cluster.command(run.clone()).unwrap();
+    assert!(matches!(it.cluster.command(run), Err(Error::TooLarge(_))));
+}
+
+#[test]
+fn tags_leave_room_for_the_records_of_an_endless_run() {
+    let mut it = adas();
+    it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX }).unwrap();
     let (sim, untagged) = (it.sim, used(&it, Resource::DiskBytes));
     let tag = |n: u32| Command::Tag { sim, tag: n.to_string(), iteration: 50 };
     it.cluster.command(tag(0)).unwrap();
@@ -107,15 +163,26 @@ fn an_endless_run_stops_before_its_expired_commits_pass_the_quota() {
     limit_disk(&mut it, limit);
     (0..).find(|&n| it.cluster.command(tag(n)).is_err());
     assert!(used(&it, Resource::DiskBytes) <= limit - limit / 16);
-    for _ in 0..1000 {
-        if it.cluster.command(run.clone()).is_err() {
-            return assert!(used(&it, Resource::DiskBytes) <= limit);
-        }
-        let commits = it.segment(50..51, limit / 1000);
-        let change = LsmChange::SealCommits { iterations: 50..50, commits };
-        it.cluster.command(Command::UpdateLsm(it.sim, Box::new(change))).unwrap();
-    }
-    panic!("the run was never stopped");
+}
+
+#[test]
+fn batches_leave_room_for_the_run_that_makes_them_expire() {
+    let mut it = adas_without_retention();
+    send_long_ids(&mut it, 1);
+    let one = used(&it, Resource::DiskBytes);
+    let mut batches = (0..).map(|n: u32| format!("{n:09}"));
+    let mut send = |it: &mut Forecast| {
+        let record = it.record(batches.next().unwrap(), 1);
+        it.cluster.command(record).is_ok()
+    };
+    assert!(send(&mut it));
+    // Batches could fill this limit to the last byte.
+    let limit = one + 5 * (used(&it, Resource::DiskBytes) - one);
+    limit_disk(&mut it, limit);
+    while send(&mut it) {}
+    it.cluster.command(Command::Run { sim: it.sim, until: 150 }).unwrap();
+    while commit_and_seal(&mut it) {}
+    assert!(it.simulation().cohorts.is_empty() && send(&mut it));
 }
 
 #[test]

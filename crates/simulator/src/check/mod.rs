@@ -71,7 +71,7 @@ pub(crate) struct Oracle {
     /// The rows that clients have sent under each batch id.
     pub rows: BTreeMap<String, Bytes>,
     /// The modules that clients have sent.
-    modules: BTreeMap<StoredModule, Bytes>,
+    modules: Vec<(StoredModule, Bytes)>,
     /// The furthest that clients have asked each simulation to run.
     asked_until: BTreeMap<SimId, Iteration>,
     /// The simulations that clients have asked to delete.
@@ -108,15 +108,22 @@ type Batches = BTreeMap<String, Ack>;
 impl Oracle {
     fn note_module(&mut self, definition: &Definition) {
         let mut stored = definition.clone();
-        if let Some(id) = stored.take_module().and(stored.stored_module) {
-            self.modules.insert(id, definition.model.module.clone());
+        if let Some(id) = stored.take_module().and(stored.stored_module)
+            && self.module(id).is_none()
+        {
+            self.modules.push((id, definition.model.module.clone()));
         }
+    }
+
+    fn module(&self, id: StoredModule) -> Option<Bytes> {
+        self.modules.iter().find(|(known, _)| *known == id).map(|(_, module)| module.clone())
     }
 
     /// A definition from the ledger, as its client sent it.
     pub fn as_sent(&self, definition: &Definition) -> Definition {
         let mut sent = definition.clone();
-        sent.model.module = self.modules[&sent.stored_module.take().expect("it is stored")].clone();
+        sent.model.module =
+            sent.stored_module.take().and_then(|id| self.module(id)).expect("it is stored");
         sent
     }
 

@@ -156,7 +156,7 @@ fn a_replay_has_the_forecasts_priority_only_for_an_exempt_reader() {
     each_seed(|seed| {
         let (admin, bob) = (None, Some("bob"));
         for (users, expected) in
-            [([admin; 2], 1), ([bob; 2], 0), ([admin, bob], 1), ([bob, admin], 1)]
+            [([admin; 2], 1), ([bob; 2], 0), ([admin, bob], 0), ([bob, admin], 1)]
         {
             let [user, reader] = users.map(|it| it.map(String::from));
             let mut scene = Scene::new(seed, 3, |it| (it.priority, it.retention) = (1, 50));
