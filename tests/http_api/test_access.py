@@ -1,5 +1,6 @@
 """Who is refused, on every route."""
 
+import hashlib
 import re
 import time
 from dataclasses import replace
@@ -90,6 +91,19 @@ def test_these_tests_know_every_route_of_the_server():
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
     assert served == {*ROUTES, ("GET", "/v1/health"), ("GET", "/v1/proof")}
+
+
+def test_a_proof_needs_the_key_of_a_valid_token(admin):
+    def ask(secret):
+        key = int.from_bytes(hashlib.sha256(secret.encode()).digest()[:8])
+        path = f"/v1/proof?key={key}&nonce=a&dialled=127.0.0.1:1"
+        return replace(admin, token=None).send("GET", path)
+
+    secret = admin.grant("prover", "read").token
+    assert ask(secret).status == 200
+    admin.ok("DELETE", "/v1/tokens/prover")
+    assert admin.send("GET", "/v1/simulations").status == 200
+    assert ask(secret).error == ask("stratus_made-up").error == UNAUTHENTICATED
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])
