@@ -117,7 +117,7 @@ def test_runs_retention_tags_and_batches_count_against_the_disk(cluster, admin, 
     # The module, the two lists and each line have a length, of up to three bytes.
     assert 0 < module - 3 * (content + PAGE_BYTES) <= 3 * 3 * (4 + len(lines))
     # The records of 300 expired commits take less than two states.
-    ada = user(disk_bytes=19 * state + module)
+    ada = user(disk_bytes=19 * state + module, ledger_bytes=64 << 20)
     path = ada.simulation("growing", retention=None)
     assert used(ada, "disk_bytes") == 11 * state + module
     assert_refused(ada.send("POST", f"{path}/run", {"until": 150}), "disk_bytes")
