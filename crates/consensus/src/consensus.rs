@@ -139,14 +139,6 @@ impl Consensus {
         }
     }
 
-    /// Whether commits may be on this node's disk alone, because it has taken the other voter of a
-    /// pair for lost and has not replaced it yet. That voter's folder may only have been mislaid.
-    pub fn commits_alone(&self) -> bool {
-        let Role::Voting(voter) = self.0.role() else { return false };
-        let partner = lock(&voter.me.election).lost_partner;
-        partner.is_some_and(|partner| voter.me.acknowledges_for(partner))
-    }
-
     /// This node's role in consensus, and anything that prevents it from voting.
     pub fn status(&self) -> Status {
         match self.0.role() {

@@ -78,15 +78,7 @@ impl Cluster {
     pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
         self.check_not_alone()?;
         caller.submission.mark();
-        let is_removal = matches!(request, Request::Remove { .. });
-        let response = self.ask_for(caller, request).await?;
-        // The change is made, so that a deletion frees space, but one disk cannot confirm it.
-        if !is_removal && self.node.may_be_on_one_disk().await? {
-            let why = "two copies cannot be made until the other voter has been replaced; \
-                       start a node on another machine";
-            return Err(Kind::Unavailable.with_message(why));
-        }
-        Ok(response)
+        self.ask_for(caller, request).await
     }
 
     async fn call(&self, requester: Requester, request: Request) -> Result<Response> {

@@ -156,18 +156,6 @@ impl Handle {
         self.0.consensus.has_gone_on_alone()()
     }
 
-    /// Whether the newest entries of the log may be on the disk of a pair's survivor alone. A node
-    /// without the log can only tell that a cluster which has had two voters now lacks one.
-    pub async fn may_be_on_one_disk(&self) -> Result<bool, Error> {
-        if matches!(self.voting(), Status::Leading | Status::Following) {
-            return Ok(self.0.consensus.commits_alone());
-        }
-        self.inspect(|View { ledger, .. }| {
-            ledger.voters.len() < 2 && !ledger.simulations.is_empty()
-        })
-        .await
-    }
-
     /// Whether this node's log is damaged, and no other node has taken its place as a voter yet.
     pub async fn lacks_its_log(&self) -> Result<bool, Error> {
         if !matches!(self.voting(), Status::Damaged(_)) {
