@@ -8,8 +8,11 @@
 
 use std::io;
 
+use openraft::EntryPayload;
+
 use crate::disk::{Disk, Folder};
 use crate::file::{Contents, seal, unseal};
+use crate::state_machine::StateMachine;
 use crate::types::VoterIdentity;
 
 /// The identity of the disk's log, or `None` if the node has never been a voter.
@@ -35,6 +38,18 @@ impl Folder {
     /// Whether the folder has a label, which no folder of storage format 6 has.
     pub fn has_label(&self) -> bool {
         read(self).is_some()
+    }
+
+    /// The oldest state that the log can give of the time when its voter was added, or since.
+    pub fn state_when_added<M: StateMachine>(&self) -> io::Result<Option<M>> {
+        let Some(Ok(log)) = self.read()?.map(Contents::parse) else { return Ok(None) };
+        let mut state = log.snapshot.map_or(Ok(M::default()), |it| M::restore(&it.snapshot))?;
+        for entry in log.entries.iter().take_while(|it| Some(it.log_id) <= log.identity.since) {
+            if let EntryPayload::Normal(command) = &entry.payload {
+                state.apply(entry.log_id.index, &command.0);
+            }
+        }
+        Ok(Some(state))
     }
 
     /// Whether the log got its identity after the label was written. A backup was then copied over

@@ -78,7 +78,7 @@ pub(crate) fn weigh(entry: &Entry) -> usize {
 }
 
 impl Log {
-    pub fn new(Contents { identity, vote, snapshot, entries }: Contents) -> Self {
+    pub fn new(Contents { identity, vote, snapshot, entries, .. }: Contents) -> Self {
         let mut memory = Memory { vote, snapshot, ..Memory::default() };
         memory.purged = memory.covered();
         memory.extend(entries);

@@ -42,9 +42,10 @@ pub(crate) fn successor(
     let (cluster, recorded) = (me.peers.cluster, membership.get_node(&partner)?);
     // An empty folder, or a copy from before the partner had its id.
     let is_emptied = |report: &Report| {
-        let is_older = report.identity.or(report.lost).is_none_or(|held| {
-            held.cluster == cluster && report.newest_in(cluster) <= Some(last)
-        });
+        let is_older = report
+            .identity
+            .or(report.lost)
+            .is_none_or(|held| held.cluster == cluster && report.newest_in(cluster) <= Some(last));
         is_older && !report.has_moved && recorded.machine.as_ref() == Some(&report.machine)
     };
     // An attempt that failed half way has overwritten the partner's label.
@@ -61,7 +62,8 @@ pub(crate) fn successor(
     })?;
     let answers = reports().any(|(_, report)| report.voter_in(cluster) == Some(partner));
     let is_survivor = pair.len() == 2 && pair.contains(&me.peers.id) && lock(&me.election).proven;
-    let (boot_id, location) = (report.boot_id, Location::new(address, Some(report.machine.clone())));
+    let (boot_id, location) =
+        (report.boot_id, Location::new(address, Some(report.machine.clone())));
     (is_survivor && !answers).then_some(Successor { partner, boot_id, location })
 }
 

@@ -1,0 +1,83 @@
+//! Logs that were put back by copying files, beside an empty disk.
+
+use crate::disk::Image;
+use crate::world::World;
+
+const WATCH_MS: u64 = 15_000;
+
+fn copy_files(world: &World, node: usize) -> Option<Image> {
+    world.copy_disk(node).map(Image::copied)
+}
+
+#[test]
+fn a_copy_waits_for_a_voter_whose_folder_is_elsewhere_however_often_it_restarts() {
+    let mut world = World::new(0, 3);
+    let old = copy_files(&world, 0);
+    world.cut_power(1);
+    world.commit();
+    world.cut_all_power();
+    let own = world.copy_disk(2);
+    world.swap_disk(0, old);
+    world.swap_disk(2, None);
+    for _ in 0..2 {
+        world.start_all();
+        world.run_for(WATCH_MS);
+        assert_eq!(world.missing_voters(1).len(), 1);
+        world.cut_all_power();
+    }
+    world.swap_disk(2, own);
+    world.heal();
+}
+
+#[test]
+fn a_copy_from_three_voters_beside_an_empty_disk_waits_for_the_newer_voters() {
+    let mut world = World::new(0, 3);
+    let old = copy_files(&world, 0);
+    world.cut_power(2);
+    world.wanted = vec![0, 1, 3, 4, 5];
+    world.settle();
+    world.cut_all_power();
+    world.swap_disk(0, old);
+    world.swap_disk(1, None);
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(WATCH_MS);
+    world.heal();
+}
+
+#[test]
+fn a_copy_beside_an_empty_disk_goes_on_after_a_declaration() {
+    let mut world = World::new(0, 3);
+    world.cut_all_power();
+    world.swap_disk(0, copy_files(&world, 0));
+    world.swap_disk(2, None);
+    world.start_all();
+    world.run_for(WATCH_MS);
+    assert_eq!(world.leader(), None);
+    world.declare_lost(world.missing_voters(1));
+    world.heal();
+}
+
+#[test]
+fn a_copy_that_has_caught_up_survives_an_empty_disk_with_no_operator() {
+    for copied in 0..3 {
+        let mut world = World::new(0, 3);
+        world.cut_all_power();
+        world.swap_disk(copied, copy_files(&world, copied));
+        world.heal();
+        world.cut_all_power();
+        world.swap_disk((copied + 1) % 3, None);
+        world.heal();
+    }
+}
+
+#[test]
+fn a_cluster_that_was_copied_whole_survives_its_empty_disks_with_no_operator() {
+    for voters in [3, 5] {
+        let mut world = World::new(0, voters);
+        world.cut_all_power();
+        for node in 0..voters {
+            world.swap_disk(node, copy_files(&world, node).filter(|_| node >= voters / 2));
+        }
+        world.heal();
+    }
+}
