@@ -197,6 +197,24 @@ fn a_machine_stays_enrolled_when_another_member_takes_its_address_and_its_label(
 }
 
 #[test]
+fn a_disk_that_moves_beside_a_lost_one_leaves_no_machine_behind() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (emptied, moved) = (HostId(1), HostId(2));
+        let lost = scene.member(emptied).id;
+        scene.world.kill(emptied);
+        scene.world.replace_disk(emptied, None);
+        scene.world.until("it is down", |it| it.ledger().member(lost).health == NodeHealth::Down);
+        scene.world.move_disk(moved, emptied.0);
+        scene.world.until("it has moved", |it| it.ledger().members.get(lost).is_none());
+        scene.world.start(emptied);
+        scene.world.until("three vote, and none is down", |it| {
+            it.configured_voters() == 3 && it.ledger().members.iter().all(|it| it.is_alive())
+        });
+    });
+}
+
+#[test]
 fn a_voter_that_cannot_write_its_log_loses_its_seat_to_a_free_machine() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 7, |_| {});
