@@ -152,21 +152,60 @@ def test_the_survivor_of_a_pair_confirms_no_change_until_its_partner_is_replaced
         cluster.open("cycle").set_retention(77)
 
 
-def test_a_partner_that_lacks_the_log_confirms_no_change():
+def test_a_pair_confirms_no_change_while_a_mislaid_folder_lacks_the_log(tmp_path):
     with stratus.LocalCluster(2, threads=1) as cluster:
-        cluster.simulation("cycle", nudging(), CASE.initial).run(3)
-        partner = cluster.nodes[1]
-        partner.wipe()
-        # It can join, but cannot write a log.
+        cluster.create_token("kept")
+        eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 2)
+        survivor, partner = cluster.nodes
+        partner.kill()
+        copy_folder(survivor, tmp_path / "old")
+        shutil.move(partner.dir, tmp_path / "own")
+        # It cannot write a log.
         (partner.dir / "raft.label.new").mkdir(parents=True)
         partner.start()
-        with stratus.connect(partner.url, cluster.token, discover=False) as client:
-            client.open("cycle")
+        eventually(lambda: "the other voter has lost its log" in survivor.log.read_text())
+        for node in cluster.nodes:
+            with (
+                pytest.raises(stratus.UnavailableError),
+                stratus.connect(node.url, cluster.token, discover=False, timeout_s=5) as client,
+            ):
+                client.create_token("unconfirmed")
+
+        put_back(partner, tmp_path / "own")
+        put_back(survivor, tmp_path / "old")
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+def test_a_copied_folder_waits_for_a_voter_that_runs_on_an_empty_one(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        eventually(lambda: sum(node["voter"] for node in cluster.status()["nodes"]) == 3)
+        old, lagging, mislaid = cluster.nodes
+        copy_folder(old, tmp_path / "old")
+        lagging.kill()
+        before = simulation.run(3).load()
+        mislaid.kill()
+        put_back(old, tmp_path / "old")
+        own = mislaid.dir.rename(cluster.dir / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: mislaid.health() == 503)
+        declaration(lagging, mislaid)
         with (
             pytest.raises(stratus.UnavailableError),
-            stratus.connect(partner.url, cluster.token, discover=False, timeout_s=5) as client,
+            stratus.connect(lagging.url, cluster.token, discover=False, timeout_s=5) as client,
         ):
-            client.open("cycle").set_retention(77)
+            client.open("cycle")
+
+        mislaid.wipe()
+        own.rename(mislaid.dir)
+        mislaid.start()
+        cluster.wait()
+        assert simulation.committed == 3
+        assert_same_bits(simulation.read(3), before)
 
 
 def test_a_second_founder_is_named_and_costs_no_data():
@@ -220,6 +259,11 @@ def copy_folder(node, to):
     node.resume()
 
 
+def put_back(node, copy):
+    node.wipe()
+    shutil.copytree(copy, node.dir)
+
+
 @pytest.mark.filterwarnings("ignore:One machine cannot keep two copies")
 def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(tmp_path):
     with stratus.LocalCluster(1, threads=1) as cluster:
@@ -246,20 +290,23 @@ def test_a_copy_from_when_the_founder_was_alone_erases_nothing_and_is_refilled(t
         assert_same_bits(simulation.read(3), before)
 
 
+def restore(node):
+    command = [sys.executable, "-m", "stratus", "restore", "--name", "first", node.dir]
+    return subprocess.run(command, capture_output=True, text=True)
+
+
+def voting(cluster):
+    addresses = {node["address"] for node in cluster.status()["nodes"] if node["voter"]}
+    return [node for node in cluster.nodes if node.address in addresses]
+
+
 def test_a_restore_is_refused_if_a_log_from_after_the_backup_is_left_in_the_folder(tmp_path):
-    def restore(node):
-        command = [sys.executable, "-m", "stratus", "restore", "--name", "first", node.dir]
-        return subprocess.run(command, capture_output=True, text=True)
-
-    def is_voter(node):
-        return any(n["voter"] for n in cluster.status()["nodes"] if n["address"] == node.address)
-
     with stratus.LocalCluster(3, threads=1) as cluster:
         spare = cluster.add_node()
         cluster.wait()
         copy_folder(spare, tmp_path / "backup")
         cluster.nodes[1].kill()
-        eventually(lambda: is_voter(spare))
+        eventually(lambda: spare in voting(cluster))
         spare.kill()
         shutil.copytree(tmp_path / "backup", spare.dir, dirs_exist_ok=True)
         refused = restore(spare)
@@ -268,6 +315,40 @@ def test_a_restore_is_refused_if_a_log_from_after_the_backup_is_left_in_the_fold
         spare.wipe()
         shutil.copytree(tmp_path / "backup", spare.dir)
         assert restore(spare).returncode == 0
+
+
+def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_path):
+    def stop_without_labels():
+        for node in cluster.nodes:
+            node.stop()
+            (node.dir / "raft.label").unlink()
+
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        spare = cluster.add_node()
+        cluster.simulation("cycle", nudging(), CASE.initial).run(3)
+        cluster.wait()
+        stop_without_labels()
+        for node in cluster.nodes:
+            shutil.copytree(node.dir, tmp_path / str(node.index))
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        cluster.nodes[1].kill()
+        eventually(lambda: spare in voting(cluster))
+        cluster.open("cycle").delete()
+        stop_without_labels()
+        for node in cluster.nodes:
+            shutil.copytree(tmp_path / str(node.index), node.dir, dirs_exist_ok=True)
+        assert "from after the backup" in restore(spare).stderr
+
+        put_back(spare, tmp_path / str(spare.index))
+        for node in cluster.nodes:
+            assert restore(node).returncode == 0
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        assert cluster.open("cycle").committed == 3
 
 
 def test_a_voter_that_cannot_write_its_log_fails_its_health_check():

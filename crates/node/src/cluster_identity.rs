@@ -17,7 +17,7 @@
 //! an old copy. Its log has forked, so it exchanges no more messages.
 
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io;
 use std::net::SocketAddr;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
@@ -28,13 +28,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratus_consensus::Folder;
 use stratus_protocol::ledger::EpochId;
 use stratus_rpc::{Lane, Link, LinkError, Payload, Responder};
-use stratus_store::FileDisk;
-use twox_hash::XxHash3_64;
 
-use crate::StartError;
 use crate::epoch_file::EpochFile;
 
 const FILE_PREFIX: &str = "cluster-";
@@ -214,42 +210,7 @@ impl ClusterIdentity {
     }
 }
 
-/// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
-///
-/// Epochs separate two histories only once the restored cluster has elected a leader. Until then
-/// its folders look like old disks, which a newer node would bring up to date. With a new cluster
-/// id they ignore every folder that was not restored under the same name, from their first message.
-pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
-    let old_ids = cluster_ids(dir)?;
-    if old_ids.is_empty() {
-        let why = format!("{} is not the folder of a node that has joined", dir.display());
-        return Err(io::Error::other(why).into());
-    }
-    // The store's lock shows that no node is using the folder.
-    let _lock = FileDisk::open(&dir.join("records"))
-        .map_err(|error| StartError::Folder(dir.to_owned(), error))?;
-    let (folder, mut start) = (Folder::new(dir), Vec::new());
-    File::open(dir.join("records"))?.take(64).read_to_end(&mut start)?;
-    // A backup of the previous format has no label, so it replaces none.
-    let is_label_newer = stratus_store::has_previous_format(&start) && folder.has_label();
-    if is_label_newer || folder.has_log_from_after_backup()? {
-        let why = format!(
-            "{} holds a voter's files from after the backup, which could undo the restore. Empty \
-             the folder, and put the copy back again",
-            dir.display()
-        );
-        return Err(io::Error::other(why).into());
-    }
-    let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
-    // In this order, a crash leaves a folder with two ids, which no node opens.
-    File::create(id_file(dir, new_id))?.sync_all()?;
-    for id in old_ids.into_iter().filter(|&id| id != new_id) {
-        fs::remove_file(id_file(dir, id))?;
-    }
-    Ok(File::open(dir)?.sync_all()?)
-}
-
-fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
+pub(crate) fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
     let mut ids = Vec::new();
     // Ignore errors: a new folder does not exist yet, and the store reports other problems.
     for entry in fs::read_dir(dir).into_iter().flatten() {
@@ -260,7 +221,7 @@ fn cluster_ids(dir: &Path) -> io::Result<Vec<NonZeroU64>> {
     Ok(ids)
 }
 
-fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
+pub(crate) fn id_file(dir: &Path, id: NonZeroU64) -> PathBuf {
     dir.join(format!("{FILE_PREFIX}{id:016x}"))
 }
 

@@ -138,7 +138,7 @@ async fn answer(
 
 /// The replicated state machine: the protocol's log.
 #[derive(Default)]
-struct Replica(Log);
+pub(crate) struct Replica(pub Log);
 
 impl StateMachine for Replica {
     fn apply(&mut self, index: u64, entry: &[u8]) {

@@ -63,6 +63,15 @@ def put_back(node, copy):
     shutil.copytree(copy, node.dir)
 
 
+def roll_back(node, copy):
+    """Gives the files their earlier bytes and keeps their inodes, as a disk's snapshot does."""
+    node.kill()
+    for path in node.dir.iterdir():
+        if path.is_file() and not (copy / path.name).exists():
+            path.unlink()
+    shutil.copytree(copy, node.dir, dirs_exist_ok=True)
+
+
 def forgotten_commits(cluster, node, confirmed):
     """A description of the defect, if `node` says that the newest commit is before `confirmed`."""
     if not eventually(lambda: node.health() == 200):

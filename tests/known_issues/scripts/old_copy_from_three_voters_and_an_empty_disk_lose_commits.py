@@ -1,11 +1,11 @@
 """Five voters do not survive an empty disk beside an old copy from when there were three voters.
 
-C is down while the cluster grows to five voters and commits. Then all restart: A from a copy made
-before that, B with an empty folder, and C with its own. The others are slow to start. Journal 610
-shows that A and C see just what three voters see after a restart with one empty disk.
+C is down while the cluster grows to five voters and commits. Then all restart: A from a snapshot
+made before that, B with an empty folder, and C with its own. The others are slow to start. Journal
+610 shows that A and C see just what three voters see after a restart with one empty disk.
 """
 
-from _voters import copy_folder, forgotten_commits, main, put_back, simulation, voters
+from _voters import copy_folder, forgotten_commits, main, roll_back, simulation, voters
 
 
 def find(cluster):
@@ -20,7 +20,7 @@ def find(cluster):
     forecast.run(6)
     for node in cluster.nodes:
         node.kill()
-    put_back(a, cluster.dir / "old")
+    roll_back(a, cluster.dir / "old")
     b.wipe()
     for node in (a, b, c):
         node.start()

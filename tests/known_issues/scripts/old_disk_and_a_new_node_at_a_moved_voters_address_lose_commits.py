@@ -1,11 +1,11 @@
 """One old disk loses commits, if a new node has the machine and the address of a voter that moved.
 
-B is down while A and C commit. Then all restart: A from an old copy, and an empty folder where C
+B is down while A and C commit. Then all restart: A from a snapshot, and an empty folder where C
 was. C's own folder is intact, and is not started yet. A and B take C's disk for lost, and go on.
 Journal 610 shows that waiting would stop every cluster of three that restarts with one empty disk.
 """
 
-from _voters import copy_folder, forgotten_commits, main, put_back, simulation, voters
+from _voters import copy_folder, forgotten_commits, main, roll_back, simulation, voters
 
 
 def find(cluster):
@@ -16,7 +16,7 @@ def find(cluster):
     b.kill()
     forecast.run(6)
     c.kill()
-    put_back(a, cluster.dir / "old")
+    roll_back(a, cluster.dir / "old")
     c.dir.rename(cluster.dir / "moved")
     for node in (a, b, c):
         node.start()
