@@ -2,6 +2,8 @@
 
 Status: current
 
+[870](870-a-pair-names-a-successor.md) changes how the survivor of a pair replaces its partner.
+
 ## The problem
 
 - A backup that was copied over the folders left a newer `raft.redb` on a node that had not voted at the time of the backup. That log won, and undid the restore.

@@ -2,6 +2,8 @@
 
 Status: current
 
+[872](872-a-log-knows-that-it-was-copied.md) narrows the two that lose commits, and [874](874-the-waits-that-remain.md) adds the histories that are missing here.
+
 Each limit below has two histories in which the running nodes hold and hear the same. Going on is right in the first, and loses
 confirmed commits in the second. A, B and C are the voters. Each but the last section has a script among the known issues.
 

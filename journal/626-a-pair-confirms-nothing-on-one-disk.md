@@ -1,6 +1,8 @@
 # 626. The survivor of a pair confirms no change on its own disk
 
-Status: current
+Status: replaced by 870
+
+[870](870-a-pair-names-a-successor.md) has since removed the cause, and with it this fix and both limits below.
 
 ## The problem
 

@@ -1,6 +1,8 @@
 # 853. A backup of 0.2.0 that is copied over its own folders is undone
 
-Status: current
+Status: replaced by 873
+
+[873](873-a-later-log-without-a-label.md) has since fixed this.
 
 **How it showed.** Six nodes of 0.2.0 were backed up. The sixth then became a voter, and a simulation was deleted. The copies were written over the folders,
 and this release's `stratus restore` marked all six. On this release's nodes the simulation was still deleted, and five of the six were healthy.

@@ -1,6 +1,6 @@
 """A cluster of two that restarts with one disk from before its present voter waits for an operator.
 
-That disk holds nothing of the present voter, so it counts as an empty one. See journal 852.
+That disk holds nothing of the present voter, so it counts as an empty one. See journal 874.
 """
 
 import tempfile

@@ -1,7 +1,7 @@
 """A running voter that seemed to have stopped does not form a majority with one other voter.
 
 Calls to C are refused and C makes none, so A and B record that they will commit without it. Then A
-stops, and C can be reached again. B and C wait for A. Journal 617 explains why they must.
+stops, and C can be reached again. B and C wait for A. Journal 874 explains why they must.
 """
 
 import contextlib
