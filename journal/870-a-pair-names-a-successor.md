@@ -15,7 +15,7 @@ The successor's id has the serial number 0, which no leader gives out. The check
 **Tests.** `a_pair_loses_no_entry_to_a_mislaid_folder_and_an_old_disk` replaces the test that expected the loss, and tries 50 moments for each voter.
 `test_a_pair_confirms_no_change_while_a_mislaid_folder_lacks_the_log` replaces the known issue. The random seeds mislay the folders of pairs again.
 
-**Cost.** If the node in the partner's place cannot write a log, or is on the survivor's machine, the pair has no leader until that is mended or the partner is declared lost.
+**Cost.** If the node in the partner's place cannot write a log, or has moved to the survivor's machine, the pair has no leader until that is mended or the partner is declared lost.
 Before, it served reads and deletions meanwhile.
 
 **What it does not change.** After `stratus declare-lost` the survivor still commits alone. That is the operator's word that the other disk is gone.

@@ -40,13 +40,14 @@ pub(crate) fn successor(
     let [pair] = &membership.get_joint_config()[..] else { return None };
     let partner = *pair.iter().find(|id| **id != me.peers.id)?;
     let (cluster, recorded) = (me.peers.cluster, membership.get_node(&partner)?);
+    let is_on_its_machine = |report: &Report| recorded.machine.as_ref() == Some(&report.machine);
     // An empty folder, or a copy from before the partner had its id.
     let is_emptied = |report: &Report| {
         let is_older = report
             .identity
             .or(report.lost)
             .is_none_or(|held| held.cluster == cluster && report.newest_in(cluster) <= Some(last));
-        is_older && !report.has_moved && recorded.machine.as_ref() == Some(&report.machine)
+        is_older && !report.has_moved && is_on_its_machine(report)
     };
     // An attempt that failed half way has overwritten the partner's label.
     let was_chosen = |report: &Report| {
@@ -58,7 +59,8 @@ pub(crate) fn successor(
     let reports = || replies.iter().filter_map(|(&at, reply)| Some((at, reply.report()?)));
     let (address, report) = reports().find(|&(at, report)| {
         let shows_loss = report.has_lost(cluster, partner) || was_chosen(report);
-        (shows_loss || at == in_its_place && is_emptied(report)) && report.machine != me.machine
+        let adds_a_vote = report.machine == me.machine && !is_on_its_machine(report);
+        (shows_loss || at == in_its_place && is_emptied(report)) && !adds_a_vote
     })?;
     let answers = reports().any(|(_, report)| report.voter_in(cluster) == Some(partner));
     let is_survivor = pair.len() == 2 && pair.contains(&me.peers.id) && lock(&me.election).proven;
