@@ -75,6 +75,8 @@ def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
         survivor.start()
         declared = declaration(survivor, gone)
         assert not declare_lost(cluster, survivor, *declared)
+        # From here on, a run waits for the replacement. An old disk before that would be a second.
+        eventually(lambda: voting(cluster) == [survivor])
         gone.start()
         cluster.wait()
         before = simulation.run(6).load()
