@@ -166,7 +166,7 @@ def test_a_pair_confirms_no_change_while_a_mislaid_folder_lacks_the_log(tmp_path
         (partner.dir / "raft.label.new").mkdir(parents=True)
         partner.start()
         eventually(lambda: "the other voter has lost its log" in survivor.log.read_text())
-        for node in cluster.nodes:
+        for node in (partner, survivor):
             with (
                 pytest.raises(stratus.UnavailableError),
                 stratus.connect(node.url, cluster.token, discover=False, timeout_s=5) as client,
