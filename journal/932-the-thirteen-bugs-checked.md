@@ -21,7 +21,10 @@ Each test below passes, and was seen to fail without its fix: on 0.2.0, or with 
 | refused reads | [728](728-the-rate-beside-a-forecast.md) | `test_reads_that_are_refused_use_none_of_the_rate_beside_a_forecast` | on 0.2.0 |
 
 Two more tests look at every node, and fail on 0.2.0: `test_batch_ids_and_expired_commits_cannot_take_a_user_past_the_limit` and
-`test_forks_that_fail_with_long_source_lines_leave_every_node_small`.
+`test_forks_that_fail_with_long_source_lines_leave_every_node_small`. In the cases that first showed those two bugs, the user now ends at 99.2% of her
+quota, not 135%, and the nodes grow by 12, 9 and 18 MB, not 167 and 263.
+
+`make fuzz` has 13 tests. With 60 s for each it found nothing.
 
 ## Five suspicions that came from reading
 
@@ -35,7 +38,7 @@ Two more tests look at every node, and fail on 0.2.0: `test_batch_ids_and_expire
 
 ## SECURITY.md beside that of 0.2.0
 
-Sentences that have not changed were compared with the code and its tests. "Uploads and responses each have a share" was false of the status
+Sentences that have not changed were read, and only those about responses, quotas and models were attacked again. "Uploads and responses each have a share" was false of the status
 ([929](929-views-of-the-cluster.md)), and "each user has quotas" of a run's records ([925](925-records-are-reserved-before-their-commits.md)).
 
 | what changed | judgment |
