@@ -35,7 +35,7 @@ def divide_with_remainder(a, b, /):
 
 @implements(round)
 def round_number(number, ndigits=None):
-    if is_numpys_boolean(number):
+    if not as_in_0_2() and is_numpys_boolean(number):
         raise TypeError("NumPy's booleans cannot be rounded")
     if ndigits is None:
         return round_to_integer(number)
@@ -371,7 +371,7 @@ def sinc(a, /):
 
 @implements(np.round, np.around)
 def round_to_decimals(a, /, decimals=0):
-    if np.asarray(a).dtype.kind == "b":
+    if not as_in_0_2() and np.asarray(a).dtype.kind == "b":
         refuse("NumPy rounds booleans to float16, which is not supported. Use `float(...)`.")
     if np.asarray(a).dtype.kind != "f":
         if decimals < 0:

@@ -85,6 +85,10 @@ def diag(v, k=0):
 
 @implements(np.arange, fold=False)
 def arange(start, /, stop=None, step=1, dtype=None):
+    if as_in_0_2():
+        if stop is None:
+            start, stop = 0, start
+        return _range(start, stop, step, dtype)
     # Two calls, since a float `stop` on another path must not make this range one of floats.
     if stop is None:
         return _range(0, start, step, dtype)
