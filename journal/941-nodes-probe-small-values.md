@@ -50,7 +50,7 @@ docs/models.md lists each as legal.
 
 ## What it cost
 
-- Each such sum has a gauge's cost (journal 765), and seven or eight statistics. Of more than 32 such sums in one model, the last may get none.
+- Each such sum has a gauge's cost (journal 765), and seven or eight statistics in each commit, which count towards `ledger_bytes`. Of more than 32 such sums in one model, the last may get none.
   Each step triggers the sampled rows once more, and up to 100 times more if they are small.
 - The storm states the default quantum for its misfits, so it has the same bits and no new cost.
 - A sound run stops, with the error that names a quantum, if its sum has never been large and no sampled row has an excuse, or if a front stalls

@@ -5,7 +5,8 @@ Status: current
 ## How it showed
 
 `d = {}; d[[x]] = 1` ran, where Python raises a `TypeError`. So did a key that was a list on one path only, a set, or a namedtuple that held a list.
-Random programs also found answers where NumPy raises an error: `np.average` of no columns, `np.percentile` of nothing with no shares, and `>>=` of an empty list.
+Random programs also found answers where NumPy raises an error: `np.average` of no columns, `np.percentile` of nothing with no shares, `>>=` of an empty list,
+and `np.clip` of booleans with no bound, or with one that does not fit the other's type.
 
 ## The cause
 

@@ -336,6 +336,16 @@ def shifts_no_integers_by_an_empty_list(x, n):
     return counts.sum()
 
 
+@stopped("need a bound")
+def clips_a_boolean_with_no_bounds(x, n):
+    return float((np.float64(x) > 0).clip(x if n else None))
+
+
+@stopped("does not fit")
+def clips_a_boolean_below_the_type_of_its_upper_bound(x, n):
+    return float(np.clip(np.float64(x) > 0, -3, np.uint8(n)))
+
+
 @stopped("no quantiles")
 def takes_no_quantiles_of_nothing(x, n):
     return np.percentile(np.ones((2, n)), range(n)).sum()

@@ -295,7 +295,17 @@ def _clip(number, low, high):
     return _smaller(high, _larger(low, number))
 
 
+def _check_bounds_of_booleans(low, high):
+    if low is None and high is None:
+        raise TypeError("booleans need a bound to be clipped")
+    if low is not None and high is not None:
+        # This fails if one bound does not fit the other's type, in which NumPy would compute.
+        np.maximum(low, high)
+
+
 def clipped(a, low, high):
+    if not as_in_0_2() and np.asarray(a).dtype == np.bool_:
+        _check_bounds_of_booleans(low, high)
     if low is not None and high is not None:
         if _is_single(a) or _is_single(low) or _is_single(high):
             # All three decide the type, so a Python float is rounded to float32.
