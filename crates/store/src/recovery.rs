@@ -19,6 +19,8 @@ const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
 /// This many unreadable pages in a row, or in one read, are not bad sectors, but a part of the disk that is away,
 /// such as one stripe of a parallel file system.
 const OUTAGE_PAGES: usize = 256;
+/// The file's last stripe can be shorter. It is taken to be away if it has at least this many pages.
+const LAST_OUTAGE_PAGES: usize = 16;
 
 /// What a disk holds.
 pub struct Recovered {
@@ -26,6 +28,9 @@ pub struct Recovered {
     pub records: BTreeMap<Vec<u8>, (Entry, Place)>,
     /// A sequence number beyond any that was seen.
     pub next_sequence: u64,
+    /// The pages that may hold a record which only a bad sector kept from being found. They may
+    /// overlap each other, the records that were found, and the disk's end.
+    pub doubtful: Vec<Extent>,
 }
 
 /// The valid fragments of one version of a record, by their offsets in its payload.
@@ -59,12 +64,12 @@ pub fn recover(
     // Each fragment is handled by the thread in whose range it begins.
     let pages: u64 = extents.iter().map(|extent| extent.pages).sum();
     let threads = (pages / MIN_THREAD_PAGES).clamp(1, max_threads);
-    let scan = |thread: u64| {
+    let scan = |thread: u64| -> io::Result<Vec<u64>> {
         let (cuts, mut before) = ([thread, thread + 1].map(|cut| pages * cut / threads), 0);
-        let mut buffer = Buffer::default();
+        let (mut buffer, mut bad_pages) = (Buffer::default(), Vec::new());
         for extent in extents {
             let page = |cut: u64| extent.first + cut.saturating_sub(before).min(extent.pages);
-            each_piece(
+            bad_pages.extend(each_piece(
                 disk,
                 secret,
                 page(cuts[0])..page(cuts[1]),
@@ -72,17 +77,20 @@ pub fn recover(
                 &mut buffer,
                 reads,
                 found,
-            )?;
+            )?);
             before += extent.pages;
         }
-        Ok(())
+        Ok(bad_pages)
     };
-    let scanned: io::Result<()> = std::thread::scope(|scope| {
+    let scanned: io::Result<Vec<u64>> = std::thread::scope(|scope| {
         let others = Vec::from_iter((1..threads).map(|thread| scope.spawn(move || scan(thread))));
-        scan(0)?;
-        others.into_iter().try_for_each(|other| other.join().expect("no thread panics"))
+        let mut bad_pages = scan(0)?;
+        for other in others {
+            bad_pages.extend(other.join().expect("no thread panics")?);
+        }
+        Ok(bad_pages)
     });
-    scanned.map_err(Error::Failed)?;
+    let mut doubtful = Vec::from_iter(scanned.map_err(Error::Failed)?.into_iter().map(around));
     let writings = writings.into_inner().expect("no thread panics");
     let next_sequence = writings.last_key_value().map_or(0, |(stamp, _)| stamp.sequence + 1);
     let mut records = BTreeMap::new();
@@ -90,12 +98,20 @@ pub fn recover(
         if found_bytes == entry.bytes {
             let place = Place { stamp, extents: extents.into_values().collect() };
             records.insert(entry.name.clone(), (entry, place));
+        } else if !doubtful.is_empty() {
+            doubtful.extend(extents.into_values());
         }
     }
-    Ok(Recovered { records, next_sequence })
+    Ok(Recovered { records, next_sequence, doubtful })
 }
 
-/// Finds the fragments that begin in `range` and end by page `end`.
+/// The pages of any fragment that has `page` in it.
+fn around(page: u64) -> Extent {
+    let first = page.saturating_sub(fragment::MAX_PAGES);
+    Extent { first, pages: page + fragment::MAX_PAGES - first }
+}
+
+/// Finds the fragments that begin in `range` and end by page `end`. Returns the bad pages.
 fn each_piece(
     disk: &dyn Disk,
     secret: u128,
@@ -104,12 +120,12 @@ fn each_piece(
     buffer: &mut Buffer,
     reads: &AtomicU64,
     found: impl Fn(Fragment, Extent),
-) -> io::Result<()> {
-    let mut page = range.start;
+) -> io::Result<Vec<u64>> {
+    let (mut page, mut bad_pages) = (range.start, Vec::new());
     while page < range.end {
         let window = Extent { first: page, pages: WINDOW_PAGES.min(end - page) };
         let bytes = buffer.pages(window.pages);
-        read_what_can_be_read(disk, page, bytes)?;
+        bad_pages.extend(read_what_can_be_read(disk, page, bytes)?);
         reads.fetch_add(1, Relaxed);
         while page < window.end().min(range.end) {
             let rest = &bytes[(page - window.first) as usize * PAGE_BYTES..];
@@ -127,15 +143,16 @@ fn each_piece(
             page = extent.end();
         }
     }
-    Ok(())
+    Ok(bad_pages)
 }
 
-/// Reads a range, page by page after an error, so that a bad sector loses only its own record.
-fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::Result<()> {
+/// Reads a range, page by page after an error, so that a bad sector hides only its own record.
+/// Returns the bad pages.
+fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::Result<Vec<u64>> {
+    let mut bad_pages = Vec::new();
     if disk.read(first, bytes).is_ok() {
-        return Ok(());
+        return Ok(bad_pages);
     }
-    let (mut bad_pages, mut last_bad) = (0, None);
     for (page, bytes) in (first..).zip(bytes.chunks_mut(PAGE_BYTES)) {
         let Err(error) = disk.read(page, bytes) else { continue };
         if error.kind() != io::ErrorKind::UnexpectedEof {
@@ -145,19 +162,20 @@ fn read_what_can_be_read(disk: &dyn Disk, first: u64, bytes: &mut [u8]) -> io::R
             if !is_bad && disk.read(page, bytes).is_ok() {
                 continue;
             }
-            bad_pages += 1;
-            let begins_run = last_bad.replace(page).is_none_or(|last| last + 1 < page);
-            if !is_bad || bad_pages == OUTAGE_PAGES || begins_run && is_in_outage(disk, page) {
+            let begins_run = bad_pages.last().is_none_or(|last| last + 1 < page);
+            bad_pages.push(page);
+            if !is_bad || bad_pages.len() == OUTAGE_PAGES || begins_run && is_in_outage(disk, page)
+            {
                 return Err(error);
             }
         }
         bytes.fill(0);
     }
-    Ok(())
+    Ok(bad_pages)
 }
 
-/// Whether `page` is one of [`OUTAGE_PAGES`] unreadable pages in a row. A scan may cover only a few
-/// of them.
+/// Whether `page` is one of [`OUTAGE_PAGES`] unreadable pages in a row, or of fewer that end the
+/// file. A scan may cover only a few of them.
 fn is_in_outage(disk: &dyn Disk, page: u64) -> bool {
     let mut buffer = Buffer::default();
     let mut fails = |page: &u64| {
@@ -165,5 +183,7 @@ fn is_in_outage(disk: &dyn Disk, page: u64) -> bool {
         read.is_err_and(|error| error.kind() != io::ErrorKind::UnexpectedEof)
     };
     let before = (0..page).rev().take(OUTAGE_PAGES).take_while(&mut fails).count();
-    before + (page..).take(OUTAGE_PAGES).take_while(&mut fails).count() >= OUTAGE_PAGES
+    let end = disk.pages().unwrap_or(u64::MAX);
+    let after = (page..end).take(OUTAGE_PAGES).take_while(&mut fails).count();
+    before + after >= if page + after as u64 == end { LAST_OUTAGE_PAGES } else { OUTAGE_PAGES }
 }

@@ -29,14 +29,16 @@ pub struct Space {
     free_pages: u64,
     /// Extents that hold nothing and may have a bad sector, oldest first. They count as used.
     set_aside: VecDeque<Extent>,
+    /// Extents that may hold a record which could not be read at the start. They count as used too.
+    doubtful: Vec<Extent>,
     end: u64,
 }
 
 impl Space {
     /// Pages `start..end`, all free but for `taken`.
     pub fn new(start: u64, end: u64, taken: Vec<Extent>) -> Space {
-        let mut space =
-            Space { holes: BTreeMap::new(), free_pages: 0, set_aside: VecDeque::new(), end };
+        let (holes, set_aside, doubtful) = Default::default();
+        let mut space = Space { holes, free_pages: 0, set_aside, doubtful, end };
         space.give_back_except(&[Extent { first: start, pages: end - start }], taken);
         space
     }
@@ -115,20 +117,38 @@ impl Space {
     /// Keeps an extent that could not be read out of use, or the next record would be put there.
     pub fn set_aside(&mut self, extent: Extent) {
         self.set_aside.push_back(extent);
-        while self.set_aside_pages() > MAX_SET_ASIDE_PAGES
+        while self.set_aside.iter().map(|it| it.pages).sum::<u64>() > MAX_SET_ASIDE_PAGES
             && let Some(oldest) = self.set_aside.pop_front()
         {
             self.give_back(oldest);
         }
     }
 
+    /// Keeps the free pages among `extents` as they are, so that a later start can read them.
+    pub fn set_aside_doubtful(&mut self, extents: &[Extent]) {
+        for extent in extents {
+            while let Some((&first, &pages)) = self.holes.range(..extent.end()).next_back()
+                && first + pages > extent.first
+            {
+                let (low, high) = (first.max(extent.first), (first + pages).min(extent.end()));
+                let kept = Extent { first: low, pages: high - low };
+                self.holes.remove(&first);
+                self.free_pages -= pages;
+                self.give_back_except(&[Extent { first, pages }], vec![kept]);
+                self.doubtful.push(kept);
+            }
+        }
+    }
+
     pub fn set_aside_pages(&self) -> u64 {
-        self.set_aside.iter().map(|extent| extent.pages).sum()
+        self.set_aside.iter().chain(&self.doubtful).map(|extent| extent.pages).sum()
     }
 
     /// Frees the extents that were set aside.
     pub fn take_back_set_aside(&mut self) {
-        std::mem::take(&mut self.set_aside).into_iter().for_each(|extent| self.give_back(extent));
+        let (bad, doubtful) =
+            (std::mem::take(&mut self.set_aside), std::mem::take(&mut self.doubtful));
+        bad.into_iter().chain(doubtful).for_each(|extent| self.give_back(extent));
     }
 
     /// Moves the end down as far towards `goal` as the pages in use allow.

@@ -63,6 +63,8 @@ struct Index {
     places: BTreeMap<Vec<u8>, Place>,
     /// The extents of the records that are not deferred, by their first pages.
     covered: BTreeMap<u64, Extent>,
+    /// The pages that may hold records which bad sectors hid from a scan. The scan map covers them.
+    doubtful: Vec<Extent>,
     space: Space,
     /// The first pages of the extents whose last read failed.
     suspect: BTreeSet<u64>,
@@ -147,6 +149,7 @@ impl Store {
         let covered = taken.iter().map(|&extent| (extent.first, extent)).collect();
         let mut space = Space::new(FIRST_RECORD_PAGE, end, taken);
         let unread = deferring.map(|_| space.take_holes()).unwrap_or_default();
+        space.set_aside_doubtful(&recovered.doubtful);
         let sequence = recovered.next_sequence.max(min_sequence);
         let next = Stamp { sequence, opening };
         let store = Store {
@@ -165,6 +168,7 @@ impl Store {
             index: Mutex::new(Index {
                 places,
                 covered,
+                doubtful: recovered.doubtful,
                 space,
                 suspect: BTreeSet::new(),
                 scrubbed: None,
@@ -208,7 +212,12 @@ impl Store {
                 deferred.found.push(entry);
             }
         }
-        index.space.give_back_except(&unread, taken);
+        let Index { space, doubtful, .. } = &mut *index;
+        space.give_back_except(&unread, taken);
+        if !unread.is_empty() {
+            space.set_aside_doubtful(doubtful);
+            space.set_aside_doubtful(&recovered.doubtful);
+        }
         Ok(deferred)
     }
 
@@ -290,8 +299,7 @@ impl Store {
         let end = index.space.end();
         writer.map.take_if(|map| has_deferred || !map.spans(end));
         let mut has_changed = writer.map.is_none();
-        let map =
-            writer.map.get_or_insert_with(|| ScanMap::new(end, index.covered.values().copied()));
+        let map = writer.map.get_or_insert_with(|| ScanMap::new(end, index.to_scan()));
         drop(index);
         new.iter().for_each(|&extent| has_changed |= map.cover(extent));
         if has_changed {
@@ -356,6 +364,17 @@ impl Store {
             used_bytes: (used_pages - FIRST_RECORD_PAGE) * PAGE_BYTES as u64,
             available_bytes: available_pages * PAGE_BYTES as u64,
         }
+    }
+
+    /// The disk that each record takes, by its name.
+    pub fn sizes(&self) -> Vec<(Vec<u8>, u64)> {
+        let pages = |place: &Place| place.extents.iter().map(|it| it.pages).sum::<u64>();
+        let index = lock(&self.index);
+        index
+            .places
+            .iter()
+            .map(|(name, it)| (name.clone(), pages(it) * PAGE_BYTES as u64))
+            .collect()
     }
 
     /// Verifies the next records, until it has read `bytes`. Call it periodically. If the whole disk
@@ -460,6 +479,16 @@ impl Store {
 }
 
 impl Index {
+    /// The pages that the next start has to read.
+    fn to_scan(&self) -> impl Iterator<Item = Extent> {
+        let doubtful = self.doubtful.iter().filter_map(|extent| {
+            let first = extent.first.max(FIRST_RECORD_PAGE);
+            let pages = extent.end().min(self.space.end()).saturating_sub(first);
+            (pages > 0).then_some(Extent { first, pages })
+        });
+        self.covered.values().copied().chain(doubtful)
+    }
+
     fn is_current(&self, name: &[u8], place: &Place) -> bool {
         self.places.get(name).is_some_and(|current| current.stamp == place.stamp)
     }

@@ -382,6 +382,35 @@ fn pages_that_could_not_be_read_are_used_again_only_when_there_are_no_others() {
 }
 
 #[test]
+fn a_last_stripe_that_is_away_is_noticed_though_it_is_short() {
+    let disk = SimulatedDisk::new(1);
+    open(&disk).0.write(&[record(1, 3 << 19)]).unwrap();
+    disk.fail(Some(Failure::BadPages(256, 512)));
+    assert!(matches!(Store::open(disk.clone(), CLUSTER, u64::MAX), Err(Error::Failed(_))));
+}
+
+#[test]
+fn a_record_that_a_few_bad_pages_hid_from_one_start_is_found_by_the_next() {
+    let hidden = [record(1, 10 << 20), record(0, 10 << 20), record(2, 100)];
+    for (hidden, page) in hidden.iter().flat_map(|it| [(it, 3), (it, 1500)]) {
+        let disk = SimulatedDisk::new(1);
+        let start = || {
+            let is_deferred = |label: &[u8]| label.is_empty();
+            let store = Store::open_deferring(disk.clone(), CLUSTER, u64::MAX, is_deferred);
+            let store = store.unwrap().0;
+            store.verify_deferred().unwrap();
+            store
+        };
+        start().write(&[hidden.clone(), record(3, 1 << 20)]).unwrap();
+        disk.fail(Some(Failure::BadPages(page, page + 1)));
+        let store = start();
+        disk.fail(None);
+        store.write(&[record(4, 12 << 20), record(5, 100)]).unwrap();
+        assert!(holds(&start(), hidden));
+    }
+}
+
+#[test]
 fn a_part_of_the_disk_that_is_away_is_noticed_however_few_records_it_holds() {
     let disk = SimulatedDisk::new(1);
     let open_deferring =
