@@ -36,6 +36,11 @@ thread_local! {
 impl Format {
     pub(crate) const CURRENT: Format = Format::V7;
 
+    /// The format that is being encoded or decoded.
+    pub(crate) fn in_use() -> Format {
+        IN_USE.get()
+    }
+
     /// Calls `code`, which then encodes and decodes in this format.
     pub(crate) fn scope<T>(self, code: impl FnOnce() -> T) -> T {
         struct Restore(Format);

@@ -208,8 +208,9 @@ fn assert_the_size_is_the_same_after_thirty_days(batches: u64) {
     );
     assert_eq!(forecast.simulation().next_sequence, 30 * CYCLES_IN_A_DAY * batches);
     assert_eq!(last_values, first_values);
-    // Three numbers gain a byte for each of two cycles' batches, and a few others do.
-    assert!(last < first + 6 * batches as usize + 500, "{first} B grew to {last} B");
+    assert!(last < first * 11 / 10, "{first} B grew to {last} B");
+    // Two numbers gain a byte for each of two cycles' batches, and a few others do.
+    assert!(last < first + 4 * batches as usize + 500, "{first} B grew to {last} B");
     assert!(rewrites < 30.0, "merges write each record {rewrites} times");
 }
 
