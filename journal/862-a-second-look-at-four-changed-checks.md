@@ -1,6 +1,6 @@
 # 862. A second look at four changed checks
 
-Status: current
+Status: current; 914 replaces two of these checks
 
 Each was compared with its form in 0.2.0, by somebody who had not changed it.
 

@@ -10,11 +10,11 @@ SECONDS = int(os.environ.get("STRATUS_FUZZ_S", "30"))
 
 
 @contextlib.contextmanager
-def live_cluster(disk="2GiB"):
+def live_cluster():
     """A seed, and a cluster of three nodes, none of which may crash."""
     seed = int(os.environ.get("STRATUS_FUZZ_SEED", random.randrange(1 << 32)))
     print(f"STRATUS_FUZZ_SEED={seed}")
-    with stratus.LocalCluster(nodes=3, threads=1, memory="2GiB", disk=disk) as cluster:
+    with stratus.LocalCluster(nodes=3, threads=1, memory="2GiB", disk="2GiB") as cluster:
         try:
             yield cluster, seed
         finally:

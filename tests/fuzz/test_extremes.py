@@ -18,6 +18,7 @@ from http_api.client import Client, arrow
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 
 UNTIL = 3
+TAG = "t" * 128
 DEFINITIONS_PER_MODEL = 4
 
 
@@ -44,8 +45,30 @@ def run(client, rng, form, name):
     commits = client.ok("GET", f"{path}/history")["commits"][1:]
     assert [commit["digest"] for commit in commits] == wanted.attrs["digests"]
     assert commits[-1]["statistics"] == {k: v[-1] for k, v in wanted.attrs["statistics"].items()}
-    client.ok("PUT", f"{path}/tags/{'t' * 128}", {"iteration": 2})
+    tag(client, path)
     return path
+
+
+def tag(client, path):
+    """Tags a commit. Three of the largest simulations with their tags pass the users' shared limit,
+    and then removing the other tags, as the refusal advises, must be enough.
+    """
+    if (answer := client.send("PUT", f"{path}/tags/{TAG}", {"iteration": 2})).status == 200:
+        return
+    assert answer.status == 507 and b"over their shared limit" in answer.body, answer.body
+    made = client.ok("GET", "/v1/simulations")["simulations"]
+    paths = [f"/v1/simulations/~{simulation['id']}" for simulation in made]
+    assert sum(is_largest(client.ok("GET", it)) for it in paths) >= 3, answer.body
+    for other in paths:
+        client.ok("DELETE", f"{other}/tags/{TAG}")
+    client.ok("PUT", f"{path}/tags/{TAG}", {"iteration": 2})
+
+
+def is_largest(simulation):
+    fields = len(simulation["model"]["state"])
+    return (
+        simulation["shape"] == max(extremes.SHAPES, key=math.prod) and fields == extremes.MAX_FIELDS
+    )
 
 
 def read_back(client, path):
@@ -60,8 +83,7 @@ def read_back(client, path):
 
 def test_no_definition_that_is_accepted_stops_a_node():
     counts = Counter()
-    # The disks hold four of the largest simulations, each with its tag.
-    with live_cluster(disk="8GiB") as (cluster, seed):
+    with live_cluster() as (cluster, seed):
         rng, token = random.Random(seed), cluster.create_token("mallory")
         # The longest axis with the most fields would pass the default quota.
         cluster.set_limits("mallory", disk_bytes=1 << 40)

@@ -275,6 +275,7 @@ impl World {
         let enrolled =
             self.ledger().members.iter().filter(|it| it.counts_toward_size()).map(|it| it.id);
         let enrolled = Vec::from_iter(enrolled);
+        self.check_surplus(&entry);
         let applied = self.consensus.log.apply(entry);
         assert!(applied.is_ok(), "the leader's ledger differs from the voters'");
         self.oracle.calls.check(&settings, &Settings::of(self.ledger()));

@@ -120,7 +120,7 @@ impl Ledger {
     }
 
     /// The most disk that one copy of a value takes. Page 0 stands for its whole file.
-    fn copy_bytes(&self, name: Name) -> u64 {
+    pub fn copy_bytes(&self, name: Name) -> u64 {
         let bytes = match name {
             Name::Block(id) => self.definition_of(id.state()).map(|it| {
                 (it.grid.region(id.block).volume() * it.model.state.bytes()) as u64 + PAGE_BYTES

@@ -3,19 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratus_protocol::{DiskId, Name};
+use stratus_protocol::{DiskId, Ledger, Name};
+use stratus_store::{PAGE_BYTES, Store};
 
 use super::Promise;
+use super::disks::parse;
 use crate::World;
-use crate::ids::HostId;
 
 /// How long the nodes of a healthy cluster may take to release and rewrite records.
 const PATIENCE_S: u32 = 120;
 /// The most copies of a record for which space is reserved.
 const MAX_COPIES: usize = 3;
 
-/// The size of each record on each machine that has it.
-type Sizes = BTreeMap<Name, BTreeMap<usize, u64>>;
+/// The disk that each copy of each value takes.
+type Copies = BTreeMap<Name, Vec<u64>>;
 
 impl World {
     /// Requires that a healthy cluster soon stores nothing for which it has not reserved space, but
@@ -32,45 +33,103 @@ impl World {
         }
     }
 
-    fn unreserved_bytes(&mut self) -> Option<String> {
-        let mut lasting = BTreeMap::new();
+    fn unreserved_bytes(&self) -> Option<String> {
+        let (ledger, mut copies) = (self.ledger(), Copies::new());
         for host in self.hosts() {
-            if let Err(how) = self.account_for(host, &mut lasting) {
-                return Some(how);
+            let Some(process) = &self[host].process else { continue };
+            match account_for(ledger, &process.store) {
+                Err(how) => return Some(format!("{host} {how}")),
+                Ok(values) => values.into_iter().for_each(|(name, bytes)| {
+                    copies.entry(name).or_default().push(bytes);
+                }),
             }
         }
-        let copies = self.ledger().copies_wanted();
-        if let Some((name, on)) = lasting.iter().find(|(_, on)| on.len() > MAX_COPIES) {
-            return Some(format!("{name:?} is on {} machines", on.len()));
-        }
-        // While only two copies are wanted, a third is spare and nothing is reserved for it.
-        let stored: u64 = lasting.values().flat_map(|on| on.values().take(copies)).sum();
-        let reserved = self.ledger().durable_bytes();
-        (stored > reserved).then(|| format!("{stored} B must last, and {reserved} B are reserved"))
+        compare_totals(ledger, &copies).err()
     }
+}
 
-    /// Fails unless each record on the disk is a needed copy, or a link in the chain of a commit
-    /// that will be superseded. Adds the sizes of the durable ones to `lasting`.
-    fn account_for(&mut self, host: HostId, lasting: &mut Sizes) -> Result<(), String> {
-        let (records, ledger) = (self.stored_records(host), self.ledger());
-        let disk = self[host].process.as_ref().map(|it| DiskId(it.store.disk_id()));
-        let mut base = None;
-        for (&(name, past_len), &bytes) in records.iter().rev() {
-            let is_durable = ledger.keeps(name)
-                && !matches!(name, Name::Block(id) if !ledger.is_durable(id.state()));
-            let is_needed =
-                ledger.keeps(name) && !disk.is_some_and(|it| ledger.is_surplus_on(it, name));
-            if !(is_needed || base == Some(name)) || is_durable && past_len > 0 {
-                return Err(format!("{host} holds {name:?}, coded against {past_len}, unreserved"));
-            }
-            if is_durable && base != Some(name) {
-                lasting.entry(name).or_default().insert(self[host].machine, bytes);
-            }
-            base = match name {
-                Name::Block(id) if past_len > 0 => id.earlier(1).map(Name::Block),
-                _ => None,
-            };
-        }
-        Ok(())
+/// The disk that a store gives to each value that the ledger keeps. Page 0 stands for its file. Fails
+/// unless every page in use is in a record, and no value takes more than it is charged.
+fn account_for(ledger: &Ledger, store: &Store) -> Result<BTreeMap<Name, u64>, String> {
+    let (sizes, used) = (store.sizes(), store.usage().used_bytes);
+    let in_records: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
+    if used != in_records {
+        return Err(format!("uses {used} B for records of {in_records} B"));
     }
+    let records =
+        BTreeMap::from_iter(sizes.iter().filter_map(|(it, bytes)| Some((parse(it)?, *bytes))));
+    if sizes.len() > records.len() + 1 {
+        return Err("holds more unknown records than the one placeholder".into());
+    }
+    check_all_are_needed(ledger, DiskId(store.disk_id()), &records)?;
+    let mut values = BTreeMap::new();
+    for (&(name, _), bytes) in records.iter().filter(|((name, _), _)| ledger.keeps(*name)) {
+        let value = if let Name::Page(file, _) = name { Name::Page(file, 0) } else { name };
+        *values.entry(value).or_default() += bytes;
+    }
+    for (&name, bytes) in &mut values {
+        // A value is charged its bytes and one page, which a header can pass by a few bytes.
+        let charged = ledger.copy_bytes(name);
+        if *bytes > charged.next_multiple_of(PAGE_BYTES as u64) {
+            return Err(format!("gives {bytes} B to {name:?}, which is charged {charged} B"));
+        }
+        *bytes = charged.min(*bytes);
+    }
+    Ok(values)
+}
+
+/// Fails unless each record is a needed copy, or a link in the chain of a commit that will be
+/// superseded.
+fn check_all_are_needed(
+    ledger: &Ledger,
+    disk: DiskId,
+    records: &BTreeMap<(Name, u8), u64>,
+) -> Result<(), String> {
+    let mut base = None;
+    for &(name, past_len) in records.keys().rev() {
+        let is_needed = ledger.keeps(name) && !ledger.is_surplus_on(disk, name);
+        if !(is_needed || base == Some(name)) || is_durable(ledger, name) && past_len > 0 {
+            return Err(format!("holds {name:?}, coded against {past_len}, unreserved"));
+        }
+        base = match name {
+            Name::Block(id) if past_len > 0 => id.earlier(1).map(Name::Block),
+            _ => None,
+        };
+    }
+    Ok(())
+}
+
+/// Requires that the durable values fit their part of the reservation, and that the whole of it also
+/// has room for the commits that runs go on from.
+fn compare_totals(ledger: &Ledger, copies: &Copies) -> Result<(), String> {
+    let (mut durable, mut heads) = (0, 0);
+    for (&name, on) in copies {
+        if is_durable(ledger, name) {
+            if on.len() > MAX_COPIES {
+                return Err(format!("{name:?} has {} copies", on.len()));
+            }
+            // While only two copies are wanted, a third is spare and nothing is reserved for it.
+            let mut sizes = on.clone();
+            sizes.sort_unstable();
+            durable += sizes.iter().rev().take(ledger.copies_wanted()).sum::<u64>();
+        } else if is_of_a_head(ledger, name) {
+            heads += on.iter().sum::<u64>();
+        }
+    }
+    let accounts = [(durable, ledger.durable_bytes()), (durable + heads, ledger.reserved_bytes(0))];
+    match accounts.into_iter().find(|(stored, reserved)| stored > reserved) {
+        Some((stored, reserved)) => {
+            Err(format!("{stored} B must stay, and {reserved} B are reserved"))
+        }
+        None => Ok(()),
+    }
+}
+
+fn is_durable(ledger: &Ledger, name: Name) -> bool {
+    ledger.keeps(name) && !matches!(name, Name::Block(id) if !ledger.is_durable(id.state()))
+}
+
+fn is_of_a_head(ledger: &Ledger, name: Name) -> bool {
+    let Name::Block(id) = name else { return false };
+    ledger.head(id.sim).is_some_and(|(_, head)| head.done == id.iteration)
 }

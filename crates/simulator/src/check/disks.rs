@@ -52,7 +52,7 @@ struct Ghost {
     records: Records,
 }
 
-fn parse(name: &[u8]) -> Option<(Name, u8)> {
+pub(super) fn parse(name: &[u8]) -> Option<(Name, u8)> {
     postcard::from_bytes(name).ok()
 }
 
@@ -128,17 +128,6 @@ impl World {
         self.oracle.disks.surveys.entry(host).and_modify(|survey| survey.is_fresh = false);
         self.oracle.disks.ghosts.push(ghost);
         self.oracle.disks.rotting.insert(host);
-    }
-
-    /// The size of each record that the process on `host` has in its store.
-    pub(super) fn stored_records(&mut self, host: HostId) -> BTreeMap<(Name, u8), u64> {
-        let Some(process) = &self.hosts[host.0].process else { return BTreeMap::new() };
-        let size = |&name: &(Name, u8)| {
-            let payload = process.store.read(&postcard::to_stdvec(&name).ok()?).ok()?;
-            Some((name, payload.len() as u64))
-        };
-        let survey = self.oracle.disks.survey(host, &self.hosts[host.0].disk);
-        survey.records.keys().filter_map(size).collect()
     }
 
     fn survey_all(&mut self) {

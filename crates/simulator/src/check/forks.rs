@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use stratus_grid::Block;
-use stratus_protocol::ledger::{Ack, Fork, Incarnation, NodeHealth, Simulation};
-use stratus_protocol::{Ledger, NodeId};
+use stratus_protocol::ledger::{Ack, Fork, Incarnation, Simulation};
+use stratus_protocol::{Ledger, Name, NodeId};
 
 use super::{Oracle, Promise};
 
@@ -26,30 +26,23 @@ impl Oracle {
     }
 
     /// Checks that the ledger gives up a copy of a fork's first commit only when the holder has
-    /// gone down or has joined again, or three others keep theirs. A fork cannot recompute that commit.
+    /// gone down or has joined again, or the copy was proved to be surplus. A fork cannot recompute
+    /// that commit.
     pub(super) fn check_fork_copies(&mut self, ledger: &Ledger) {
         let before = std::mem::take(&mut self.fork_copies);
         let is_kept =
             |sim: &&Simulation| sim.base.sim != sim.id && sim.oldest() == sim.base.iteration;
         for fork in ledger.simulations.values().filter(is_kept) {
             let copies = self.fork_copies.entry(fork.base).or_insert_with(|| copies(ledger, fork));
-            let Some(before) = before.get(&fork.base) else { continue };
+            let lost = before.get(&fork.base).into_iter().flat_map(|it| it.difference(copies));
+            let mut lost = lost.filter(|&&(block, node, _)| {
+                !self.surplus.contains(&(Name::Block(fork.base.block(block)), node))
+            });
             let stands = |&&(_, node, incarnation): &&(Block, NodeId, Incarnation)| {
                 let member = ledger.member(node);
                 member.is_alive() && member.incarnation == incarnation
             };
-            let given_up = Vec::from_iter(before.difference(copies).filter(stands));
-            // An entry's decisions come first. Only a join takes a node down after its copy has counted.
-            let has_join = ledger.members.iter().any(|member| member.since == ledger.index);
-            let counts =
-                |node: &NodeId| has_join || ledger.member(*node).health != NodeHealth::Down;
-            let is_needed = |(block, ..): &(Block, NodeId, Incarnation)| {
-                let others = before.union(copies).filter(|it| it.0 == *block);
-                let others =
-                    others.filter(|it| !given_up.contains(it)).map(|it| it.1).filter(counts);
-                BTreeSet::from_iter(others.map(|node| ledger.member(node).machine_id)).len() < 3
-            };
-            if let Some((block, node, _)) = given_up.iter().find(|it| is_needed(it)) {
+            if let Some((block, node, _)) = lost.find(stands) {
                 let name = &fork.name;
                 Promise::Durable
                     .broken(format_args!("{name} lost the copy of {block:?} on {node}"));

@@ -24,6 +24,7 @@ mod leaderless;
 mod log;
 mod reference;
 mod replies;
+mod surplus;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -83,6 +84,8 @@ pub(crate) struct Oracle {
     pub forks: BTreeMap<String, Fork>,
     /// The copies of each fork's first commit, as of the entry before.
     fork_copies: BTreeMap<StateId, forks::Copies>,
+    /// The copies that the entry being checked gave up while three others were kept.
+    surplus: surplus::GivenUp,
     /// The members that the entry being checked has added.
     joined: Vec<Member>,
     /// The members and simulations as of the entry before.
