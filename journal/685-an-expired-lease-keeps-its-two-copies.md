@@ -1,6 +1,6 @@
 # 685. A leased commit that has expired keeps its two copies
 
-Status: current
+Status: current; 910 adds a third copy
 
 **How it showed.** A reader that had pinned a commit got 410 within its lease, in five ways.
 

@@ -1,6 +1,6 @@
 # 863. Two ways to lose a lease that stay
 
-Status: current
+Status: superseded by 910 and 911
 
 In both, a commit that is past its retention answers 410 within its lease. Both were shown on real nodes, and are known issues. Neither is unavoidable, and no fix has been built. A tag is safe from both.
 

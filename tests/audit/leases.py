@@ -72,7 +72,8 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
         if held and read.status in (200, 409, 410):
             since = [f for f in faults if f.start_s < read.end_s and granted[0].start_s < f.end_s]
             made_s = only(events, "run")[0].start_s
-            lost = may_take_both([harm for harm in harms if made_s < harm.end_s < read.end_s])
+            harmed = [harm for harm in harms if made_s < harm.end_s < read.end_s]
+            lost = read.status == 409 and may_take_both(harmed)
             lost |= any(fault.sent["name"] in NO_ROOM for fault in since)
             hiding = [fault for fault in since if fault.sent["name"] not in ORDERLY]
             hidden = read.status == 409 and bool(read.sent.get("if_stored"))
@@ -83,8 +84,8 @@ def leases_hold(judge: Judge, events: list[Event], faults: list[Event], harms: l
 def may_take_both(harms: list[Event]) -> bool:
     """Whether these events may have destroyed both copies of a leased commit.
 
-    Leased commits are not repaired. A drain or a loss may leave one copy, and the later loss of
-    another node may destroy that copy.
+    Leased commits are not repaired while they can be recomputed. A drain or a loss may leave one
+    copy, and the later loss of another node may destroy that copy. That never excuses a 410.
     """
     return any(
         later.kind == "lost" and later.sent["node"] != earlier.sent["node"]

@@ -9,5 +9,6 @@ mod cluster;
 mod disk_space;
 mod feeds;
 mod forks;
+mod leases;
 mod members;
 mod quotas;

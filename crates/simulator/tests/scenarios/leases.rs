@@ -98,7 +98,8 @@ fn a_drain_hands_over_the_last_copy_of_a_commit_that_only_a_lease_keeps() {
 #[test]
 fn a_commit_that_only_a_lease_keeps_has_not_expired_while_its_holders_may_come_back() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 6, |_| {});
+        // Three holders could be a majority of the voters.
+        let mut scene = without_room_for_third_copies(seed);
         let sim = scene.sim;
         scene.world.run(sim, 48).unwrap();
         pin(&mut scene, None);
@@ -185,9 +186,33 @@ fn a_lease_on_an_expired_commit_outlasts_other_leases_while_the_disks_are_mostly
     });
 }
 
-/// Six machines, on which only a lease keeps commit 48. Returns the holders of its first block.
-fn with_an_expired_lease(seed: u64) -> (Scene, Vec<HostId>) {
+/// Six machines, on which a leased commit that has expired has only two copies.
+fn without_room_for_third_copies(seed: u64) -> Scene {
     let mut scene = Scene::new(seed, 6, |_| {});
+    scene.world.run(scene.sim, 1).unwrap();
+    Scene::with_disk(
+        seed,
+        6,
+        5 * scene.simulation().commit_bytes() / 2 + Scene::MODULE_BYTES,
+        |_| {},
+    )
+}
+
+/// Runs `scenario` where only a lease keeps commit 48, first with three copies and then with two.
+fn with_either_expired_lease(scenario: impl Fn(Scene, Vec<HostId>)) {
+    each_seed(|seed| {
+        for (scene, copies) in
+            [(Scene::new(seed, 6, |_| {}), 3), (without_room_for_third_copies(seed), 2)]
+        {
+            let (scene, holders) = with_an_expired_lease(scene);
+            assert_eq!(holders.len(), copies);
+            scenario(scene, holders);
+        }
+    });
+}
+
+/// Runs until only a lease keeps commit 48. Returns the holders of its first block.
+fn with_an_expired_lease(mut scene: Scene) -> (Scene, Vec<HostId>) {
     let sim = scene.sim;
     scene.world.run(sim, 48).unwrap();
     pin(&mut scene, None);
@@ -204,8 +229,7 @@ fn first_holders(scene: &Scene, iteration: Iteration) -> Vec<HostId> {
 
 #[test]
 fn the_lost_copies_of_a_commit_that_only_a_lease_keeps_are_made_again() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(seed);
+    with_either_expired_lease(|mut scene, holders| {
         for host in holders {
             let node = scene.member(host).id;
             scene.world.destroy(host);
@@ -219,8 +243,7 @@ fn the_lost_copies_of_a_commit_that_only_a_lease_keeps_are_made_again() {
 
 #[test]
 fn a_drain_leaves_two_copies_of_a_commit_that_only_a_lease_keeps() {
-    each_seed(|seed| {
-        let (mut scene, holders) = with_an_expired_lease(seed);
+    with_either_expired_lease(|mut scene, holders| {
         scene.world.drain(holders[0]);
         scene.world.until("it has left", |world| !world.hosts().contains(&holders[0]));
         scene.world.destroy(holders[1]);
@@ -284,4 +307,43 @@ fn a_lease_is_spared_before_its_commit_expires_too() {
         scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
         scene.world.read(sim, 10).unwrap();
     });
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_survives_two_disks_that_are_lost_as_it_expires() {
+    each_seed(|seed| {
+        let (mut scene, holders) = with_an_expired_lease(Scene::new(seed, 6, |_| {}));
+        holders.into_iter().take(2).for_each(|host| scene.world.destroy(host));
+        scene.world.read(scene.sim, 48).unwrap();
+    });
+}
+
+#[test]
+fn a_stream_of_leases_does_not_keep_an_anchor_from_expiring() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let sim = scene.sim;
+        scene.world.set_times(SECOND / 1000, Duration::from_nanos(100));
+        scene.world.run(sim, 48).unwrap();
+        pin(&mut scene, None);
+        scene.world.run(sim, 50).unwrap();
+        let is_refused = |iteration| {
+            let outcome = scene.world.read(sim, iteration);
+            matches!(outcome, Err(Error::Expired(_)))
+        };
+        assert!((1..10).any(is_refused));
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    });
+}
+
+#[test]
+fn a_lease_outlasts_any_number_of_later_ones() {
+    let mut scene = Scene::new(0, 3, |it| it.grid = Grid::new([1, 4, 4], [false; 3]).unwrap());
+    scene.world.set_times(SECOND / 10_000, Duration::from_nanos(100));
+    for iteration in 1..600 {
+        scene.world.run(scene.sim, iteration).unwrap();
+        pin(&mut scene, None);
+    }
+    scene.world.pass(SECOND);
+    scene.world.read(scene.sim, 1).unwrap();
 }
