@@ -22,3 +22,5 @@ each sends just what it would send if the sources were the same, and the simulat
 requires the exact number of reads of every box in its place ([836](836-a-review-of-the-test-of-parts.md)).
 
 **What `accounts.rs` leaves out.** The links of the newest commit's chain, leased commits and the placeholder are not compared with the reservation. They give way when space is short.
+Nor are the spare copies of a cluster that wants only two. With several nodes on each of two machines, a hedged upload can leave a copy on each node, and none is given up until
+three machines have one. Nothing is reserved for those. Giving them up would leave no slack in a cluster that has the least, so that rule stays.

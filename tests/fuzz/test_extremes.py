@@ -55,7 +55,8 @@ def tag(client, path):
     """
     if (answer := client.send("PUT", f"{path}/tags/{TAG}", {"iteration": 2})).status == 200:
         return
-    assert answer.status == 507 and b"over their shared limit" in answer.body, answer.body
+    assert answer.status == 507, answer.body
+    assert b"over their shared limit" in answer.body, answer.body
     made = client.ok("GET", "/v1/simulations")["simulations"]
     paths = [f"/v1/simulations/~{simulation['id']}" for simulation in made]
     assert sum(is_largest(client.ok("GET", it)) for it in paths) >= 3, answer.body

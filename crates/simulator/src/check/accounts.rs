@@ -1,6 +1,6 @@
 //! Compares the bytes that each disk holds with what the ledger reserves for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stratus_protocol::{DiskId, Ledger, Name};
@@ -15,8 +15,8 @@ const PATIENCE_S: u32 = 120;
 /// The most copies of a record for which space is reserved.
 const MAX_COPIES: usize = 3;
 
-/// The disk that each copy of each value takes.
-type Copies = BTreeMap<Name, Vec<u64>>;
+/// The disk that each copy of each value takes, with its machine.
+type Copies = BTreeMap<Name, Vec<(u64, usize)>>;
 
 impl World {
     /// Requires that a healthy cluster soon stores nothing for which it has not reserved space, but
@@ -40,7 +40,7 @@ impl World {
             match account_for(ledger, &process.store) {
                 Err(how) => return Some(format!("{host} {how}")),
                 Ok(values) => values.into_iter().for_each(|(name, bytes)| {
-                    copies.entry(name).or_default().push(bytes);
+                    copies.entry(name).or_default().push((bytes, self[host].machine));
                 }),
             }
         }
@@ -105,15 +105,17 @@ fn compare_totals(ledger: &Ledger, copies: &Copies) -> Result<(), String> {
     let (mut durable, mut heads) = (0, 0);
     for (&name, on) in copies {
         if is_durable(ledger, name) {
-            if on.len() > MAX_COPIES {
+            // No copy is given up, not even a machine's second, unless three machines keep theirs.
+            let machines = BTreeSet::from_iter(on.iter().map(|&(_, machine)| machine)).len();
+            if on.len() > MAX_COPIES && machines >= MAX_COPIES {
                 return Err(format!("{name:?} has {} copies", on.len()));
             }
             // While only two copies are wanted, a third is spare and nothing is reserved for it.
-            let mut sizes = on.clone();
+            let mut sizes = Vec::from_iter(on.iter().map(|&(bytes, _)| bytes));
             sizes.sort_unstable();
             durable += sizes.iter().rev().take(ledger.copies_wanted()).sum::<u64>();
         } else if is_of_a_head(ledger, name) {
-            heads += on.iter().sum::<u64>();
+            heads += on.iter().map(|&(bytes, _)| bytes).sum::<u64>();
         }
     }
     let accounts = [(durable, ledger.durable_bytes()), (durable + heads, ledger.reserved_bytes(0))];
