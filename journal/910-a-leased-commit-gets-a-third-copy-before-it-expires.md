@@ -18,6 +18,9 @@ after another could keep the anchor. Ordinary readers keep no more expired ancho
 | refuse a pin when there is no room for its third copy | every read begins with a pin, so a tight cluster could not be read |
 | **a third copy at expiry, from an eighth of the unreserved disk** | |
 
+A first version treated these copies like any repair. The audit's readers lease nearly every commit, so `lacking_copies` never returned to 0. They are now made 16 blocks at a time,
+when a node has nothing else to repair. A drain and `lacking_copies` wait only for two copies, as before, so after a loss or a drain an expired commit has two until the third is made again.
+
 **Tests.** `a_commit_that_only_a_lease_keeps_survives_two_disks_that_are_lost_as_it_expires`, `a_stream_of_leases_does_not_keep_an_anchor_from_expiring`, and
 `test_a_pinned_commit_that_has_expired_survives_two_lost_disks` on real nodes. The audit no longer excuses a 410 by lost disks.
 The two scenarios of repair and drains in [685](685-an-expired-lease-keeps-its-two-copies.md) now run with three copies and with two. The one that pauses all the holders runs
