@@ -61,11 +61,23 @@ fn account_for(ledger: &Ledger, store: &Store) -> Result<BTreeMap<Name, u64>, St
     if sizes.len() > records.len() + 1 {
         return Err("holds more unknown records than the one placeholder".into());
     }
-    check_all_are_needed(ledger, DiskId(store.disk_id()), &records)?;
+    let disk = DiskId(store.disk_id());
+    check_all_are_needed(ledger, disk, &records)?;
     let mut values = BTreeMap::new();
     for (&(name, _), bytes) in records.iter().filter(|((name, _), _)| ledger.keeps(*name)) {
         let value = if let Name::Page(file, _) = name { Name::Page(file, 0) } else { name };
         *values.entry(value).or_default() += bytes;
+    }
+    // The base of a chain stays beside any number of other copies, and gives way with its chain.
+    for &(name, _) in records.keys().filter(|(_, past_len)| *past_len > 0) {
+        let Name::Block(id) = name else { continue };
+        let base = id.earlier(1).map(Name::Block);
+        let is_spare = |&base: &Name| {
+            ledger.holders(base).len() > MAX_COPIES || ledger.is_surplus_on(disk, base)
+        };
+        if let Some(base) = base.filter(is_spare) {
+            values.remove(&base);
+        }
     }
     for (&name, bytes) in &mut values {
         // A value is charged its bytes and one page, which a header can pass by a few bytes.
