@@ -6,7 +6,7 @@ Status: current
 
 **Cause.** A leased commit had two copies, and nothing to be recomputed from once its anchor had expired ([863](863-two-ways-to-lose-a-lease-that-stay.md)).
 
-**Fix.** A leased commit that is past its retention needs as many copies as an anchor, and the anchor before it expires only when it has them. So at every moment
+**Fix.** A leased commit that is past its retention needs as many copies as an anchor, and the anchor before it expires only when it has them. So, until a disk is lost,
 it can be recomputed or has three copies. While those are made, other commits past the retention are refused a lease, as during a replay. Otherwise one reader
 after another could keep the anchor. Ordinary readers keep no more expired anchors in this way than they may for replays.
 
