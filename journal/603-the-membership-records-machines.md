@@ -19,7 +19,8 @@ they answer a leader. Until then an unwanted one is taken to share the machine o
 
 ## Tests
 
-The tests of `membership_plan.rs`, and `a_machine_gets_no_second_voter_while_another_recruit_cannot_write_its_log`. Nodes share machines in both
+The tests of `membership_plan.rs`, and `a_machine_gets_no_second_voter_while_another_recruit_cannot_write_its_log`. That scenario tests only the leader's choice ([973](973-tests-that-fail-without-their-fixes.md)).
+Nodes share machines in both
 simulations, and both check that no change gives a machine a second vote.
 
 ## The cost
