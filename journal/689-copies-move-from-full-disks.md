@@ -24,4 +24,4 @@ Both begin when the reservation's room has been taken, by other programs or by t
 | a read that needs a recomputation answers 503 | Take disks on which the anchors, tags and batches that survive a loss leave no room for two copies of one more state. Room could come only from those, which cannot be replaced, or from leaving their lost copies unrepaired. Both risk confirmed data to spare a reader a wait. Small windows are computed in memory, and need no disk |
 | such a read waits for the run, and leases end if the run has no other room | Take disks with room for two states beside the durable data. A run needs its newest commit and its next, and a lease or a replay needs a third. One of them has to give way. If it were the run, any reader could stop the forecast for as long as it kept reading. A commit within its retention is only read later, and a tag is never given up |
 
-A replay could in principle keep a whole state in memory and write nothing. That would narrow the first limit to states that fit the free memory, and would not remove it. We did not build it.
+A replay could in principle keep a whole state in memory and write nothing. That would narrow the first limit to states that fit the free memory, and would not remove it. [713](713-reads-without-disks.md) does that for each read's own cells.

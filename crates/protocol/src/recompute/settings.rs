@@ -44,3 +44,5 @@ pub const CONE_BUDGET_PERIOD: Duration = Duration::from_secs(60);
 /// A read falls back to a replay after this long, because observations can make a cone far slower
 /// than its size suggests.
 pub const CONE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same limit where no replay can be made.
+pub const UNLIMITED_CONE_TIMEOUT: Duration = Duration::from_secs(300);

@@ -16,7 +16,7 @@ fn scene_for_one_run(seed: u64, priority: i32) -> Scene {
     scene
 }
 
-fn set_memory(scene: &mut Scene, bytes: u64) {
+pub fn set_memory(scene: &mut Scene, bytes: u64) {
     scene.world.set_budgets(bytes, 1 << 30);
     for host in scene.world.hosts() {
         scene.world.kill(host);

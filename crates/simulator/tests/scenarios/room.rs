@@ -6,6 +6,7 @@ use stratus_protocol::{Error, Request};
 use stratus_simulator::{HostId, Slowness, World};
 use stratus_store::Failure;
 
+use crate::memory::set_memory;
 use crate::scene::{SECOND, Scene, each_seed};
 
 fn full_disks(world: &World) -> usize {
@@ -236,9 +237,29 @@ fn a_file_system_that_others_fill_stops_new_anchors_but_not_those_that_replace_o
 }
 
 #[test]
+fn a_commit_that_has_no_disk_space_for_its_replay_is_computed_in_memory() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |definition| definition.retention = 100);
+        let sim = scene.sim;
+        scene.observe("scan");
+        scene.world.run(sim, 20).unwrap();
+        for host in scene.world.hosts() {
+            scene.world.fail_disk(host, Some(Failure::Writes));
+        }
+        let region = scene.simulation().definition.grid.whole();
+        let read = Request::Read { sim, iteration: 10, region, field: None, if_stored: false };
+        let reply = scene.world.call_once(scene.follower(), read, 120 * SECOND);
+        assert!(matches!(&reply, Some(Ok(_))), "{reply:?}");
+    });
+}
+
+#[test]
 fn a_read_that_waits_for_full_disks_says_so() {
     let mut scene = Scene::new(0, 3, |definition| definition.retention = 100);
     let sim = scene.sim;
+    // This is too little to compute the commit in memory.
+    let state_bytes = scene.simulation().definition.state_bytes();
+    set_memory(&mut scene, 8 * state_bytes);
     scene.world.run(sim, 20).unwrap();
     for host in scene.world.hosts() {
         scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
