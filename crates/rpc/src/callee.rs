@@ -16,7 +16,7 @@ use tokio_rustls::server::TlsStream;
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::connection::{Connection, MAX_CALLS, TLS_BUFFER_BYTES};
-use crate::endpoint::{Endpoint, IDLE_TICKS};
+use crate::endpoint::{Endpoint, IDLE_TICKS, STUCK_TICKS};
 use crate::frame::{CallId, Message, Reader};
 use crate::outbox::Sent;
 use crate::socket::Socket;
@@ -206,16 +206,17 @@ impl Callee {
 
     /// Sends a ping while a long request arrives, because the caller's own pings queue behind the
     /// request on a slow network. The callee closes the connection only if the caller seems to have
-    /// vanished: a call that raced with the close would conclude that this process is gone.
+    /// vanished: a call that raced with the close would conclude that this process is gone. A caller that
+    /// takes no responses has less time, because they hold memory for which others may be waiting.
     pub fn tick(&self) {
         let heard = self.activity.heard.swap(false, Relaxed);
         let spoke = self.activity.spoke.swap(false, Relaxed);
-        let quiet_ticks = {
+        let (quiet_ticks, is_writing) = {
             let mut state = self.state.lock();
             state.quiet_ticks = if heard { 0 } else { state.quiet_ticks + 1 };
-            state.quiet_ticks
+            (state.quiet_ticks, state.is_writing)
         };
-        if quiet_ticks >= 2 * IDLE_TICKS {
+        if quiet_ticks >= if is_writing && !spoke { STUCK_TICKS } else { 2 * IDLE_TICKS } {
             self.end(LinkError::Silent);
         } else if heard && !spoke {
             self.post(|state| state.outbox.ping());

@@ -32,6 +32,8 @@ pub(crate) struct Connection<T> {
 pub(crate) struct State<T> {
     pub open: BTreeMap<CallId, T>,
     pub outbox: Outbox,
+    /// Whether frames have been taken from the outbox that the socket has not accepted yet.
+    pub is_writing: bool,
     /// Consecutive ticks in which nothing was received.
     pub quiet_ticks: u32,
     /// Why the connection ended. No call is opened afterwards.
@@ -40,8 +42,8 @@ pub(crate) struct State<T> {
 
 impl<T> Connection<T> {
     pub fn new() -> Arc<Self> {
-        let state =
-            State { open: BTreeMap::new(), outbox: Outbox::default(), quiet_ticks: 0, end: None };
+        let (open, outbox) = Default::default();
+        let state = State { open, outbox, is_writing: false, quiet_ticks: 0, end: None };
         Arc::new(Self {
             state: Mutex::new(state),
             activity: Arc::default(),
@@ -77,7 +79,12 @@ impl<T> Connection<T> {
     /// Sends whatever is posted, until the stream fails.
     pub async fn write(&self, mut stream: impl AsyncWrite + Unpin) -> io::Error {
         loop {
-            let mut frames = self.state.lock().outbox.next_frames();
+            let mut frames = {
+                let mut state = self.state.lock();
+                let frames = state.outbox.next_frames();
+                state.is_writing = frames.has_remaining();
+                frames
+            };
             let bytes = frames.remaining();
             if bytes == 0 {
                 self.sendable.notified().await;

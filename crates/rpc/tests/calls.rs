@@ -145,6 +145,31 @@ async fn a_peer_that_is_cut_off_is_silent() {
 }
 
 #[tokio::test]
+async fn a_response_that_its_caller_does_not_read_is_soon_freed() {
+    let config = config();
+    let (caller, _) = Link::bind(&config).unwrap();
+    let (callee, mut arrivals) = Link::bind(&Config { tick: QUICK_TICK, ..config }).unwrap();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let _call = caller.call(relay.local_addr().unwrap(), Lane::Bulk, vec![1]);
+    let mut near = relay.accept().await.unwrap().0;
+    let mut far = TcpStream::connect(callee.address()).await.unwrap();
+    let (_, responder) = tokio::select! {
+        parked = request(&mut arrivals) => parked,
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => unreachable!(),
+    };
+    let response = Bytes::from(vec![0; 64 << 20]);
+    responder.answer(response.clone());
+    // This thread also makes the link's ticks. An idle connection is closed after 240.
+    for _ in 0..100 {
+        sleep(QUICK_TICK).await;
+        if response.is_unique() {
+            return;
+        }
+    }
+    panic!("the callee still holds the response");
+}
+
+#[tokio::test]
 async fn a_node_that_was_paused_does_not_blame_its_peers() {
     let (caller, callee, mut arrivals) = pair(&quick());
     let call = caller.call(callee.address(), Lane::Control, vec![1]);
