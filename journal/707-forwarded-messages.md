@@ -1,6 +1,6 @@
 # 707. A node that forwarded around a failed link held any amount
 
-Status: current
+Status: current, and changed by [710](710-a-forwarder-reserves-first.md)
 
 **How it showed.** A gateway could reach only one node, which had 128 MiB, and served 16 large reads over a link that stalled now and then. That node reached 175 MiB.
 

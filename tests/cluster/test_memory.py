@@ -478,3 +478,178 @@ def test_a_node_that_forwards_to_a_slow_reader_holds_only_its_share():
         print(f"the peak was {peak_mib} MiB")
         assert all(read.result() for read in reads)
         assert peak_mib <= 128
+
+
+def sized(sizes_mib, also=lambda node: None, **options):
+    """A cluster whose nodes have these amounts of memory. Later nodes are like the last."""
+
+    def configure(node):
+        node.arguments.extend(["--memory", f"{sizes_mib[min(node.index, len(sizes_mib) - 1)]}MiB"])
+        also(node)
+
+    return stratus.LocalCluster(
+        len(sizes_mib), threads=1, disk="20GB", configure=configure, **options
+    )
+
+
+def peak_rss_mib(node) -> int:
+    """The highest resident memory so far, with the program's code."""
+    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) >> 10
+
+
+REPEATS, MODULUS = 1000, 1009
+
+# Its result depends on the order of the transitions.
+hashing = stratus.Model({"t": "f4"}, {"t": "f4"}, {"t": stratus.Ordered()}, cross_check=False)
+
+
+@hashing.trigger
+def _(obs, state, emit):
+    for _ in range(REPEATS):
+        emit(int(obs.y + 0.5), int(obs.x + 0.5), t=obs.t)
+
+
+@hashing.aggregate
+def _(cell, total):
+    for reading in total:
+        cell.t = (int(cell.t) * 3 + int(reading.t)) % MODULUS
+
+
+def station(cluster, side, rows, cells):
+    """A simulation whose rows lie in a few cells, and what one iteration makes of those cells."""
+    sim = cluster.simulation("station", hashing, zeros(side), retention=0)
+    values = np.arange(rows, dtype="f4")
+    sim.observe({"y": values % cells, "x": 0 * values, "t": values})
+    expected, power = [0] * cells, 3**REPEATS
+    for value in range(rows):
+        expected[value % cells] = (expected[value % cells] * power + value * (power // 2)) % MODULUS
+    return sim, expected
+
+
+def test_lists_that_do_not_fit_beside_their_state_pause_the_run_until_there_is_room():
+    with sized([MEMORY_MIB] * 3) as cluster:
+        sim, expected = station(cluster, 7000, rows=8300, cells=4)
+        sim.run(1, wait=False)
+        await_pause(cluster, "station")
+        cluster.simulation("small", turbulent, zeros(32)).run(2)
+        assert max(map(peak_rss_mib, cluster.nodes)) <= MEMORY_MIB
+        for node in cluster.nodes:
+            node.kill()
+            node.arguments[-1] = "1GiB"
+            node.start()
+        sim.wait(1)
+        assert sim.read(1).t[:4, 0].to_numpy().tolist() == expected
+
+
+def test_lists_reserve_little_more_than_they_fill(cluster):
+    # They fill 174 MiB, and the pool has 192 MiB. Vectors that double would take all of that.
+    sim, expected = station(cluster, 256, rows=6500, cells=1)
+    sim.run(1)
+    assert sim.read(1).t[:1, 0].to_numpy().tolist() == expected
+
+
+def post_batch(cluster, name, table, node):
+    """Sends a batch to one node, again while it is busy. Returns the status and the body."""
+    file = io.BytesIO()
+    with pa.ipc.new_stream(file, table.schema) as writer:
+        writer.write_table(table)
+    path = f"/v1/simulations/forecast/batches/{name}"
+    while (answer := send(cluster, "POST", path, file.getvalue(), node))[0] in (429, 503):
+        time.sleep(0.1)
+    return answer
+
+
+def test_a_batch_that_the_smallest_node_could_not_hold_is_refused_at_any_node():
+    with sized([128, 2048, 2048]) as cluster:
+        cluster.simulation("forecast", nudging, zeros(500))
+        status, body = post_batch(cluster, "day", pa.table(batch(6_000_000, 500)), node=1)
+        assert (status, b"send it as smaller batches" in body) == (507, True)
+        assert peak_rss_mib(cluster.nodes[0]) <= 128
+
+
+def test_uploads_from_large_nodes_wait_for_room_at_a_small_holder():
+    # With three machines, the small node holds every batch.
+    with (
+        sized([128] + [4096] * 8, machines=["small"] + ["a", "b"] * 4) as cluster,
+        ThreadPoolExecutor(24) as threads,
+    ):
+        cluster.simulation("forecast", nudging, zeros(500))
+        table, small = pa.table(batch(1_000_000, 500)), cluster.nodes[0]
+        posts = [threads.submit(post_batch, cluster, n, table, 1 + n % 8) for n in range(24)]
+        assert {post.result()[0] for post in posts} == {200}
+        assert peak_rss_mib(small) <= 128
+
+
+def test_a_large_batch_is_not_repaired_onto_a_small_node_that_joined_later():
+    sizes_mib = [2048] * 3
+    with sized(sizes_mib) as cluster:
+        cluster.simulation("forecast", nudging, zeros(500))
+        table = pa.table(batch(5_000_000, 500))
+        for number in range(3):
+            assert post_batch(cluster, number, table, number)[0] == 200
+        sizes_mib.append(128)
+        small = [cluster.add_node() for _ in range(3)]
+        lost = cluster.nodes[2]
+        lost.kill()
+        lost.wipe()
+        lost.start()
+        cluster.wait()
+        while cluster.status()["lacking_copies"]:
+            time.sleep(0.1)
+        assert max(map(peak_rss_mib, small)) <= 128
+
+
+def test_a_large_batch_waits_while_a_run_leaves_no_memory_to_sort_it(cluster):
+    cluster.simulation("forecast", nudging, zeros(500))
+    table, large = pa.table(batch(2_000_000, 500)), noise(6800, 6800)
+    sim = cluster.simulation("large", turbulent, large, retention=0)
+    sim.run(10**6, wait=False)
+    sim.wait(2)
+    with ThreadPoolExecutor(3) as threads:
+        posts = [threads.submit(post_batch, cluster, node, table, node) for node in range(2)]
+        sim.wait(sim.committed + 6)
+        sim.cancel()
+        assert [post.result()[0] for post in posts] == [200] * 2
+    assert max(map(peak_rss_mib, cluster.nodes)) <= MEMORY_MIB
+
+
+def test_a_caller_that_stops_reading_keeps_no_other_from_the_forwarder():
+    def behind_a_proxy(node):
+        node.ip = f"127.0.0.{11 + node.index}"
+        with socket.create_server((node.ip, 0)) as free:
+            port = free.getsockname()[1]
+        network.forward(node.ip, port, node.port)
+        node.advertise = f"{node.ip}:{port}"
+
+    def read(node):
+        path = "/v1/simulations/forecast/iterations/1/cells?low=0,0&high=4000,4000"
+        while (answer := send(cluster, "GET", path, node=node.index))[0] in (429, 503):
+            time.sleep(0.1)
+        return answer == (200, expected)
+
+    with (
+        contextlib.closing(Network()) as network,
+        ThreadPoolExecutor(16) as threads,
+        sized([128] + [16384] * 5, behind_a_proxy) as cluster,
+    ):
+        sim = cluster.simulation("forecast", turbulent, noise(4000, 4000))
+        sim.run(1)
+        expected = sim.read(1).t.to_numpy().tobytes()
+        forwarder, *holders, running, paused = cluster.nodes
+        links = [(a.ip, b.ip) for a in holders for b in (running, paused)]
+        network.cut(links + [link[::-1] for link in links])
+        assert all(threads.map(read, [running, paused]))
+        reads = [threads.submit(read, paused) for _ in range(6)]
+        wait(reads, 0.4)
+        paused.pause()
+        # A forwarder that is paused now and then finds all its responses waiting at once.
+        others, deadline = [threads.submit(read, running) for _ in range(6)], time.monotonic() + 150
+        while wait(others, 0.3).not_done:
+            assert time.monotonic() < deadline
+            forwarder.pause()
+            time.sleep(0.2)
+            forwarder.resume()
+        paused.resume()
+        assert all(it.result() for it in reads + others)
+        print(f"the peak was {peak_rss_mib(forwarder)} MiB")
+        assert peak_rss_mib(forwarder) <= 128

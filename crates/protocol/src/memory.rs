@@ -12,14 +12,14 @@
 //! - A run's states and observations cannot wait on one node, because its neighbours would wait
 //!   too. The leader admits only the runs that fit the pools (`coordinator/admission.rs`).
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{lone_run_bytes, pool_bytes};
+use crate::ledger::{large_step_room_bytes, pool_bytes, small_step_bytes};
 use crate::settings::{
     EVICTION_STEP_DIVISOR, HALO_MEMORY_DIVISOR, HTTP_MEMORY_DIVISOR, LOAD_MEMORY_DIVISOR,
     MIN_EVICTION_STEP_BYTES, MIN_LOAD_BYTES, REQUEST_MEMORY_DIVISOR, WRITE_MEMORY_DIVISOR,
@@ -87,7 +87,8 @@ pub struct MemoryPool {
     resident_bytes: AtomicU64,
     /// What all uses had reserved after the last eviction.
     evicted_to_bytes: AtomicU64,
-    busy_runs: AtomicU64,
+    /// Whether a step that would be crowded out waits for an eviction.
+    is_eviction_due: AtomicBool,
     wake_node: OnceLock<WakeNode>,
 }
 
@@ -118,13 +119,14 @@ pub struct MemoryUsage {
 impl MemoryPool {
     /// A pool for a node that may use `limit_bytes`.
     pub fn new(limit_bytes: u64) -> Arc<MemoryPool> {
-        let (used, resident_bytes, evicted_to_bytes, busy_runs, wake_node) = Default::default();
+        let (used, resident_bytes, evicted_to_bytes, is_eviction_due, wake_node) =
+            Default::default();
         Arc::new(MemoryPool {
             limit_bytes,
             used,
             resident_bytes,
             evicted_to_bytes,
-            busy_runs,
+            is_eviction_due,
             wake_node,
         })
     }
@@ -183,17 +185,21 @@ impl MemoryPool {
         self.needed_bytes() > self.capacity_bytes().midpoint(self.limit_bytes)
     }
 
-    /// Records how many runs have an iteration open or prefetched.
-    pub fn set_busy_runs(&self, count: u64) {
-        self.busy_runs.store(count, Relaxed);
+    /// What the runs and their steps have reserved, if that is too much for a large step to go on.
+    /// Beside as little as the headroom covers, a step may take the whole pool.
+    pub fn crowded_bytes(&self) -> Option<u64> {
+        let bytes = self.run_bytes() + self.used_bytes(MemoryUse::Steps);
+        (self.holds_runs() && bytes > large_step_room_bytes(self.limit_bytes)).then_some(bytes)
     }
 
-    /// Whether several runs together have taken more than even a lone run may.
-    pub fn is_crowded_by_runs(&self) -> bool {
-        use MemoryUse::{Kernels, Observations, States, Steps, Totals};
-        let uses = [States, Observations, Totals, Kernels, Steps].map(|it| self.used_bytes(it));
-        self.busy_runs.load(Relaxed) > 1
-            && uses.iter().sum::<u64>() > lone_run_bytes(self.limit_bytes)
+    /// Whether runs hold more than the headroom covers.
+    pub fn holds_runs(&self) -> bool {
+        self.run_bytes() > small_step_bytes(self.limit_bytes)
+    }
+
+    fn run_bytes(&self) -> u64 {
+        use MemoryUse::{Kernels, Observations, States, Totals};
+        [States, Observations, Totals, Kernels].map(|it| self.used_bytes(it)).iter().sum()
     }
 
     fn needed_bytes(&self) -> u64 {
@@ -204,12 +210,19 @@ impl MemoryPool {
     pub fn needs_eviction(&self) -> bool {
         let capacity = self.capacity_bytes();
         let step = (capacity / EVICTION_STEP_DIVISOR).max(MIN_EVICTION_STEP_BYTES);
-        self.total_bytes() > capacity.max(self.evicted_to_bytes.load(Relaxed)) + step
+        self.is_eviction_due.load(Relaxed)
+            || self.total_bytes() > capacity.max(self.evicted_to_bytes.load(Relaxed)) + step
+    }
+
+    /// Makes an eviction needed, however little the pool has grown.
+    pub fn make_eviction_due(&self) {
+        self.is_eviction_due.store(true, Relaxed);
     }
 
     /// Records that the caches have shrunk as far as they can.
     pub fn note_eviction(&self) {
         self.evicted_to_bytes.store(self.total_bytes(), Relaxed);
+        self.is_eviction_due.store(false, Relaxed);
     }
 
     /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).

@@ -62,6 +62,7 @@ impl<'a> Balance<'a> {
             self.ledger.member(node).is_schedulable() && !self.ledger.shares_machine(node, holders)
         };
         let targets = self.bytes.keys().copied().filter(can_take);
+        let targets = targets.filter(|&node| self.ledger.has_memory_for(node, name));
         let to =
             targets.min_by(|&a, &b| self.fullness(a, size).total_cmp(&self.fullness(b, size)))?;
         (self.fullness(from, -size) >= self.fullness(to, size) + MARGIN).then_some(())?;

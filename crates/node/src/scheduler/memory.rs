@@ -5,7 +5,8 @@
 //! protocol starts it again later. That is not a failure of its simulation.
 //!
 //! The pool's headroom covers a few small steps, which are *exempt*. Every other step must fit,
-//! unless it is the only such step.
+//! unless it is the only such step. That one has no step to wait for, but a large step must still fit
+//! beside the open iterations. If it does not, it is *crowded out*, and the leader makes room.
 //!
 //! The postponed step with the highest priority holds a claim on the memory that it needs. Other
 //! accounts' steps start only if they leave that memory free, or have a higher priority. Running
@@ -109,14 +110,18 @@ impl Workspace {
         }
         self.enter(&mut steps);
         drop(steps);
-        if outcome.is_ok() && bytes > held && !is_exempt {
+        outcome?;
+        // New states arrive while a step runs, so it can be crowded out without growing.
+        let is_large = bytes > small_step_bytes(memory.pool.limit_bytes());
+        let crowded_bytes = || is_large.then(|| memory.pool.crowded_bytes()).flatten();
+        if crowded_bytes().is_some() {
+            // Idle simulations may hold some of that memory.
+            memory.pool.make_eviction_due();
             memory.await_eviction();
-            // The only fitted step may pass the pool. The leader then gives its run a turn alone.
-            if memory.pool.is_crowded_by_runs() {
-                return Err(Failure::crowded_out());
-            }
+        } else if bytes > held && !is_exempt {
+            memory.await_eviction();
         }
-        outcome
+        crowded_bytes().map_or(Ok(()), |bytes| Err(Failure::crowded_out(bytes)))
     }
 
     /// A user has one exempt step for each core, so paused steps leave the headroom to other users.
@@ -236,16 +241,17 @@ mod tests {
     }
 
     #[test]
-    fn a_step_that_outgrows_what_other_runs_leave_asks_to_run_alone() {
+    fn a_large_step_is_crowded_out_when_it_or_the_states_outgrow_the_node() {
         let pool = MemoryPool::new(4 << 30);
         let (memory, mut states) =
             (StepMemory::new(pool.clone(), 1), pool.reservation(MemoryUse::States));
         states.resize(2 << 30);
-        pool.set_busy_runs(2);
-        start(&memory, 0, 1).grow_to(1 << 30).unwrap();
-        assert!(start(&memory, 0, 1).grow_to(2 << 30).unwrap_err().is_crowded_out);
-        pool.set_busy_runs(1);
-        start(&memory, 0, 1).grow_to(2 << 30).unwrap();
+        assert_eq!(start(&memory, 0, 1).grow_to(2 << 30).unwrap_err().crowded_bytes, Some(4 << 30));
+        let mut running = start(&memory, 0, 1);
+        running.grow_to(1 << 30).unwrap();
+        states.resize(3 << 30);
+        assert_eq!(running.grow_to(1 << 30).unwrap_err().crowded_bytes, Some(4 << 30));
+        start(&memory, 0, 1).grow_to(1 << 20).unwrap();
     }
 
     #[test]

@@ -8,25 +8,26 @@
 //!
 //! A run is measured on its busiest node (`footprint.rs`). One that does not fit there even alone is
 //! paused, and holds nothing, until its plan or the nodes change. The first of the others is always
-//! admitted, so waiting cannot deadlock.
+//! admitted, so waiting cannot deadlock. A step that outgrows the estimate corrects it (`crowding.rs`).
 //!
 //! A restart gives a run a new plan, and so a new need. Two rules keep that from causing the next
 //! restart. Where memory is short, a run opens iterations only under a plan that a review has
 //! judged. And iterations that do not fit are abandoned only after a *disturbance*, which no restart
-//! can cause: a change of the nodes or of a run's rows, or a step that is crowded out.
+//! can cause: a change of the nodes or of a run's rows. A step that is crowded out restarts its own
+//! run, and ever longer pauses keep that from repeating.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use stratus_planner::{NodeId, Plan};
 
+use super::crowding::Crowding;
 use super::footprint::{ByWindow, Excess, Footprint, Need, RowShares, rows, shared_bytes};
 use super::overstays::Overstays;
 use super::priority::PriorityThrottle;
 use super::run_limits::RunLimits;
-use super::settings::{ALONE_ITERATIONS, MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
+use super::settings::{MAX_WINDOW, MEMORY_TURN, OVERRUN_DIVISOR};
 use crate::ledger::{Decision, Run};
 use crate::{Index, Iteration, Ledger, Name, RunId, SimId, Time};
 
@@ -46,8 +47,7 @@ pub(super) struct Admission {
     nodes: Vec<(NodeId, u64)>,
     footprints: BTreeMap<RunId, Footprint>,
     overstays: Overstays,
-    /// The iterations in which a simulation's steps are too large to share the nodes.
-    alone: BTreeMap<SimId, Range<Iteration>>,
+    crowding: Crowding,
     preempted: Vec<RunId>,
 }
 
@@ -114,10 +114,13 @@ impl Admission {
         Some(self.places.get(&id)?.progress.1)
     }
 
-    /// Gives a run all the memory in its next turns. A step's lists can outgrow any estimate.
-    pub fn run_alone(&mut self, run: &Run) {
-        let before = self.alone.insert(run.sim, run.done..run.done + ALONE_ITERATIONS);
-        self.is_disturbed |= before.is_none_or(|it| !it.contains(&run.done));
+    /// Acts on a node's report that a step of a run was crowded out, and needed this many bytes.
+    pub fn make_room(&mut self, ledger: &Ledger, id: RunId, report: (NodeId, u64), now: Time) {
+        let run = &ledger.runs[&id];
+        let (sim, (node, needed_bytes)) = (&ledger.simulations[&run.sim].name, report);
+        tracing::info!(sim, %node, needed_bytes, "restarting a run whose step was crowded out");
+        self.crowding.note(ledger, run, report, now);
+        self.preempted.push(id);
     }
 
     /// Records that open iterations are being placed again, because their holders are lost.
@@ -146,7 +149,8 @@ impl Admission {
         self.reviewed = None;
         let (run, sim) = (&ledger.runs[&id], &ledger.simulations[&ledger.runs[&id].sim]);
         let mut footprint = Footprint::new(ledger, &sim.definition, plan, row_shares);
-        let new = footprint.need(&sim.definition, rows(ledger, run), self.capacity_bytes);
+        let mut new = footprint.need(&sim.definition, rows(ledger, run), self.capacity_bytes);
+        self.crowding.correct(run, &mut new, self.capacity_bytes);
         let more = new.bytes(MAX_WINDOW).saturating_sub(old.bytes(MAX_WINDOW));
         let spare = self.spare_bytes.filter(|_| window > 0 && new.excess.is_none());
         self.spare_bytes = spare.and_then(|it| it.checked_sub(more + new.workspace_bytes));
@@ -186,7 +190,9 @@ impl Admission {
             let pools = nodes.iter().map(|&(_, memory_bytes)| shared_bytes(memory_bytes));
             self.capacity_bytes = pools.fold(0, u64::saturating_add);
             (self.nodes, self.footprints, self.is_disturbed) = (nodes, BTreeMap::new(), true);
+            self.crowding.end_pauses();
         }
+        self.crowding.follow(ledger, now);
         self.overstays.follow(ledger.active_runs().map(|(_, run)| run), now);
         let mut claims = self.claims(ledger, row_shares, now);
         let workspace = claims.iter().map(|claim| claim.need.workspace_bytes).max().unwrap_or(0);
@@ -223,9 +229,7 @@ impl Admission {
                 continue;
             }
             let mut need = self.need(ledger, id, row_shares(id));
-            if self.alone.get(&run.sim).is_some_and(|it| it.contains(&run.done)) {
-                need.raise_to(self.capacity_bytes);
-            }
+            self.crowding.correct(run, &mut need, self.capacity_bytes);
             let (old, rows) = (previous.remove(&id), rows(ledger, run));
             self.is_disturbed |= old.as_ref().is_some_and(|it| it.rows != rows);
             let place = old.unwrap_or_else(|| Place::new(ledger, run, need, &previous, now));
@@ -236,7 +240,6 @@ impl Admission {
                 claims.push(Claim::new(ledger, id, run, need, held));
             }
         }
-        self.alone.retain(|&sim, _| ledger.simulations.is_active(sim));
         self.footprints.retain(|id, _| self.places.contains_key(id));
         claims
     }
@@ -319,7 +322,7 @@ impl Admission {
         let mut taken: u64 = claims.iter().map(|claim| claim.bytes(claim.held)).sum();
         let mut rest = claims;
         while let Some((claim, later)) = rest.split_first_mut() {
-            if self.overstays.has_overstayed(claim.run) {
+            if self.overstays.has_overstayed(claim.run) || self.crowding.goes_alone(claim.run) {
                 claim.target = claim.target.min(1);
             }
             taken -= claim.bytes(claim.held);

@@ -34,12 +34,19 @@ pub const LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// The limit of that doubling.
 pub const MAX_LEADER_CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
+// Used by `forward.rs`.
+
+/// A forwarder passes on a message of up to this size, however many others it holds.
+pub const SMALL_FORWARD_BYTES: usize = 64 << 10;
+/// A response may be larger when it is made again, so its room has its size divided by this to spare.
+pub const FORWARD_SLACK_DIVISOR: u64 = 16;
+/// How often a forwarder looks whether it has room for the next response.
+pub const FORWARD_POLL_PERIOD: Duration = Duration::from_millis(5);
+
 // Used by `links.rs`.
 
 /// The size of a probe and of its response, which is more than a jumbo frame holds.
 pub const LINK_PROBE_BYTES: usize = 12 << 10;
-/// A forwarder passes on a message of up to this size, however many others it holds.
-pub const SMALL_FORWARD_BYTES: usize = 64 << 10;
 /// The pause after a probe has failed.
 pub const LINK_PROBE_DELAY: Duration = Duration::from_secs(1);
 /// The leader is one in this many of the forwarders that are tried. It is not the first, because it

@@ -60,7 +60,6 @@ impl Evictor {
 
         let runs = ledger.active_runs().map(|(_, run)| run);
         let busy = runs.filter(|run| run.is_prefetching || !run.open.is_empty());
-        cx.pool.set_busy_runs(busy.clone().count() as u64);
         let busy = BTreeSet::from_iter(busy.map(|run| run.sim));
         let priority = |sim: &SimId| ledger.simulations.get(sim).map(|it| it.definition.priority);
         let foremost = busy.iter().filter_map(priority).max();
@@ -74,7 +73,8 @@ impl Evictor {
         for (priority, since, sim) in idle {
             // An idle simulation makes room for the cache only if a busy one has its priority.
             let is_crowded = pool.total_bytes() > capacity - capacity / EVICTION_SLACK_DIVISOR;
-            let is_in_the_way = pool.available_bytes() == 0 || is_crowded && foremost >= priority;
+            let is_full = pool.available_bytes() == 0 || pool.crowded_bytes().is_some();
+            let is_in_the_way = is_full || is_crowded && foremost >= priority;
             if is_in_the_way || now >= since + IDLE_SIMULATION_TIMEOUT {
                 cx.observations.evict(ledger, sim);
                 cx.kernels.evict(sim);

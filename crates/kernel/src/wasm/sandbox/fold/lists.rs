@@ -3,6 +3,8 @@
 //! They are ordered by cell, then by origin, then as emitted. They arrive in *segments* that are
 //! already in order. So closing a plane sorts only the segments, and then distributes their
 //! transitions to the cells with a counting sort.
+//!
+//! A plane grows by *chunks*, so a step reserves little more than it fills, and copies nothing.
 
 use std::ops::Range;
 
@@ -15,13 +17,18 @@ use crate::wasm::prefetch::prefetch;
 use crate::wasm::watchdog::Safepoint;
 use crate::{Failure, Model};
 
+/// The most that a chunk takes, unless one box needs more. A transition has at least 12 bytes, so
+/// the number of a chunk and a position within it each fit 16 bits.
+const CHUNK_BYTES: usize = 512 << 10;
+
 /// Transitions from one observation to one plane. Between them, no other transition was emitted to
 /// any of their cells, not even by another periodic image of the observation.
 struct Segment {
     origin: Origin,
     /// The number of the first transition, among all that the observation emitted.
     number: u64,
-    start: u32,
+    chunk: u16,
+    start: u16,
     length: u32,
 }
 
@@ -38,6 +45,13 @@ impl Segment {
 #[derive(Default)]
 struct Plane {
     segments: Vec<Segment>,
+    chunks: Vec<Chunk>,
+    /// The chunk that is being filled. The later ones are empty.
+    current: usize,
+}
+
+/// Room for a fixed number of transitions. A segment lies within one chunk.
+struct Chunk {
     /// Each transition's cell, counted along the plane.
     cells: Vec<u32>,
     values: Vec<Word>,
@@ -54,6 +68,8 @@ pub(super) struct Lists {
     region: Region,
     ring: Vec<Plane>,
     open_bytes: usize,
+    /// The memory of all planes' chunks.
+    chunk_bytes: usize,
     /// The sorted values of the plane that is being aggregated, and where each cell's transitions
     /// end.
     sorted: Vec<Word>,
@@ -71,6 +87,7 @@ impl Lists {
             region: Region { low: [0; 3], high: [0; 3] },
             ring: (0..widths[0]).map(|_| Plane::default()).collect(),
             open_bytes: 0,
+            chunk_bytes: 0,
             sorted: Vec::new(),
             ends: Vec::new(),
         }
@@ -81,28 +98,39 @@ impl Lists {
     }
 
     pub fn bytes(&self) -> usize {
-        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), it.cells.capacity());
+        let of_plane = |it: &Plane| self.bytes_of(it.segments.capacity(), 0);
         let sorted = 8 * self.sorted.capacity() + 4 * self.ends.capacity();
-        sorted + self.ring.iter().map(of_plane).sum::<usize>()
+        sorted + self.chunk_bytes + self.ring.iter().map(of_plane).sum::<usize>()
     }
 
     fn reserve(&self, more_bytes: usize) -> Result<(), Failure> {
         (self.safepoint)(false, self.other_bytes + self.bytes() + more_bytes)
     }
 
-    /// Makes room in a plane for `segments` and `transitions` more. A vector at least doubles, so
-    /// its new size also covers the moment at which it is in memory twice.
+    /// Doubles a plane's room for segments. The new size also covers the moment at which they are in
+    /// memory twice.
     #[cold]
-    fn grow(&mut self, slot: usize, segments: usize, transitions: usize) -> Result<(), Failure> {
-        let plane = &self.ring[slot];
-        let (segments, transitions) =
-            (capacity_for(&plane.segments, segments), capacity_for(&plane.cells, transitions));
-        let before = self.bytes_of(plane.segments.capacity(), plane.cells.capacity());
-        self.reserve(self.bytes_of(segments, transitions) - before)?;
-        let plane = &mut self.ring[slot];
-        plane.segments.reserve_exact(segments - plane.segments.len());
-        plane.cells.reserve_exact(transitions - plane.cells.len());
-        plane.values.reserve_exact(transitions * self.fields - plane.values.len());
+    fn grow_segments(&mut self, slot: usize) -> Result<(), Failure> {
+        let more = self.ring[slot].segments.len().max(4);
+        self.reserve(self.bytes_of(more, 0))?;
+        self.ring[slot].segments.reserve_exact(more);
+        Ok(())
+    }
+
+    /// Moves a plane on to a chunk with room for `length` transitions. New chunks double in size.
+    #[cold]
+    fn next_chunk(&mut self, slot: usize, length: usize) -> Result<(), Failure> {
+        let Plane { chunks, current, .. } = &self.ring[slot];
+        let next = (*current..chunks.len()).find(|&at| chunks[at].has_room(length));
+        let (count, last) = (chunks.len(), chunks.last().map_or(0, |it| it.cells.capacity()));
+        if next.is_none() {
+            let capacity = (2 * last).min(CHUNK_BYTES / self.bytes_of(0, 1)).max(length);
+            self.reserve(self.bytes_of(0, capacity))?;
+            self.chunk_bytes += self.bytes_of(0, capacity);
+            let values = Vec::with_capacity(capacity * self.fields);
+            self.ring[slot].chunks.push(Chunk { cells: Vec::with_capacity(capacity), values });
+        }
+        self.ring[slot].current = next.unwrap_or(count);
         Ok(())
     }
 
@@ -120,8 +148,8 @@ impl Lists {
         self.region = region;
     }
 
-    /// Returns plane `z`, after making room in its last segment for `length` transitions from
-    /// `number` on. A box may not join the previous segment, because clipping leaves gaps in its
+    /// Returns a chunk of plane `z`, after making room in the last segment for `length` transitions
+    /// from `number` on. A box may not join the previous segment, because clipping leaves gaps in its
     /// numbers.
     #[inline(always)]
     fn extend(
@@ -130,28 +158,36 @@ impl Lists {
         (origin, number): (Origin, u64),
         length: usize,
         may_join: bool,
-    ) -> Result<&mut Plane, FoldError> {
+    ) -> Result<&mut Chunk, FoldError> {
         let slot = z as usize % self.ring.len();
-        let last = self.ring[slot].segments.last().filter(|it| may_join && it.origin == origin);
+        let Plane { segments, chunks, current } = &self.ring[slot];
+        let has_room = chunks.get(*current).is_some_and(|it| it.has_room(length));
+        let last = segments.last().filter(|it| may_join && has_room && it.origin == origin);
         let follows = last.is_some_and(|it| it.number + u64::from(it.length) == number);
+        let lacks_segment = !follows && segments.len() == segments.capacity();
         self.open_bytes += self.bytes_of(usize::from(!follows), length);
         if self.open_bytes > MAX_TOTALS_BYTES {
             return Err(FoldError::OutOfMemory);
         }
-        let Plane { segments, cells, .. } = &self.ring[slot];
-        if segments.capacity() - segments.len() < usize::from(!follows)
-            || cells.capacity() - cells.len() < length
-        {
-            self.grow(slot, usize::from(!follows), length)
-                .map_err(|it| FoldError::Refused(it.into()))?;
+        let refused = |failure: Failure| FoldError::Refused(failure.into());
+        if lacks_segment {
+            self.grow_segments(slot).map_err(refused)?;
         }
-        let (plane, length) = (&mut self.ring[slot], length as u32);
-        let start = plane.cells.len() as u32;
-        match plane.segments.last_mut() {
+        if !has_room {
+            self.next_chunk(slot, length).map_err(refused)?;
+        }
+        let (Plane { segments, chunks, current }, length) = (&mut self.ring[slot], length as u32);
+        match segments.last_mut() {
             Some(last) if follows => last.length += length,
-            _ => plane.segments.push(Segment { origin, number, start, length }),
+            _ => {
+                let [chunk, start] = [*current, chunks[*current].cells.len()].map(u16::try_from);
+                let (Ok(chunk), Ok(start)) = (chunk, start) else {
+                    return Err(FoldError::OutOfMemory);
+                };
+                segments.push(Segment { origin, number, chunk, start, length });
+            }
         }
-        Ok(plane)
+        Ok(&mut chunks[*current])
     }
 
     /// Adds one transition to a cell that is counted from the region's first cell.
@@ -163,13 +199,13 @@ impl Lists {
         values: impl Iterator<Item = f64>,
     ) -> Result<(), FoldError> {
         let index = (y * self.region.extent()[2] as usize + x) as u32;
-        let plane = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
-        plane.cells.push(index);
+        let chunk = self.extend(self.region.low[0] + z as u32, order, 1, true)?;
+        chunk.cells.push(index);
         for (field, value) in values.enumerate() {
             if !value.is_finite() {
                 return Err(FoldError::Value(field, value));
             }
-            plane.values.push(value.to_le_bytes());
+            chunk.values.push(value.to_le_bytes());
         }
         Ok(())
     }
@@ -186,17 +222,17 @@ impl Lists {
         let region_width = self.region.extent()[2] as usize;
         for (z, plane) in (self.region.low[0] + first[0] as u32..).zip(planes.clone()) {
             let corner = (plane * height + rows.start) * width + cells.start;
-            let plane =
+            let chunk =
                 self.extend(z, (origin, number + corner as u64), rows.len() * cells.len(), false)?;
-            let before = plane.values.len();
+            let before = chunk.values.len();
             for y in first[1]..first[1] + rows.len() {
                 let index = (y * region_width + first[2]) as u32;
-                plane.cells.extend(index..index + cells.len() as u32);
+                chunk.cells.extend(index..index + cells.len() as u32);
             }
             for start in (corner..).step_by(width).take(rows.len()) {
-                plane.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
+                chunk.values.extend_from_slice(&values[start * fields..][..cells.len() * fields]);
             }
-            let added = plane.values[before..].iter().map(|&word| f64::from_le_bytes(word));
+            let added = chunk.values[before..].iter().map(|&word| f64::from_le_bytes(word));
             if !added.clone().fold(true, |all, value| all & value.is_finite())
                 && let Some((index, value)) = added.enumerate().find(|(_, it)| !it.is_finite())
             {
@@ -208,16 +244,17 @@ impl Lists {
 
     pub fn complete(&mut self, z: u32) -> Result<(), Failure> {
         let slot = z as usize % self.ring.len();
-        self.grow_sorted(self.ring[slot].values.len())?;
-        self.open_bytes -=
-            self.bytes_of(self.ring[slot].segments.len(), self.ring[slot].cells.len());
+        let transitions: usize = self.ring[slot].chunks.iter().map(|it| it.cells.len()).sum();
+        self.grow_sorted(transitions * self.fields)?;
+        self.open_bytes -= self.bytes_of(self.ring[slot].segments.len(), transitions);
         let plane = &mut self.ring[slot];
         plane.segments.sort_unstable_by_key(Segment::order);
 
         // Each cell's entry first holds its count, then its start, and after distributing, its end.
         self.ends.clear();
         self.ends.resize(self.region.plane(z).volume(), 0);
-        plane.cells.iter().for_each(|&cell| self.ends[cell as usize] += 1);
+        let cells = plane.chunks.iter().flat_map(|it| &it.cells);
+        cells.for_each(|&cell| self.ends[cell as usize] += 1);
         let mut start = 0;
         for entry in &mut self.ends {
             start += std::mem::replace(entry, start);
@@ -231,8 +268,11 @@ impl Lists {
             fields => plane.distribute(fields, &mut self.ends, &mut self.sorted),
         }
         plane.segments.clear();
-        plane.cells.clear();
-        plane.values.clear();
+        plane.current = 0;
+        for chunk in &mut plane.chunks {
+            chunk.cells.clear();
+            chunk.values.clear();
+        }
         Ok(())
     }
 
@@ -262,10 +302,13 @@ impl Lists {
     }
 }
 
-/// The capacity that `vector` should have for `more` items.
-fn capacity_for<T>(vector: &Vec<T>, more: usize) -> usize {
-    let (wanted, capacity) = (vector.len() + more, vector.capacity());
-    if wanted <= capacity { capacity } else { wanted.max(2 * capacity) }
+impl Chunk {
+    /// A chunk that was made for a large box takes no segment that would start beyond 16 bits.
+    #[inline(always)]
+    fn has_room(&self, length: usize) -> bool {
+        let filled = self.cells.len();
+        filled + length <= self.cells.capacity() && filled <= usize::from(u16::MAX)
+    }
 }
 
 impl Plane {
@@ -276,13 +319,15 @@ impl Plane {
             // Sorted by origin, consecutive segments lie far apart in memory.
             if let Some(later) = self.segments.get(number + 4) {
                 let (start, length) = (later.start as usize, later.length.min(64) as usize);
-                prefetch(self.cells[start..].as_ptr().cast(), 4 * length);
-                prefetch(self.values[start * fields..].as_ptr().cast(), 8 * length * fields);
+                let chunk = &self.chunks[later.chunk as usize];
+                prefetch(chunk.cells[start..].as_ptr().cast(), 4 * length);
+                prefetch(chunk.values[start * fields..].as_ptr().cast(), 8 * length * fields);
             }
+            let chunk = &self.chunks[segment.chunk as usize];
             let (start, length) = (segment.start as usize, segment.length as usize);
-            for (index, &cell) in (start..).zip(&self.cells[start..][..length]) {
+            for (index, &cell) in (start..).zip(&chunk.cells[start..][..length]) {
                 let place = &mut next[cell as usize];
-                let values = &self.values[index * fields..][..fields];
+                let values = &chunk.values[index * fields..][..fields];
                 sorted[*place as usize * fields..][..fields].copy_from_slice(values);
                 *place += 1;
             }
