@@ -52,9 +52,13 @@ The outside recorder ran its memory profile on fresh seeds, with nodes of 128 Mi
 
 | nodes | seed | faults | P59 and P60 | peak | other broken promises |
 |---|---|---|---|---|---|
+| 3 | 1469238 | 3 | kept | 106 MiB | none |
+| 3 | 3271439 | 2 | kept | 115 MiB | none |
 | 3 | 7128965 | 2 | kept | 107 MiB | P32 P51 |
 | 3 | 9275187 | 1 | kept | 105 MiB | none |
 | 3 | 9731813 | 3 | kept | 104 MiB | none |
+| 5 | 2118730 | 2 | kept | 108 MiB | none |
+| 5 | 4976859 | 2 | kept | 105 MiB | none |
 | 5 | 5277500 | 3 | kept | 104 MiB | none |
 | 5 | 8043678 | 2 | kept | 105 MiB | none |
 | 5 | 9144143 | 3 | kept | 111 MiB | none |
