@@ -2,8 +2,8 @@
 
 Status: current
 
-The recorder of [850](850-checking-the-promises-from-outside.md) and `make audit` made 32 runs on 2 to 100 nodes, with 505,542 requests and 235 faults.
-None gave a wrong answer or lost data. The machine had 32 cores and a load of 110 to 250, so a run of 130 s had few faults: that on 100 nodes had three.
+The recorder of [850](850-checking-the-promises-from-outside.md) and `make audit` made 35 runs on 2 to 100 nodes, with 531,313 requests and 250 faults.
+None gave a wrong answer or lost data. The machine had 32 cores and a load of 110 to 250, so a run of 130 s (70 s for the last three) had few faults: that on 100 nodes had three.
 Every seed was fresh, but for one that was repeated.
 
 The chosen faults were those behind the bugs of 0.2.0: reads that fail or hang, a blocked log, a hung thread, unfinished drains, a closed port, lost large packets,
@@ -43,6 +43,9 @@ absent voters, old copies and flipped bits under running nodes, repeated declara
 | 16b45219 | recorder | plain | 5 | 1481574 | 13,594 | 8 |  |  |
 | 16b45219 | recorder | plain | 4 | 6451180 | 14,650 | 10 | chosen faults |  |
 | 16b45219 | recorder | disk | 3 | 9120495 | 13,576 | 4 |  |  |
+| a9ffb8af | audit | plain | 3 | 3777206 | 7,919 | 8 |  |  |
+| a9ffb8af | recorder | disk | 3 | 3646984 | 10,456 | 4 |  |  |
+| a9ffb8af | recorder | plain | 5 | 6999749 | 7,396 | 3 |  |  |
 
 ## The violation
 

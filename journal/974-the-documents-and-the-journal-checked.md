@@ -9,7 +9,7 @@ Six entries describe two or three bugs each: 602, 604, 634, 730, 793 and 794. [9
 
 ## Statements that are narrower than in 0.2.0
 
-Every changed line of the README, SECURITY.md and the guides was read, up to 924fb482. No guarantee about lost data or wrong answers is weaker.
+Every changed line of the README, SECURITY.md and the guides was read, up to becd7c8b. No guarantee about lost data or wrong answers is weaker.
 These are narrower, beside those of [854](854-the-limits-of-0-2-0.md). Each is the cost of a fix.
 
 | now | in 0.2.0 | entry |
@@ -24,6 +24,8 @@ These are narrower, beside those of [854](854-the-limits-of-0-2-0.md). Each is t
 | a model fails if the default quantum would lose a source | the source was lost | 764, 941 |
 | a changed radar moment needs its original beside it, or NaN in its gaps | codes were taken for measurements | 797, 801 |
 | a lease is refused beyond 1,024 for a user, or 4,096 for a simulation | older leases ended early | 911 |
+| a batch may take an eighth of the smallest node's `--memory`, and at least 16 MiB | it could pass that node's memory | 711 |
+| a run whose step does not fit beside its state is paused | the node passed its memory | 708 |
 | an Arrow stream needs its end marker | half a table was acknowledged | 788 |
 | a JSON body counts by its parsed size, and a change's path has a limit | they could exhaust memory, or go unlogged | 723, 735 |
 
