@@ -33,6 +33,7 @@ keeps the old client out of every file that the new one adds to.
 ## The test
 
 `a_rival_that_was_recorded_after_a_node_looked_for_it_keeps_a_batch_out` in the simulator, with a rival that is sealed and one that is not.
+It fails without the check in the ledger, and without the one in the gateway: the checker of the log finds the batch recorded.
 In `test_batch_ids.py`: the two tests of what `0_2_0_sends_after` a lookup, `test_rows_that_both_releases_send_at_once_count_once` and
 `test_the_client_of_0_2_0_adds_nothing_to_a_file_that_was_finished`.
 
@@ -41,4 +42,4 @@ In `test_batch_ids.py`: the two tests of what `0_2_0_sends_after` a lookup, `tes
 An entry is one byte longer for each batch, and about 35 for one with a default id. `ingest` makes one more request for each file.
 A half-sent file of 0.2.0 leaves a batch with no rows in the history, and only this release can then finish it.
 
-The old client is still known only by its headers. A proxy that adds a `User-Agent` hides it.
+The old client is still known only by its headers: see [963](963-a-proxy-hid-the-old-client.md).

@@ -346,7 +346,28 @@ def test_the_client_of_0_2_0_does_not_count_a_table_again(cluster, simulation):
     assert [send(rows(10)), send(rows(1))] == [409, 200]
     assert counted(simulation) == 13
     assert [send(rows(1), id) for id in ("a" * 32, "own#1", "own#2")] == [200] * 3
-    assert send(rows(3), headers={"User-Agent": "curl"}) == 200
+    assert send(rows(3), headers={"User-Agent": "curl", "Accept-Encoding": "gzip"}) == 200
+    assert send(rows(4), headers={"Content-Type": "application/octet-stream"}) == 200
+
+
+def test_a_proxy_that_adds_an_agent_does_not_hide_the_client_of_0_2_0(
+    cluster, simulation, tmp_path
+):
+    send = partial(post_as_0_2_0, cluster, simulation, headers={"User-Agent": "proxy"})
+    pq.write_table(table := rows(1000), tmp_path / "a.parquet")
+    simulation.ingest(tmp_path, batch_rows=400)
+    simulation.observe(rows(10))
+    assert [send(rows(10)), send(table.slice(0, 400), "a.parquet#0")] == [409, 409]
+    assert [send(rows(1), "own#1"), counted(simulation)] == [200, 1011]
+
+
+def test_a_proxy_that_drops_the_agent_does_not_make_this_client_old(
+    simulation, tmp_path, monkeypatch
+):
+    monkeypatch.delitem(simulation._transport.headers, "User-Agent")
+    pq.write_table(rows(1000), tmp_path / "a.parquet")
+    simulation.ingest(tmp_path, batch_rows=400)
+    assert counted(simulation) == 1000
 
 
 def test_the_client_of_0_2_0_does_not_count_a_file_again(cluster, simulation, tmp_path):
@@ -595,3 +616,18 @@ def test_a_batch_with_a_rival_is_acknowledged_again_at_once_by_every_node(cluste
         as_0_2_0(simulation, table)
         ack = simulation.observe(table, id=batch.id)
         assert sender._upload(batch) == ack
+
+
+@pytest.mark.parametrize(
+    "sizes",
+    [
+        {"gauge": 1, "gauge#1": 1, "gauge#2": 1},
+        {"scan": 2, "scan#1": 2, "scan#2": 2},
+        # 0.2.0 sent this file whole, and again in parts.
+        {"a.parquet": 1000, "a.parquet#0": 600, "a.parquet#600": 400},
+    ],
+)
+def test_a_fork_leaves_out_one_batch_whose_id_only_looks_like_a_files(simulation, sizes):
+    first, *others = (simulation.observe(rows(n), id=id) for id, n in sizes.items())
+    fork = simulation.fork(f"{simulation.name}-fork", without=first.id, later_batches=True)
+    assert counted(fork) == sum(ack.rows for ack in others)

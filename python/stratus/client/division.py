@@ -17,7 +17,7 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from stratus.client.batches import MAX_BYTES, count_rows, open_parquet, reading
+from stratus.client.batches import MAX_BYTES, SUFFIXES, count_rows, open_parquet, reading
 from stratus.client.history import Ack
 from stratus.errors import ConflictError, InvalidError
 
@@ -145,15 +145,24 @@ def left_out(ids: Sequence[str], find: Find, parts: Parts) -> list[str]:
     """
     matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
     for id in set(ids) - {match[1] for match in matches.values()}:
-        if (stored := parts.of(id)) and (first := find(id)):
-            rows = first.ack.rows
-            if later := [f"{id}#{n}" for n in sorted(stored) if not rows or n % rows == 0]:
-                raise InvalidError(
-                    f"{id} was sent in several batches. To leave out all of it, also list "
-                    f"{later}. To leave out its first batch alone, give '{id}#0'."
-                )
+        first = find(id) if (stored := parts.of(id)) else None
+        if first and (later := [f"{id}#{n}" for n in _later_starts(id, first.ack.rows, stored)]):
+            raise InvalidError(
+                f"{id} was sent in several batches. To leave out all of it, also list "
+                f"{later}. To leave out its first batch alone, give '{id}#0'."
+            )
     firsts = {id: match[1] for id, match in matches.items() if match[2] == "0" and not find(id)}
     return [firsts[id] if id in firsts and find(firsts[id]) else id for id in ids]
+
+
+def _later_starts(name: str, rows: int, stored: Mapping[int, int]) -> list[int]:
+    """The starts of the other parts, if the batch `name` with so many rows begins a file."""
+    if not rows:
+        return sorted(stored)
+    later = [start for start in sorted(stored) if start % rows == 0]
+    # Users number their own batches in this way too.
+    is_file = name.endswith(SUFFIXES) or (rows > 1 and len(later) == len(stored))
+    return later if is_file and 0 not in stored else []
 
 
 def _around(path: Path, stored: Mapping[int, int], total: int, batch_rows: int) -> list[int]:

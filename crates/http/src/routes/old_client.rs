@@ -42,10 +42,11 @@ impl Searched {
 }
 
 /// That client names neither itself nor its body's type, and addresses a simulation by its id.
+/// Behind a proxy that adds an agent, it is still known by the encoding that it accepts.
 pub(super) fn is_sender(headers: &HeaderMap, simulation: &str) -> bool {
-    let is_named =
-        [header::USER_AGENT, header::CONTENT_TYPE].iter().any(|it| headers.contains_key(it));
-    !is_named && simulation.starts_with('~')
+    let is_another = headers.contains_key(header::USER_AGENT)
+        && headers.get(header::ACCEPT_ENCODING).is_none_or(|it| it != "identity");
+    !is_another && !headers.contains_key(header::CONTENT_TYPE) && simulation.starts_with('~')
 }
 
 /// Refuses a new batch with a default id, if the simulation may have its rows under another.
@@ -76,7 +77,7 @@ pub(super) async fn check(
     Err(Kind::Conflict.with_message(format!(
         "the batch {id:?} has an id that the client of Stratus 0.2.0 made, and the simulation may \
          have its rows under another id. Upgrade the client and send it again. Any other program \
-         can avoid this check with a User-Agent header"
+         can avoid this check with a Content-Type header"
     )))
 }
 
