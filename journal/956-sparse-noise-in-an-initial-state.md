@@ -33,4 +33,4 @@ The creating client reads a function or a lazy array five times, and not four. A
 
 Noise is still refused if two passes agree and then 64 reads do not. For independent reads, the chance is at most about 1 in 8,000
 for each comparison, at the worst density. No number of reads makes it zero, since those reads are also what a changed source gives.
-Noise with very few outcomes, such as one coin for each call, can repeat a piece that differs from the slabs. That is taken for a function of its box.
+[964](964-noise-with-few-outcomes.md) deals with noise that has very few outcomes.

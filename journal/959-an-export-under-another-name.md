@@ -22,5 +22,4 @@ with its digest.
 
 ## What it cost
 
-A remote export is read once more. One with over four fields must be restored with its fields in their order, as one of 0.2.0 must.
-A Dataset that the user opened with credentials which the client lacks cannot be checked.
+A remote export is read once more. [965](965-an-export-in-the-users-store.md) deals with credentials, and with more than four fields.

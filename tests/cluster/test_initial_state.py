@@ -359,3 +359,27 @@ def test_an_array_that_keeps_changing_is_not_taken_for_noise(cluster, name, monk
     monkeypatch.setattr(Initial, "cells", rewritten)
     with pytest.raises(stratus.ConflictError, match="was replaced"):
         cluster.simulation(name, nudging(), {"t": values})
+
+
+def test_noise_with_two_outcomes_is_not_taken_for_a_function_of_its_box(cluster, name):
+    tosses = Counter()
+
+    def coin(*box):
+        """Heads for each slab. For each piece, it is tails twice and then heads."""
+        extent = tuple(side.stop - side.start for side in box)
+        tosses[str(box)] += 1
+        return {"t": extent != SPARSE and np.prod(extent) > 1000 and tosses[str(box)] <= 2}
+
+    assert not cluster.simulation(name, nudging(), coin, shape=SPARSE).read(0).t.any()
+
+
+@pytest.mark.parametrize("slab_bytes", [700, 100_000, 1 << 20])
+def test_the_pieces_of_a_steady_source_are_not_cut_from_slabs(monkeypatch, slab_bytes):
+    monkeypatch.setattr("stratus.client.initial.SLAB_BYTES", slab_bytes)
+    monkeypatch.delattr(Initial, "_from_slabs")
+    values = np.arange(3 * 200 * 300, dtype="f4").reshape(3, 200, 300)
+    source = Initial({"t": values}, nudging(), None, None)
+    boxes = [np.s_[0:3, 10:150, 0:128], np.s_[1:3, 150:200, 128:300]]
+    source.fingerprint()
+    assert source._digests_in_slabs(boxes) == source._digests(boxes)
+    assert all((source.reader(boxes)(box)["t"] == values[box]).all() for box in boxes)

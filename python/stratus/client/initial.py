@@ -15,7 +15,7 @@ import numpy as np
 from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
-from stratus.client.sources import local_path, paths_behind, paths_given, url_given
+from stratus.client.sources import local_path, paths_behind, paths_given, remotes_given
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES, Grid
@@ -136,9 +136,11 @@ class Initial:
         """
         if not boxes or not self._hashed:
             return self.cells
-        digests = dict(zip(map(_corner, boxes), self._digests(boxes), strict=True))
-        for _ in bounded_map(self._hashed_cells, self._slabs_of(_hull(boxes)), THREADS):
-            pass
+        own, cut = self._digests(boxes), self._digests_in_slabs(boxes)
+        odd = next((n for n, digest in enumerate(own) if digest != cut[n]), None)
+        # A function's cells may depend on its box. Unlike noise, it then repeats itself every time.
+        is_steady = odd is None or {*self._digests([boxes[odd]] * MAX_READS)} == {own[odd]}
+        digests = dict(zip(map(_corner, boxes), own if is_steady else cut, strict=True))
 
         def read(box: Box) -> np.ndarray:
             cells = self.cells(box)
@@ -187,6 +189,21 @@ class Initial:
 
     def _digests(self, boxes: Iterable[Box]) -> list[bytes]:
         return list(bounded_map(lambda box: _digest(self.cells(box)), boxes, THREADS))
+
+    def _digests_in_slabs(self, boxes: Sequence[Box]) -> list[bytes]:
+        """The digests of the cells that these boxes had when the slabs were hashed."""
+        hashes, slabs = [hashlib.sha256() for _ in boxes], self._slabs_of(_hull(boxes))
+        sides = np.array([[(side.start, side.stop) for side in box] for box in boxes])
+        read = bounded_map(self._hashed_cells, slabs, THREADS)
+        # The slabs are in C order, so the parts of each box are too.
+        for (slab, _), cells in zip(slabs, read, strict=True):
+            starts, stops = np.array([(side.start, side.stop) for side in slab]).T
+            overlaps = ((sides[..., 0] < stops) & (starts < sides[..., 1])).all(axis=1)
+            for n in np.flatnonzero(overlaps).tolist():
+                hashes[n].update(
+                    np.ascontiguousarray(cells[_within(boxes[n], slab)]).view("u1").data
+                )
+        return [each.digest() for each in hashes]
 
     def _sample(self) -> str:
         return _combined(self._digests(_samples(self.shape)))
@@ -379,8 +396,8 @@ def _opened(source: Any, model: "Model") -> Any:
     found = list(filter(exports.is_export, paths_given(source, list(model.state))))
     for path in found:
         exports.check(path, list(model.state))
-    if url := url_given(source):
-        exports.check_remote(url, list(model.state))
+    for remote in remotes_given(source, list(model.state)):
+        exports.check_remote(remote, list(model.state))
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened

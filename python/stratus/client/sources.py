@@ -7,7 +7,7 @@ import contextlib
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 from stratus.decoding import is_labelled
 
@@ -20,11 +20,26 @@ def local_path(where: Any) -> Path:
     return path
 
 
-def url_given(source: Any) -> str | None:
-    """The URL whose cells a source claims to have, unless that names a local path."""
+def remotes_given(source: Any, fields: Sequence[str]) -> list[Any]:
+    """The Zarr groups whose cells a source claims to have, unless they have local paths.
+
+    Each is the store that the user opened, which has any credentials, or else a URL.
+    """
     where = source if isinstance(source, str) else getattr(source, "encoding", {}).get("source")
     is_remote = isinstance(where, str) and "://" in where and not where.startswith("file://")
-    return where if is_remote else None
+    stores = [
+        stored
+        for name in (_kept(source, fields) if isinstance(source, Mapping) else ())
+        for stored in _behind(source[name])
+        if not isinstance(stored, Path)
+    ]
+    # A Dataset that was loaded still has the store that it is to close.
+    opener = getattr(getattr(source, "_close", None), "__self__", None)
+    if is_remote and hasattr(opener, "zarr_group"):
+        stores.append(cast("Any", opener).zarr_group.store_path)
+    found = {str(store): store for store in stores or ([where] if is_remote else [])}
+    # A node never says that a chunk is missing.
+    return [store for name, store in found.items() if "/v1/simulations/" not in name]
 
 
 def paths_behind(source: Any, fields: Sequence[str]) -> set[Path]:
@@ -34,7 +49,7 @@ def paths_behind(source: Any, fields: Sequence[str]) -> set[Path]:
     if not isinstance(source, Mapping):
         return set()
     arrays = [source[name] for name in fields if name in source]
-    paths = {path for array in arrays for path in _behind(array)}
+    paths = {path for array in arrays for path in _behind(array) if isinstance(path, Path)}
     if any(map(_is_lazy, arrays)) and (where := getattr(source, "encoding", {}).get("source")):
         paths.add(local_path(where))
     return paths
@@ -44,16 +59,21 @@ def paths_given(source: Any, fields: Sequence[str]) -> set[Path]:
     """The paths whose cells a source claims to have. Arithmetic and `drop_encoding` end a claim."""
     if not isinstance(source, Mapping):
         return paths_behind(source, fields)
-    kept = [name for name in fields if name in source and getattr(source[name], "encoding", True)]
+    kept = _kept(source, fields)
     where = getattr(source, "encoding", {}).get("source")
     return paths_behind(source, kept) | ({local_path(where)} if where else set())
+
+
+def _kept(source: Mapping[Any, Any], fields: Sequence[str]) -> list[str]:
+    return [name for name in fields if name in source and getattr(source[name], "encoding", True)]
 
 
 def _is_lazy(array: Any) -> bool:
     return is_labelled(array) and not getattr(array, "variable", array)._in_memory
 
 
-def _behind(array: Any) -> Iterator[Path]:
+def _behind(array: Any) -> Iterator[Any]:
+    """The paths that an array reads. For a Zarr group that has none, its place in its store."""
     """Looks through the wrappers of xarray and Dask. Only xarray's readers of files say a path."""
     library = type(array).__module__.partition(".")[0]
     if _is_lazy(array):
@@ -68,6 +88,8 @@ def _behind(array: Any) -> Iterator[Path]:
                 yield from (path for stored in layer.values() for path in _behind(stored))
     elif library == "zarr" and isinstance(root := getattr(array.store, "root", None), Path):
         yield from (root / array.path, (root / array.path).parent)
+    elif library == "zarr":
+        yield type(array.store_path)(array.store, array.path.rpartition("/")[0])
 
 
 def _wrapped(wrapper: Any) -> Any:
