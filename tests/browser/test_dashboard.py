@@ -1,5 +1,8 @@
 """Chromium watches a real cluster. Screenshots go to $STRATUS_SCREENSHOTS, if it is set."""
 
+import base64
+import hashlib
+import hmac
 import os
 import random
 import re
@@ -124,6 +127,32 @@ def test_a_token_that_is_pasted_once_a_stranger_has_the_port_is_not_sent(page, e
             page.click("#login button")
             expect(page.locator("#refusal")).to_contain_text("did not prove")
         assert cluster.token not in str(heard)
+
+
+def test_a_relay_that_takes_the_port_of_a_node_that_has_left_gets_no_login(page, expect):
+    with stratus.LocalCluster(4, threads=1) as cluster:
+        node, running = cluster.nodes[3], cluster.nodes[0]
+        page.goto(node.url, wait_until="networkidle")
+        page.fill("#token", cluster.token)
+        node.stop(drain=True)
+        key, heard = hashlib.sha256(cluster.token.encode()).digest(), []
+
+        def relay(route):
+            heard.append(route.request.headers.get("authorization"))
+            url = route.request.url.replace(node.url, running.url)
+            if "/v1/proof" not in url:
+                return route.fulfill(response=route.fetch(url=url))
+            # This is what a node would sign for a relay of another account.
+            signed = route.fetch(url=url).json()["signed"]
+            signed = f"{signed.rpartition(' ')[0]} {os.geteuid() + 1}"
+            proof = base64.urlsafe_b64encode(hmac.digest(key, signed.encode(), "sha256"))
+            return route.fulfill(json={"signed": signed, "proof": proof.decode().rstrip("=")})
+
+        page.route("**/*", relay)
+        page.click("#login button")
+        expect(page.locator("#refusal")).not_to_be_empty()
+        assert not any(heard)
+        expect(page.locator("#refusal")).to_contain_text("another account")
 
 
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):

@@ -6,6 +6,8 @@ import { Refusal } from "./node.js";
 
 const PREFIX = "stratus-login.";
 const PROOF_TIMEOUT_MS = 20_000;
+// The node fills this in. A relay that takes its port later gets proofs too, for another account.
+const ACCOUNT = "{{account}}";
 
 const bytesOf = (text) => new TextEncoder().encode(text);
 const base64 = (bytes) =>
@@ -20,6 +22,9 @@ export async function loginFor(secret) {
   const hash = await crypto.subtle.digest("SHA-256", bytesOf(secret));
   const key = new DataView(hash).getBigUint64(0);
   const account = await provedAccount(hash, key);
+  if (account !== ACCOUNT) {
+    throw new Error("This address now leads through another account's program. Open another node.");
+  }
   if (account === "-") return secret;
   return `${PREFIX}${key}.${account}.${base64(await masked(bytesOf(secret), hash, account))}`;
 }

@@ -1,10 +1,14 @@
 //! The dashboard's files, built into the binary. They hold no data, so they need no token.
 
-use axum::Router;
 use axum::http::header;
 use axum::routing::get;
+use axum::{Extension, Router};
 
 use crate::Shared;
+use crate::connections::Connection;
+
+/// In the files, this stands for the account that asks for them, as a proof would name it.
+const ACCOUNT: &str = "{{account}}";
 
 /// The page can load from, and send its token to, nothing but the node that served it.
 const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
@@ -41,6 +45,13 @@ pub(super) fn routes() -> Router<Shared> {
             (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
             (header::CACHE_CONTROL, "no-cache"),
         ];
-        routes.route(path, get((headers, content)))
+        let Some((before, after)) = content.split_once(ACCOUNT) else {
+            return routes.route(path, get((headers, content)));
+        };
+        let serve = move |Extension(connection): Extension<Connection>| async move {
+            let account = connection.account().map_or("-".into(), |id| id.to_string());
+            (headers, format!("{before}{account}{after}"))
+        };
+        routes.route(path, get(serve))
     })
 }
