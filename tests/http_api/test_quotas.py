@@ -232,6 +232,35 @@ def test_the_records_of_a_run_cannot_take_a_user_past_the_limit(cluster, user, r
         assert used(replace(ada, url=node.url), "disk_bytes") <= limit
 
 
+def test_short_runs_of_many_forks_add_little_to_a_user_whose_limit_has_fallen(cluster, user):
+    ada = user()
+    path = ada.simulation("parent", retention=0, shape=[1, 1])
+    forks = [ada.ok("POST", f"{path}/fork", {"name": f"fork{n}"})["id"] for n in range(16)]
+    before = used(ada, "disk_bytes")
+    cluster.set_limits(name_of(ada), disk_bytes=(limit := before - 1))
+    for fork in (f"/v1/simulations/~{id}" for id in forks):
+        # That is too few commits for their records to be sealed.
+        ada.send("POST", f"{fork}/run", {"until": 90})
+        while ada.ok("GET", fork)["status"] == "running":
+            ada.send("GET", f"{fork}/wait?until=90")
+    assert limit // 64 < used(ada, "disk_bytes") - before < limit // 16
+
+
+def test_a_user_who_fills_the_pool_does_not_stop_anothers_run(user):
+    ada, bob, cells = user(), user(disk_bytes=1 << 40), 1 << 22
+    path = ada.simulation("long", retention=0, shape=[1, 1])
+    ada.ok("POST", f"{path}/run", {"until": 10**9})
+    while cells:
+        body = definition(shape=[1, cells], retention=0)
+        answer = bob.send("PUT", f"/v1/simulations/empty{next(_numbers)}", body)
+        cells //= 1 if answer.status == 200 else 2
+    assert "shared limit" in answer.json["error"]["message"]
+    # Their records take more than the simulation that was refused.
+    until = ada.ok("GET", path)["committed"] + 1000
+    while (sim := ada.ok("GET", f"{path}/wait?until={until}"))["committed"] < until:
+        assert sim["status"] == "running"
+
+
 def test_a_refusal_that_the_ledger_keeps_is_short(user):
     def sized(data):
         length = len(data)
