@@ -21,3 +21,4 @@ Two tests of the ledger sealed records of commits that were never made. They are
 **Cost.** Two numbers for each simulation in the ledger. A run is charged about 5 kB, and 2 kB for each statistic. A user at the very limit cannot start a run.
 
 **What remains.** The planner may divide a grid into more blocks, and each adds pages to the charge. No command of the user does that, so nothing can be refused. It counts like a limit that has fallen.
+Both are known issues ([936](936-two-gaps-of-the-disk-quota.md)).
