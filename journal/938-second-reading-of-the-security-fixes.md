@@ -15,6 +15,7 @@ Status: current
 | 927 | a relay takes a drained node's port after the page was loaded | broke: [933](933-a-relay-after-the-page-was-loaded.md) |
 | 929 | 13,378 requests for the status in 12 s beside 100 forks, each of which hangs up after 3 ms | held: no node grew, and another user waited 17 ms at most |
 | 929 | one user asks for 40 statuses at once, with no leader | all answered, the last after 30 s, which is the stated cost |
+| 930 | a reader reads a whole old commit, alone and after an administrator has asked for it and hung up | held alone: another run made 32 iterations a second. The replay that the administrator had asked for kept its priority to its end (5 a second, for 2 s), and the next had none (78) |
 | 931 | forks with and without a model; the creation repeated at another node | held: each kernel counts 2.6 MB, and the repeat resumes |
 
 ## Changed tests
