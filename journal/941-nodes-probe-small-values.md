@@ -2,6 +2,8 @@
 
 Status: current
 
+[Journal 944](944-probes-stopped-sound-models.md) adds two excuses, for sound models that this fix stopped.
+
 ## How it showed
 
 `emit(i, q=obs.rate / state[i].density)` with a rate of 1e-8 added nothing, with no error, if another handle or an HTTP client sent the
@@ -50,11 +52,33 @@ docs/models.md lists each as legal.
 
 ## What it cost
 
-- Each such sum has a gauge's cost (journal 765), and seven or eight statistics in each commit, which count towards `ledger_bytes`. Of more than 32 such sums in one model, the last may get none.
+- Each such sum has a gauge's cost (journal 765), and eight or nine statistics in each commit, which count towards `ledger_bytes`. Of more than 28 such sums in one model, the last may get none.
   Each step triggers the sampled rows once more, and up to 100 times more if they are small.
 - The storm states the default quantum for its misfits, so it has the same bits and no new cost.
 - A sound run stops, with the error that names a quantum, if its sum has never been large and no sampled row has an excuse, or if a front stalls
   while all its values are between 6e-11 and 4e-6. A table that is divided into other batches has another sample.
 - A reference with a `start` and earlier batches takes a small field for one that has decayed, and does not stop for it.
 - To accept the rounding, a simulation that exists now needs a fork, as it does for a steady sum. One that 0.2 began has no gauges.
-- A trigger that never returns with a changed state fails the run after 5 s, and the error says so.
+
+Processor time for one iteration of the reference with 100,000 observations, on a busy machine, after journal 944:
+
+| model | quanta stated | `Sum()` |
+|---|---|---|
+| the storm, with five default sums | 76 ms | 82 ms |
+| a `nearby` loop in one dimension, with a misfit and a weight | 7.3 ms | 11.1 ms |
+| a washout at its floor | 3.3 ms | 5.6 ms |
+| the same in 100 batches, which have more sampled rows | 4.7 ms | 12.6 ms |
+| the same with no rain | 4.8 ms | 11.2 ms |
+| a washout whose `while` loop never ends in a probe | 3.6 ms | 138 ms |
+
+The quota charges a retained commit 128 bytes, 16 for each statistic, and a fiftieth of an anchor's 4,096. So the default 16 MiB hold these many,
+by calculation. That matters only with a long `retention`.
+
+| model | statistics | bytes for each commit | commits |
+|---|---|---|---|
+| no gauge | 0 | 210 | 79,900 |
+| the storm under 0.2 | 3 | 258 | 65,000 |
+| the storm now, or one sum that reads the state | 8 | 338 | 49,600 |
+| a misfit and a weight | 13 | 418 | 40,100 |
+| the storm, with five default sums | 40 | 850 | 19,700 |
+| the most that a model can have | 256 | 4,306 | 3,900 |

@@ -239,6 +239,17 @@ def test_nodes_take_values_that_are_small_only_for_now(cluster, name, trigger, q
     assert np.array_equal(other.run(20)["q"], wanted["q"])
 
 
+@pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+@pytest.mark.parametrize("case", small_sums.SOUND)
+def test_nodes_take_a_sound_model_that_is_hard_to_probe(cluster, name, case):
+    trigger, q, batch = small_sums.SOUND[case]
+    model, initial = small_sums.model_of(trigger), small_sums.INITIAL | {"q": np.zeros(9) + q}
+    simulation = cluster.simulation(name, model, initial)
+    simulation.observe(batch)
+    wanted = stratus.reference(model, initial, [(1, batch)], 5)
+    assert np.array_equal(simulation.run(5)["q"], wanted["q"])
+
+
 def test_small_values_stay_legal_after_large_ones_and_in_a_fork(cluster, name):
     model = small_sums.model_of(small_sums.steady, lifetime=1)
     simulation = cluster.simulation(name, model, small_sums.INITIAL)

@@ -375,6 +375,79 @@ def test_differences_that_have_converged_and_a_floor_under_a_condition_are_legal
     released(model_of(trigger), [0.5], INITIAL | {"q": np.full(9, q)})
 
 
+def _stations(rates, at_one):
+    """3,000 rows at cell 0, but for one at cell 8 that nodes do not sample."""
+    batch = {"x": np.zeros(3000), "rate": np.full(3000, float(rates))}
+    batch["x"][1500], batch["rate"][1500] = 8, at_one
+    return batch
+
+
+def source_and_washout(obs, state, emit):
+    cell = state[int(obs.x)]
+    emit(int(obs.x), q=obs.rate / cell.density - 0.1 * cell.q)
+
+
+def washout_in_steps(obs, state, emit):
+    length = state[int(obs.x)].density
+    while length < 10:
+        length *= 2
+    emit(int(obs.x), q=-obs.rate * state[int(obs.x)].q / length)
+
+
+def above_a_smooth_threshold(obs, state, emit):
+    emit(int(obs.x), q=obs.rate / (1 + math.exp(300 - state[int(obs.x)].q)))
+
+
+def near_a_temperature(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * math.exp(-(((state[int(obs.x)].q - 280) / 3) ** 2)))
+
+
+def arrhenius(obs, state, emit):
+    emit(int(obs.x), q=obs.rate * math.exp(-10_000 / state[int(obs.x)].q))
+
+
+def _only_at_cell_8(value):
+    return np.where(np.arange(9) == 8, value, 0.0)
+
+
+SOUND = {
+    "a front at one station": (washout, _only_at_cell_8(1e-12), _stations(0.1, 0.1)),
+    "a shower at one station": (washout, 1e-12, _stations(0, 0.1)),
+    "a pulse from one stack": (pulse, 0, _stations(0, 1)),
+    "a loop that never ends at zero": (washout_in_steps, 1e-12, {"x": [4.0], "rate": [0.1]}),
+    "a switch that is off": (above_a_smooth_threshold, 280, {"x": [4.0], "rate": [1.0]}),
+    "a switch above its range": (near_a_temperature, 300, {"x": [4.0], "rate": [1.0]}),
+}
+
+
+@pytest.mark.parametrize("case", SOUND)
+def test_a_sound_model_has_the_bits_of_a_stated_quantum(case):
+    trigger, q, batch = SOUND[case]
+    initial = INITIAL | {"q": np.zeros(9) + q}
+    found, wanted = (
+        stratus.reference(model_of(trigger, fold), initial, [(1, batch)], 5)
+        for fold in (Sum(), Sum(2**-24))
+    )
+    assert found.equals(wanted)
+
+
+@pytest.mark.parametrize(
+    ("trigger", "q", "batch"),
+    [
+        (per_density, 0, _stations(0, 1e-12)),
+        (source_and_washout, 0, _stations(0, 1e-12)),
+        (ramp, 0, _stations(0, 1e-12)),
+        (washout, _only_at_cell_8(1), _stations(1e-12, 1e-12)),
+        (washout, np.arange(9.0), {"x": [0.0, 4.0], "rate": [0, 1e-12]}),
+        (above_a_smooth_threshold, 280, {"x": [4.0], "rate": [1e-8]}),
+        (arrhenius, 280, {"x": [4.0], "rate": [1e8]}),
+    ],
+)
+def test_silent_rows_and_a_steep_function_do_not_hide_a_lost_source(trigger, q, batch):
+    with pytest.raises(ModelError, match="`q` are too small"):
+        stratus.reference(model_of(trigger), INITIAL | {"q": np.zeros(9) + q}, [(1, batch)], 1)
+
+
 def test_a_steady_source_is_no_rounded_zero_of_a_field_of_the_state():
     def trigger(obs, state, emit):
         emit(int(obs.x), q=obs.rate, other=state[int(obs.x)].density)

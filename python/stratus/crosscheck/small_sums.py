@@ -32,6 +32,9 @@ LARGE_QUANTA = 64
 MAX_LOSS = 0.01
 #: Below this share of another sum's values, a value is taken for a rounded zero.
 NOISE = 1e-15
+#: A value is the tail of a switch if a move of the state by 0.1% changes it by over this share,
+#: and one of these factors makes it large and this many times as large.
+STEEP_CHANGE, SWITCH_FACTORS, SWITCH_RATIO = 0.01, (17 / 16, 15 / 16), 1024
 #: How many batches are kept, and how many rows of each are drawn besides its extremes.
 MAX_BATCHES, DRAWN_ROWS = 64, 4
 #: How many of a run's iterations are tried, and how far ahead large values are looked for.
@@ -139,7 +142,20 @@ class SmallSums:
                 it for it in lost if any(not o or o.sizes[it] != seen.sizes[it] for o in others)
             }
             self._open -= parts - self._of_tiny_fields
-        return {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
+        lost = {it for it, ratio in ratios.items() if 0.5 < ratio < 2} & self._open
+        steep = {it for it in lost if abs(ratios[it] - 1) > STEEP_CHANGE}
+        return lost - self._switches(steep, seen, calls, read)
+
+    def _switches(
+        self, steep: set[str], seen: "_Emitted", calls: list[Call], read: Reader
+    ) -> set[str]:
+        """The sums that are the tail of a smooth function of the state, such as a logistic one."""
+        found: set[str] = set()
+        for factor in SWITCH_FACTORS if steep else ():
+            if scaled := self._try(calls, read, scale=factor, closes=False):
+                large = steep & scaled.settled()
+                found |= {it for it in large if scaled.sizes[it] > SWITCH_RATIO * seen.sizes[it]}
+        return found
 
     def _calls(
         self, first: int, last: int, spacing: Callable[..., Any], lifetime: float | None

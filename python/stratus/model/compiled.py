@@ -32,8 +32,8 @@ GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
 #: The statistics that follow those, by what the sum's values are computed from.
 EXCUSES = {
     "observation": (),
-    "state": ("misfit", "small_state"),
-    "iteration": ("misfit", "small_state", "pulse"),
+    "state": ("misfit", "small_state", "unsampled"),
+    "iteration": ("misfit", "small_state", "unsampled", "pulse"),
 }
 #: The most statistics that nodes take, with those of the gauges.
 MAX_STATISTICS = 256

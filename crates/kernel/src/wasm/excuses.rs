@@ -13,6 +13,11 @@ use crate::{Failure, Gauge};
 const MOVE: f64 = 1.0 / 1024.0;
 /// A misfit has converged if moving the state makes it this many times as large.
 const CONVERGED_RATIO: f64 = 16.0;
+/// A value is the tail of a switch if moving the state changes it by over this share, and scaling
+/// the state by one of these factors makes it large and this many times as large.
+const STEEP_CHANGE: f64 = 0.01;
+const SWITCH_FACTORS: [f64; 2] = [17.0 / 16.0, 15.0 / 16.0];
+const SWITCH_RATIO: f64 = 1024.0;
 /// Sizes that differ by less than this share are equal.
 const TOLERANCE: f64 = 1e-6;
 /// A value that is large within this many iterations is a pulse, however it grows.
@@ -27,6 +32,8 @@ pub(super) enum Probe {
     Unchanged,
     /// With every float of the state moved by up to 0.1%.
     Moved,
+    /// With every float of the state multiplied by this.
+    Scaled(f64),
     /// With every field that is smaller than 1 raised to 1, or to -1.
     Lifted,
     /// With every field 0.
@@ -43,6 +50,7 @@ impl Probe {
         let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
         let new = match self {
             Probe::Moved if is_float => old * (1.0 + MOVE * (1.0 - share / 2.0)),
+            Probe::Scaled(factor) if is_float => old * factor,
             Probe::Lifted if old.abs() < 1.0 => 1.0_f64.copysign(old),
             Probe::Zeroed => 0.0,
             _ => return,
@@ -53,6 +61,25 @@ impl Probe {
             Dtype::F8 => field.copy_from_slice(&new.to_le_bytes()),
             Dtype::I4 => field.copy_from_slice(&(new as i32).to_le_bytes()),
             Dtype::I8 => field.copy_from_slice(&(new as i64).to_le_bytes()),
+        }
+    }
+}
+
+/// The fields with which an observation is triggered.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Fields {
+    /// Its own.
+    Given,
+    /// With 1 for each float that is 0, such as the rain at a dry station.
+    Filled,
+}
+
+impl Fields {
+    /// Changes the field of the observation at the start of `bytes`.
+    pub fn change(self, dtype: Dtype, bytes: &mut [u8]) {
+        let is_float = matches!(dtype, Dtype::F4 | Dtype::F8);
+        if self == Fields::Filled && is_float && dtype.read(bytes) == 0.0 {
+            Probe::Lifted.change(dtype, bytes, 0);
         }
     }
 }
@@ -79,7 +106,7 @@ impl Emitted {
 }
 
 /// Triggers one observation, and returns what it emits to each field of the transition.
-type Run<'a> = &'a mut dyn FnMut(Probe) -> Result<Vec<Emitted>, Failure>;
+type Run<'a> = &'a mut dyn FnMut(Fields, Probe) -> Result<Vec<Emitted>, Failure>;
 
 /// Adds one observation's excuses to the statistics of `gauges`.
 pub(super) fn count_excuses(
@@ -88,15 +115,21 @@ pub(super) fn count_excuses(
     run: Run<'_>,
     statistics: &mut [i128],
 ) -> Result<(), Failure> {
-    let now = run(Probe::Unchanged)?;
+    let now = run(Fields::Given, Probe::Unchanged)?;
     if gauges.iter().all(|gauge| now[gauge.field].is_large(gauge)) {
         return Ok(());
     }
-    let moved = run(Probe::Moved)?;
+    let moved = run(Fields::Given, Probe::Moved)?;
     let mut observation = Observation { run, iteration, now, moved };
     for gauge in gauges {
-        if let Some(excuse) = observation.find_excuse(gauge)? {
-            gauge.count(statistics, excuse);
+        let now = observation.now[gauge.field];
+        if now.is_large(gauge) {
+            continue;
+        }
+        match observation.find_excuse(gauge)? {
+            Some(excuse) => gauge.count(statistics, excuse),
+            None if now.total > 0.0 => gauge.count_unexcused(statistics),
+            None => {}
         }
     }
     Ok(())
@@ -112,26 +145,31 @@ struct Observation<'a> {
 impl Observation<'_> {
     fn find_excuse(&mut self, gauge: &Gauge) -> Result<Option<Excuse>, Failure> {
         let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
-        if now.is_large(gauge) {
-            return Ok(None);
-        }
         // A misfit may be exactly zero in this observation, and a last bit in another.
         if moved.is_large(gauge) || now.total > 0.0 && moved.total > CONVERGED_RATIO * now.total {
             return Ok(Some(Excuse::Misfit));
         }
         if now.total == 0.0 {
-            return Ok(None);
+            return Ok(self.excuses_others(gauge)?.then_some(Excuse::Unsampled));
         }
-        if gauge.reads_the_iteration() && self.is_pulse(gauge)? {
+        if self.is_pulse(gauge, Fields::Given, now)? {
             return Ok(Some(Excuse::Pulse));
         }
-        let lifted = (self.run)(Probe::Lifted)?;
+        if self.is_switch(gauge)? {
+            return Ok(Some(Excuse::Misfit));
+        }
+        self.find_excuse_in_other_states(gauge)
+    }
+
+    fn find_excuse_in_other_states(&mut self, gauge: &Gauge) -> Result<Option<Excuse>, Failure> {
+        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
+        let lifted = (self.run)(Fields::Given, Probe::Lifted)?;
         let may_grow = lifted[gauge.field].is_large(gauge);
         let partners = self.partners(gauge, &lifted);
         if !may_grow && partners.is_empty() {
             return Ok(None);
         }
-        let zeroed = (self.run)(Probe::Zeroed)?;
+        let zeroed = (self.run)(Fields::Given, Probe::Zeroed)?;
         let at_zero = zeroed[gauge.field];
         let reads_the_state =
             [moved, lifted[gauge.field], at_zero].iter().any(|it| !is_close(it.total, now.total));
@@ -142,6 +180,31 @@ impl Observation<'_> {
         // What is small but not zero with no state is the misfit of a field that is always small.
         let is_tiny_field = at_zero.total > 0.0 && !at_zero.is_large(gauge);
         Ok((may_grow && !is_tiny_field).then_some(Excuse::SmallState))
+    }
+
+    /// For an observation that emits nothing. A front or a shower may have reached only others,
+    /// which are not sampled. If its own values would be large as things are, theirs are small
+    /// because of their fields.
+    fn excuses_others(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let filled = (self.run)(Fields::Filled, Probe::Unchanged)?[gauge.field];
+        Ok(!filled.is_large(gauge)
+            && ((self.run)(Fields::Filled, Probe::Lifted)?[gauge.field].is_large(gauge)
+                || filled.total > 0.0 && self.is_pulse(gauge, Fields::Filled, filled)?))
+    }
+
+    /// Whether the value is the tail of a smooth function of the state, such as a logistic one.
+    fn is_switch(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
+        if (moved.total - now.total).abs() <= STEEP_CHANGE * now.total {
+            return Ok(false);
+        }
+        for factor in SWITCH_FACTORS {
+            let scaled = (self.run)(Fields::Given, Probe::Scaled(factor))?[gauge.field];
+            if scaled.is_large(gauge) && scaled.total > SWITCH_RATIO * now.total {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The large sums of which this one is a fixed multiple, as one component of a misfit is of
@@ -162,14 +225,17 @@ impl Observation<'_> {
 
     /// Whether the value was large earlier, or will be. A small rate times the iteration becomes
     /// large too, so a distant value counts only if it grows faster than that.
-    fn is_pulse(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
-        let (present, now) = (self.iteration, self.now[gauge.field]);
+    fn is_pulse(&mut self, gauge: &Gauge, fields: Fields, now: Emitted) -> Result<bool, Failure> {
+        if !gauge.reads_the_iteration() {
+            return Ok(false);
+        }
+        let present = self.iteration;
         let distances = std::iter::successors(Some(1_u64), |it| Some(it + it.div_ceil(4)));
         let around =
             |distance| [present.saturating_add(distance), present.saturating_sub(distance)];
         let others = distances.take_while(|&it| it <= HORIZON_ITERATIONS).flat_map(around);
         for other in others.filter(|&it| it > 1).chain([1]) {
-            let then = (self.run)(Probe::Iteration(other))?[gauge.field];
+            let then = (self.run)(fields, Probe::Iteration(other))?[gauge.field];
             let is_soon = other <= present.saturating_add(SOON_ITERATIONS);
             let is_steep = then.total / now.total > 2.0 * other as f64 / present as f64;
             if then.is_large(gauge) && (is_soon || is_steep) {

@@ -11,10 +11,15 @@ use stratus_grid::{Cell, Origin, Region};
 use super::instance::{Instance, Stop};
 use super::{Sandbox, Sweep, blame, name_observation};
 use crate::wasm::abi::slot;
-use crate::wasm::excuses::{Emitted, Probe, count_excuses};
+use crate::wasm::excuses::{Emitted, Fields, Probe, count_excuses};
 use crate::wasm::span::around;
 use crate::wasm::watchdog::watch;
 use crate::{Failure, Input, Reach};
+
+/// A probe's trigger is stopped after this many turns of loops and calls of functions, since it may
+/// never return with a state that it was not written for. Unlike a time, this is the same on every
+/// machine.
+const MAX_TURNS: u32 = 1 << 18;
 
 impl Sandbox {
     /// What the input's sampled observations add to each statistic.
@@ -28,14 +33,25 @@ impl Sandbox {
         for (cell, row) in sampled.filter(|&(cell, _)| input.region.contains(cell)) {
             let region = Region { low: cell, high: cell.map(|index| index + 1) };
             let input = Input { region, ..*input };
-            let mut run = |probe| self.probe(&mut instance, &input, row, probe);
+            let mut run = |fields, probe| {
+                self.probe(&mut instance, &input, &self.changed_row(row, fields), probe)
+            };
             count_excuses(&self.gauges, input.iteration, &mut run, &mut counts)?;
         }
         instance.into_iter().for_each(|instance| self.put_back(instance));
         Ok(counts)
     }
 
-    /// A trigger that raises an error with a state that it never met has emitted nothing.
+    /// The row's position stays as it is.
+    fn changed_row(&self, row: &[u8], fields: Fields) -> Vec<u8> {
+        let mut row = row.to_vec();
+        for (field, offset) in self.model.observation.offsets().skip(3) {
+            fields.change(field.dtype, &mut row[Origin::BYTES + offset..]);
+        }
+        row
+    }
+
+    /// A trigger that raises an error, or runs out of turns, has emitted nothing.
     fn probe(
         &self,
         kept: &mut Option<Instance>,
@@ -86,7 +102,7 @@ impl Sandbox {
         memory[items..][..Origin::BYTES].copy_from_slice(&(cell[2] << 32 | cell[1]).to_le_bytes());
         let centre = from_fn(|axis| cell[axis] - span[axis].start);
         collector.begin_probe(extent, centre, Origin::of(row));
-        instance.trigger(1).map_err(|stop| explain(stop, row))?;
+        instance.trigger_within(MAX_TURNS).map_err(|stop| explain(stop, row))?;
         Ok(instance.parts().1.end_probe())
     }
 }
