@@ -42,7 +42,7 @@ impl Format {
     }
 
     /// Calls `code`, which then encodes and decodes in this format.
-    pub(crate) fn scope<T>(self, code: impl FnOnce() -> T) -> T {
+    pub fn scope<T>(self, code: impl FnOnce() -> T) -> T {
         struct Restore(Format);
         impl Drop for Restore {
             fn drop(&mut self) {

@@ -27,7 +27,10 @@ pub struct Forecast {
 
 impl Forecast {
     pub fn new(module_bytes: usize) -> Forecast {
-        let cluster = Cluster::of(3);
+        Forecast::in_cluster(Cluster::of(3), module_bytes)
+    }
+
+    pub fn in_cluster(cluster: Cluster, module_bytes: usize) -> Forecast {
         let mut forecast = Forecast { cluster, sim: SimId(0), uploads: 0, sealed: 0, merged: 0 };
         let definition = Box::new(definition(module_bytes));
         let nodes = forecast.cluster.ledger().members.iter();

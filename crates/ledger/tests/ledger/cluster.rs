@@ -3,7 +3,8 @@
 use std::net::SocketAddr;
 
 use stratus_ledger::{
-    Command, CommandResult, Decision, DiskId, Entry, Feeder, Holdings, Join, Ledger, Log, Term,
+    Command, CommandResult, Decision, DiskId, Entry, Feeder, Format, Holdings, Join, Ledger, Log,
+    Term,
 };
 use stratus_planner::NodeId;
 
@@ -11,17 +12,22 @@ use stratus_planner::NodeId;
 pub struct Cluster {
     pub log: Log,
     pub feeder: Feeder,
+    /// Whether entries are written as 0.2.0 wrote them.
+    pub is_old: bool,
 }
 
 impl Cluster {
     /// Node `n` has disk `n`, port `n` and machine `n`.
     pub fn of(nodes: u16) -> Cluster {
-        let mut cluster = Cluster::default();
+        Cluster::default().with_nodes(nodes)
+    }
+
+    pub fn with_nodes(mut self, nodes: u16) -> Cluster {
         for n in 0..nodes {
-            cluster.join(n.into(), n, n);
+            self.join(n.into(), n, n);
         }
-        cluster.apply_decision(Decision::Voters((0..nodes.min(5)).map(address).collect()));
-        cluster
+        self.apply_decision(Decision::Voters((0..nodes.min(5)).map(address).collect()));
+        self
     }
 
     pub fn ledger(&self) -> &Ledger {
@@ -43,7 +49,8 @@ impl Cluster {
     }
 
     pub fn append(&mut self, entry: &Entry) -> Vec<CommandResult> {
-        let bytes = entry.encode();
+        let old = || Format::V6.scope(|| postcard::to_stdvec(entry)).unwrap().into();
+        let bytes = if self.is_old { old() } else { entry.encode() };
         self.feeder.appended(&bytes);
         self.log.append(bytes).1
     }

@@ -5,6 +5,7 @@ use stratus_ledger::{
 };
 
 use crate::age::Forecast;
+use crate::cluster::Cluster;
 
 /// A forecast at 50, where its first batch ends. Its second batch begins at 51.
 fn forecast() -> (Forecast, [Ack; 2]) {
@@ -101,6 +102,18 @@ fn a_fork_can_be_repeated_after_its_retention_or_its_parents_has_changed() {
         assert!(matches!(repeated, Ok(Applied::Simulation(it)) if it == child), "{repeated:?}");
         assert_eq!(made(&forecast).definition.retention, 7);
     }
+}
+
+#[test]
+fn a_repeated_fork_that_the_previous_release_refused_is_refused_when_its_log_is_replayed() {
+    let old = Cluster { is_old: true, ..Cluster::default() };
+    let mut forecast = Forecast::in_cluster(old.with_nodes(3), 1);
+    fork(&mut forecast, &[], |_| {}).unwrap();
+    let sim = made(&forecast).id;
+    forecast.cluster.command(Command::SetRetention { sim, retention: 7 }).unwrap();
+    assert!(matches!(fork(&mut forecast, &[], |_| {}), Err(Error::Conflict(_))));
+    forecast.cluster.is_old = false;
+    fork(&mut forecast, &[], |_| {}).unwrap();
 }
 
 #[test]
