@@ -349,3 +349,38 @@ fn a_long_iteration_does_not_keep_voters_handing_over_as_if_work_waited() {
         assert!(leaders.len() <= 6, "{leaders:?} led within five minutes");
     });
 }
+
+#[test]
+fn work_goes_on_through_cuts_that_leave_no_calm_and_the_node_returns_when_they_end() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 6, 2);
+        for round in 0..16 {
+            let (leader, worker) = (scene.world.leader().unwrap(), workers(&scene)[0]);
+            let follower = hosts_but(&scene, &[leader, worker])[0];
+            separate(&mut scene, &[leader], &[worker]);
+            scene.world.pass(30 * SECOND);
+            scene.observe(&format!("cut {round}"));
+            commit_more(&mut scene, follower);
+            scene.world.read(scene.sim, scene.simulation().until).unwrap();
+            scene.world.heal();
+            scene.world.pass(20 * SECOND);
+            assert!(scene.member(worker).is_reachable());
+        }
+    });
+}
+
+#[test]
+fn many_handovers_do_not_delay_one_that_work_waits_for() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 11, 24);
+        let workers = workers(&scene);
+        for (&voter, &worker) in hosts_but(&scene, &workers).iter().zip(&workers) {
+            separate(&mut scene, &[voter], &[worker]);
+        }
+        scene.world.pass(1200 * SECOND);
+        let leader = scene.world.leader().unwrap();
+        let voter = hosts_but(&scene, &[&workers[..], &[leader]].concat())[0];
+        separate(&mut scene, &[leader], &workers);
+        commit_more(&mut scene, voter);
+    });
+}
