@@ -86,14 +86,6 @@ struct Claim<'a> {
 }
 
 impl Admission {
-    pub fn new(overstays: Overstays) -> Admission {
-        Admission { overstays, ..Admission::default() }
-    }
-
-    pub fn end_term(&mut self) -> Overstays {
-        self.overstays.end_term()
-    }
-
     /// The most iterations that a run may have open.
     pub fn window(&self, id: RunId) -> u64 {
         self.places.get(&id).map_or(0, |place| place.window)
@@ -166,6 +158,11 @@ impl Admission {
         let promised = self.promised.range(ledger.priority_of(run)..).map(|(_, bytes)| bytes);
         promised.sum::<u64>() + sim.definition.run_memory_bytes(sim.live_rows(run.done + 1), 1)
             <= self.capacity_bytes
+    }
+
+    /// Logs the counts of overstays that have changed. A restart that follows keeps them.
+    pub fn log_overstays(&self, ledger: &Ledger) -> impl Iterator<Item = Decision> {
+        ledger.active_runs().filter_map(|(id, run)| self.overstays.update_ledger(id, run))
     }
 
     /// Restarts the runs that must free their memory. These decisions must come last in an entry.

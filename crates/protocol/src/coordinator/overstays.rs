@@ -3,19 +3,19 @@
 //! A run normally gives memory back as its open iterations commit, but one iteration can take hours.
 //! Such a run is restarted from its last commit. It then opens one iteration at a time, which leaves
 //! the most room for others, and is given twice as long each time, so that it does commit in the end.
-//! A node keeps these counts from one of its terms to the next, since terms may be shorter than that.
+//! The ledger has these counts too, since a term or a leader's process may be shorter than that.
 
 use std::collections::BTreeMap;
 
 use super::settings::MEMORY_TURN;
-use crate::ledger::Run;
-use crate::{Iteration, SimId, Time};
+use crate::ledger::{Decision, Run};
+use crate::{Iteration, RunId, SimId, Time};
 
 /// A restart gives a run a new id, so it is known here by its simulation and its kind.
 type Key = (SimId, bool);
 
 #[derive(Default)]
-pub(crate) struct Overstays(BTreeMap<Key, Record>);
+pub(super) struct Overstays(BTreeMap<Key, Record>);
 
 struct Record {
     /// Since when another run has been waiting for this run's memory.
@@ -25,18 +25,19 @@ struct Record {
     progress: (Iteration, Time),
 }
 
-impl Overstays {
-    /// Takes the counts of restarts for a later term. The waits that were being timed end here.
-    pub(super) fn end_term(&mut self) -> Overstays {
-        self.0.values_mut().for_each(|record| record.since = None);
-        std::mem::take(self)
+impl Record {
+    fn new(run: &Run, now: Time) -> Record {
+        Record { since: None, restarts: run.overstays, progress: (run.done, now) }
     }
+}
 
+impl Overstays {
     /// Forgets all but `runs`, and the restarts of those that commit within a turn again.
     pub fn follow<'a>(&mut self, runs: impl Iterator<Item = &'a Run>, now: Time) {
         let mut previous = std::mem::take(&mut self.0);
         for run in runs {
-            let Some(mut record) = previous.remove(&key(run)) else { continue };
+            let inherited = || (run.overstays > 0).then(|| Record::new(run, now));
+            let Some(mut record) = previous.remove(&key(run)).or_else(inherited) else { continue };
             if record.progress.0 != run.done {
                 if now < record.progress.1 + MEMORY_TURN {
                     record.restarts = 0;
@@ -45,6 +46,12 @@ impl Overstays {
             }
             self.0.insert(key(run), record);
         }
+    }
+
+    /// The decision that brings the ledger's count for a run up to date, if it is not.
+    pub fn update_ledger(&self, id: RunId, run: &Run) -> Option<Decision> {
+        let restarts = self.0.get(&key(run))?.restarts;
+        (restarts != run.overstays).then_some(Decision::Overstays(id, restarts))
     }
 
     pub fn has_overstayed(&self, run: &Run) -> bool {
@@ -57,8 +64,7 @@ impl Overstays {
             self.0.entry(key(run)).and_modify(|record| record.since = None);
             return false;
         }
-        let new = Record { since: None, restarts: 0, progress: (run.done, now) };
-        let record = self.0.entry(key(run)).or_insert(new);
+        let record = self.0.entry(key(run)).or_insert(Record::new(run, now));
         let allowed = MEMORY_TURN.saturating_mul(2u32.saturating_pow(record.restarts));
         let is_over = now - *record.since.get_or_insert(now) >= allowed;
         if is_over {

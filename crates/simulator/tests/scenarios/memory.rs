@@ -164,6 +164,25 @@ fn runs_whose_iterations_are_longer_than_a_term_all_commit() {
 }
 
 #[test]
+fn runs_with_long_iterations_all_commit_although_each_leader_is_killed() {
+    each_seed(|seed| {
+        let mut scene = scene_for_one_run(seed, 0);
+        scene.world.set_times(SECOND / 100, SECOND / 2);
+        let sims = [(); 2].map(|()| start_experiment(&mut scene));
+        for _ in 0..40 {
+            scene.world.pass(100 * SECOND);
+            if sims.iter().all(|sim| scene.world.ledger().simulations[sim].committed > Some(0)) {
+                return;
+            }
+            let leader = scene.world.leader().unwrap();
+            scene.world.kill(leader);
+            scene.world.start(leader);
+        }
+        panic!("the restarts of the runs are forgotten with each leader");
+    });
+}
+
+#[test]
 fn runs_take_turns_although_each_term_is_shorter_than_a_turn() {
     each_seed(|seed| {
         let mut scene = scene_for_one_run(seed, 0);
