@@ -15,4 +15,4 @@ The two runs now make the same number of commits, within two.
 **Cost.** An election may end a run's turn early.
 
 **What stays.** A voter whose process restarts still forgets its counts of overstays. We killed the leader every 100 s or 300 s, while an iteration took one to four minutes, and in some
-of those runs nothing committed. Each kill also loses that node's steps, and we did not separate the two causes.
+of those runs nothing committed. Each kill also loses that node's steps, and we did not separate the two causes. [897](897-overstays-are-in-the-ledger.md) has since done so, and fixed it.

@@ -12,4 +12,4 @@ Voters that hand over in turn never have such a minute.
 
 **Test.** `a_cut_after_a_calm_is_not_delayed_by_the_handovers_for_earlier_cuts`, which fails with `tests/planted/handovers-outlast-a-calm.patch`.
 
-**Cost.** Links that work for over a minute between failures can cause an election each time. Cuts that follow each other more closely can still leave one node down for ten minutes.
+**Cost.** Links that work for over a minute between failures can cause an election each time. Cuts that follow each other more closely can still leave one node down for ten minutes, which breaks no promise ([899](899-attacks-on-copies-handovers-and-suspects.md)).

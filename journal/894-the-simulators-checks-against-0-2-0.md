@@ -28,3 +28,18 @@ gets a lasting fault, and half of them a lasting fault of the network too. Batch
 if no simulation could run, and now needs a commit. `check/accounts.rs` compares each disk's records with what is reserved.
 
 Two limits remain. Commits are not required during the storm itself, whose faults may leave no majority. And the model of consensus is not affected by lost large packets.
+
+## A second reading
+
+Somebody who had changed none of this compared `check/`, `host.rs`, `run.rs` and `client.rs` with 0.2.0. No time limit has changed. `check/leaderless.rs` only adds a requirement,
+and the mark only becomes harder to earn. Four places accept more than 0.2.0 did, and we keep all four.
+
+| accepts more | is it forced? |
+|---|---|
+| the exit for lack of a leader | yes, by [607](607-a-drain-ends-without-a-leader.md). The exit must be an error, and a node that still has a member or a vote is started again and must finish |
+| removing a destroyed machine that was draining | yes, by 601. It is removed only when any other destroyed machine would be |
+| one call for each removed member | yes, by 615. Only the leader gets it |
+| a vote that has no disk and another address | not by a fix: the old check was wrong, since it took a new node for the voter that its host once had. A vote with a disk, or at the node's address, still fails the check |
+
+The tables above omit one change. `is_repaired` is false while a report of damage waits for its node to advance. That makes the final wait stricter,
+and delays the next damage only until the node has seen the last, as the function's contract always said. This was a reading: we planted no bug in these checks.

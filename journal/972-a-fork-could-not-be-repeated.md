@@ -11,4 +11,4 @@ to leave out a retention that it had never given. 924554cb (kept as c66de0b) had
 
 **Test.** `a_fork_can_be_repeated_after_its_retention_or_its_parents_has_changed`, which fails without the fix.
 
-**Cost.** None.
+**Cost.** None. The new rule at first changed the replay of old logs too ([898](898-an-old-refusal-was-replayed-as-a-success.md)).
