@@ -81,3 +81,27 @@ fn a_cluster_that_was_copied_whole_survives_its_empty_disks_with_no_operator() {
         world.heal();
     }
 }
+
+#[test]
+fn a_voter_that_began_as_a_copy_does_not_go_on_with_a_later_copy_beside_an_empty_disk() {
+    for lagging in 0..3 {
+        let (old, mislaid) = ((lagging + 1) % 3, (lagging + 2) % 3);
+        let mut world = World::new(0, 3);
+        world.cut_all_power();
+        (0..3).for_each(|node| world.swap_disk(node, copy_files(&world, node)));
+        world.heal();
+        let image = copy_files(&world, old);
+        world.isolate(&[lagging]);
+        world.run_for(WATCH_MS);
+        world.commit();
+        let own = world.copy_disk(mislaid);
+        world.swap_disk(old, image);
+        world.swap_disk(mislaid, None);
+        world.network.heal();
+        world.start_all();
+        world.run_for(WATCH_MS);
+        assert_eq!(world.leader(), None);
+        world.swap_disk(mislaid, own);
+        world.heal();
+    }
+}
