@@ -148,6 +148,11 @@ impl World {
         self.consensus.lose_disk(host);
     }
 
+    /// Lets the survivor of a pair lead alone, as `stratus declare-lost` does.
+    pub fn declare_losses(&mut self) {
+        self.consensus.are_losses_declared = true;
+    }
+
     /// Elects an eligible voter, even if the present leader is healthy.
     pub fn elect(&mut self) {
         self.elect_among(self.consensus.voters_with_disks().collect());

@@ -298,3 +298,20 @@ fn a_voter_with_no_data_that_is_killed_just_after_sigterm_keeps_its_seat() {
         assert_eq!(scene.world.configured_voters(), 5);
     });
 }
+
+#[test]
+fn the_survivor_of_a_pair_accepts_no_run_in_the_first_moments_after_a_declaration() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        let (survivor, partner) = (scene.world.leader().unwrap(), scene.follower());
+        let before = scene.simulation().until;
+        scene.world.block_log(partner);
+        scene.world.declare_losses();
+        scene.world.elect();
+        let run = Request::Run { sim: scene.sim, until: before + 3 };
+        scene.world.call_and_forget(survivor, run, SECOND);
+        scene.world.pass(2 * SECOND);
+        assert_eq!(voters(&scene), [survivor]);
+        assert_eq!(scene.simulation().until, before);
+    });
+}
