@@ -75,8 +75,6 @@ def test_a_copy_from_before_a_declaration_forgets_no_commit(tmp_path):
         survivor.start()
         declared = declaration(survivor, gone)
         assert not declare_lost(cluster, survivor, *declared)
-        # From here on, a run waits for the replacement. An old disk before that would be a second.
-        eventually(lambda: voting(cluster) == [survivor])
         gone.start()
         cluster.wait()
         before = simulation.run(6).load()
@@ -208,6 +206,66 @@ def test_a_copied_folder_waits_for_a_voter_that_runs_on_an_empty_one(tmp_path):
         cluster.wait()
         assert simulation.committed == 3
         assert_same_bits(simulation.read(3), before)
+
+
+@pytest.mark.parametrize("grows", [False, True])
+def test_a_copy_and_an_empty_folder_forget_no_commit_after_every_node_has_restarted(
+    grows, tmp_path
+):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, emptied, lagging = cluster.nodes
+        simulation.run(3)
+        copy_folder(old, tmp_path / "old")
+        lagging.kill()
+        newer = [cluster.add_node() for _ in range(3 if grows else 0)]
+        eventually(lambda: len(voting(cluster)) == (5 if grows else 2))
+        before = simulation.run(6).load()
+        for node in cluster.nodes:
+            node.kill()
+        put_back(old, tmp_path / "old")
+        own = emptied.dir.rename(cluster.dir / "own")
+        for node in (old, emptied, lagging):
+            node.start()
+        declaration(lagging, emptied)
+
+        if not grows:
+            put_back(emptied, own)
+        for node in newer or [emptied]:
+            node.start()
+        cluster.wait()
+        assert simulation.committed == 6
+        assert_same_bits(simulation.read(6), before)
+
+
+def test_a_voter_that_began_as_a_copy_waits_beside_a_later_copy_and_an_empty_folder(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        simulation, _ = commit_and_cut_power(cluster)
+        for node in cluster.nodes:
+            put_back(node, node.dir.rename(cluster.dir / f"moved-{node.index}"))
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, mislaid, lagging = cluster.nodes
+        copy_folder(old, tmp_path / "old")
+        lagging.pause()
+        before = simulation.run(6).load()
+        mislaid.kill()
+        put_back(old, tmp_path / "old")
+        own = mislaid.dir.rename(cluster.dir / "own")
+        for node in (old, mislaid):
+            node.start()
+        lagging.resume()
+        declaration(lagging, mislaid)
+
+        put_back(mislaid, own)
+        mislaid.start()
+        cluster.wait()
+        assert simulation.committed == 6
+        assert_same_bits(simulation.read(6), before)
 
 
 def test_a_second_founder_is_named_and_costs_no_data():
