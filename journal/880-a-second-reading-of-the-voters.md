@@ -15,7 +15,9 @@ Status: current
 
 ## The fixes
 
-- **870.** Nothing found. By reading, it names a successor whenever the former rule went on alone, except on the survivor's own machine.
+- **870.** Nothing found. By reading, it names a successor whenever the former rule went on alone, except on the survivor's own machine. On real nodes, the leader and the follower of a pair each survived
+  a restart, an emptied folder, a deleted log (stopped, running, and with its label), a damaged log, an old copy, and a copy from before a refill. Each was healthy again within about 3 s, with every commit and token.
 - **871, 875, 876.** Read only. Nothing found.
-- **872.** Broken, and fixed in [877](877-a-former-copy-forgave-every-later-copy.md). A wrong mark matters only beside an empty disk. So a file system whose inodes change at each mount turns one empty disk and one restart into a wait for `stratus declare-lost`, and does nothing else.
+- **872.** Broken, and fixed in [877](877-a-former-copy-forgave-every-later-copy.md). A wrong mark matters only beside an empty disk. So a file system whose inodes change at each mount turns one empty disk and one restart into a wait for `stratus declare-lost`, and does nothing else (by reading).
+  Real clusters of 2, 3 and 5 started within 1.3 s after all folders or one were copied, with and without `stratus restore`. Those of 3 and 5 also did with all copied and one emptied.
 - **873.** Its gap is real ([879](879-a-retired-voter-in-a-restore.md)).
