@@ -9,7 +9,7 @@ All of this ran on a machine with a load of 120 to 200, after the fixes of journ
 | check | programs | result |
 |---|---|---|
 | four kinds of random program, ten minutes each, with the usual and with drawn limits of unrolling, twice | 15,000 | no wrong answer. Two gave an answer where NumPy raises an error, both `np.clip` of booleans, and were then fixed (journal 942). 16 passed the limit of 20 s |
-| the same once more, after that fix | 11,600 | no wrong answer. Three gave an answer where NumPy raises a `TypeError`. They are among the known issues |
+| the same once more, after that fix | 11,600 | no wrong answer. Three gave an answer where NumPy raises a `TypeError`. They were then fixed (journal 945) |
 | `make random-models`, on Python 3.11, 3.12 and 3.13 | 2,000 | 1,616 agreed, 202 were refused, and 182 failed in Python too |
 | its second half, `--fast` | 2,000 | all agreed |
 

@@ -55,6 +55,9 @@ It changed two tests, and both are as strict as before. `test_the_sign_of_a_nan_
 `test_a_source_that_the_default_quantum_would_lose_is_refused_before_it_starts` now forks to accept the rounding. That follows from the gauge being a
 part of the simulation's definition, as it is for a steady sum. The error says so, the fork keeps the last commit, and a simulation that 0.2 began still resumes.
 
+Without that fix, the seven cases of `test_nodes_stop_a_lost_source_that_reads_the_state_or_the_iteration` fail. `test_nodes_take_values_that_are_small_only_for_now`
+passes, as it should, and its four cases fail with gauges that count no excuses.
+
 ## The test
 
 `test_a_sound_model_has_the_bits_of_a_stated_quantum` and `test_nodes_take_a_sound_model_that_is_hard_to_probe`, whose cases all fail without the fix.

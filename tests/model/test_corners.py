@@ -346,6 +346,36 @@ def clips_a_boolean_below_the_type_of_its_upper_bound(x, n):
     return float(np.clip(np.float64(x) > 0, -3, np.uint8(n)))
 
 
+@stopped("not the length")
+def takes_a_boolean_for_a_length(x, n):
+    return np.eye(x > 0).sum()
+
+
+@agrees
+def spaces_a_boolean_number_of_points(x, n):
+    return np.linspace(1, 2, x > 0).sum()
+
+
+@stopped("`axis` must be")
+def sorts_along_an_empty_list(x, n):
+    return np.sort(np.array([x, 1.0]), [])[0]
+
+
+@stopped("round an array")
+def rounds_an_array_of_no_dimensions(x, n):
+    return round(np.where(n > 1, x, 1.0))
+
+
+@stopped("round an array")
+def rounds_an_array_of_no_dimensions_to_digits(x, n):
+    return round(np.array(x), 1)
+
+
+@agrees
+def rounds_the_number_in_an_array_of_no_dimensions(x, n):
+    return round(np.float64(np.where(n > 1, x, 1.0))) + round(np.sum(np.array(x)))
+
+
 @stopped("no quantiles")
 def takes_no_quantiles_of_nothing(x, n):
     return np.percentile(np.ones((2, n)), range(n)).sum()
@@ -590,6 +620,37 @@ def adds_to_an_array_of_no_dimensions(x, n):
     for level in range(n):
         alone += level
     return total + alone
+
+
+@agrees
+def adds_to_a_converted_array_of_no_dimensions(x, n):
+    total = np.array(x).astype(float)
+    add_one(total)
+    return total
+
+
+@agrees
+def adds_to_what_is_an_array_of_no_dimensions_on_one_path(x, n):
+    total = np.where(x > 0, x, 0.0)
+    if n:
+        total = total * 2
+    total += 1
+    return total
+
+
+@stopped("another name")
+def shares_one_of_two_arrays_of_no_dimensions(x, n):
+    total = np.array(x) if n else np.array(1.0)
+    add_one(total)
+    return total
+
+
+@stopped("another name")
+def adds_to_an_array_of_no_dimensions_from_a_list(x, n):
+    totals = [np.array(x), np.array(1.0)]
+    total = totals[n % 2]
+    total += 1
+    return totals[0]
 
 
 @stopped("`.flatten()`")

@@ -95,7 +95,15 @@ def _lengths(flow: Flow, shape: Any) -> tuple[Any, ...]:
     given = lists.known_items(flow, shape) if lists.is_sequence(shape) else [shape]
     if not given:
         raise UserCodeError("an array needs a fixed number of dimensions, and at least one.")
-    return tuple(as_index(flow, length) for length in given)
+    return tuple(_as_length(flow, length) for length in given)
+
+
+def _as_length(flow: Flow, length: Any) -> Any:
+    if isinstance(length, Choice):
+        return flow.cases(length, lambda option: _as_length(flow, option))
+    if python_type(length) is bool and not flow.as_in_0_2:
+        flow.fail("TypeError: a boolean is not the length of an array. Use `int`")
+    return as_index(flow, length)
 
 
 @intrinsic(np.zeros, np.empty, fold=False)

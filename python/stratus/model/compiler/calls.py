@@ -79,7 +79,8 @@ def call(
     if isinstance(function, Choice):
         return flow.cases(function, lambda it: call(flow, it, arguments, keywords))
     if isinstance(function, Method):
-        return call(flow, function.function, (function.subject, *arguments), keywords)
+        result = call(flow, function.function, (function.subject, *arguments), keywords)
+        return _as_array(flow, result) if _copies_an_array(flow, function) else result
     if isinstance(function, types.MethodType) and not _is_random(function):
         return call(flow, function.__func__, (function.__self__, *arguments), keywords)
     if isinstance(function, functools.partial):
@@ -109,9 +110,20 @@ def call(
     if is_users and is_numpys and function.__name__ in _KEEP_DTYPES and "dtype" not in keywords:
         result = arrays.made_from_lists(flow, result, arguments[: _KEEP_DTYPES[function.__name__]])
     if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
-        result = Scalar(result.value, result.type)
-        flow.no_dimensions.add(result)
+        return _as_array(flow, result)
     return result
+
+
+def _copies_an_array(flow: "ModelFlow", method: Method) -> bool:
+    is_array = isinstance(method.subject, Scalar) and method.subject in flow.no_dimensions
+    return is_array and _name(method.function).endswith("astype")
+
+
+def _as_array(flow: "ModelFlow", number: Scalar) -> Scalar:
+    """An array of no dimensions."""
+    made = Scalar(number.value, number.type)
+    flow.no_dimensions.add(made)
+    return made
 
 
 def _read_only(flow: "ModelFlow", value: Any) -> Any:

@@ -154,8 +154,16 @@ def _mapped(count: int, on_numbers: Callable[..., Any]) -> Callable[..., Any]:
     return _with_arity(count, apply)
 
 
+def _fail_for_an_array(flow: Flow, value: Any) -> None:
+    """An array of no dimensions passes for a number, but has no `__round__` or `__trunc__`."""
+    if isinstance(value, Scalar) and value in flow.no_dimensions:
+        flow.fail("TypeError: only NumPy's functions round an array. Use `float` first")
+
+
 def _rounding(name: str) -> Callable[..., Any]:
     def apply(flow: Flow, value: Any = 0, /) -> Any:
+        if name in ("rint", "trunc"):
+            _fail_for_an_array(flow, value)
         if type_of(flow, value).dtype[0] != "f":
             return as_index(flow, value) if name == "trunc" else as_integer(flow, value)
         x = as_float(flow, value)
@@ -232,6 +240,7 @@ fma = primitive(lambda flow, *values: flow.call_math("fma", *(as_float(flow, it)
 rint = primitive(lambda flow, value: as_float(flow, value).intrinsic("rint"))
 is_numpys_boolean = primitive(lambda flow, value: python_type(value) is np.bool_)
 with_sign_of = primitive(_with_sign_of)
+fail_for_an_array = primitive(_fail_for_an_array)
 round_to_integer = primitive(_rounding("rint"))
 logarithm, hypot_of_two = primitive(_math_function("log")), primitive(_math_function("hypot"))
 

@@ -104,7 +104,9 @@ def _pick(flow: Flow, items: Sequence[Any], index: Value) -> Any:
     for number, row in enumerate(rows[1:], 1):
         chosen, triples = index.equals(number), zip(row, leaves, kinds, strict=True)
         leaves = [flow.select(chosen, *triple) for triple in triples]
-    return merging.build(type, iter(leaves))
+    item = merging.build(type, iter(leaves))
+    flow.note_arrays(item, items)
+    return item
 
 
 def _frozen(value: Any) -> Any:

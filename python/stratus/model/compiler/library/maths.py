@@ -10,6 +10,7 @@ from stratus.model.compiler import registry
 from stratus.model.compiler.arrays import index_of
 from stratus.model.compiler.elementwise import map_items
 from stratus.model.compiler.functions import (
+    fail_for_an_array,
     fma,
     hypot_of_two,
     is_numpys_boolean,
@@ -39,6 +40,7 @@ def round_number(number, ndigits=None):
         raise TypeError("NumPy's booleans cannot be rounded")
     if ndigits is None:
         return round_to_integer(number)
+    fail_for_an_array(number)
     if origin(number) == "NUMPY":
         return np.round(number, ndigits)
     if origin(number) == "EITHER":

@@ -124,7 +124,7 @@ def linspace(start, stop, num=50, endpoint=True):
     if np.asarray(start + stop).dtype == np.float32:
         refuse("give `linspace` its ends as `float(...)`.")
     start, stop = float(start), float(stop)
-    made, parts = np.zeros(num), num - 1 if endpoint else num
+    made, parts = np.zeros(index_of(num)), num - 1 if endpoint else num
     step = (stop - start) / parts if parts > 0 else stop - start
     for index in range(num):
         made[index] = index * step + start
