@@ -72,20 +72,31 @@ fn an_empty_store_takes_two_pages_and_cannot_be_opened_twice() {
     assert!(matches!(open(&path), Err(Error::Locked)));
 }
 
-#[test]
-fn a_newer_format_is_refused_and_left_alone() {
+fn assert_is_refused_and_left_alone(format: u8) {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("records");
     drop(open(&path).unwrap());
     let mut bytes = std::fs::read(&path).unwrap();
     for copy in bytes.chunks_mut(512) {
-        copy[8] = 99;
+        copy[8] = format;
         let checksum = twox_hash::XxHash3_64::oneshot(&copy[..504]);
         copy[504..512].copy_from_slice(&checksum.to_le_bytes());
     }
     std::fs::write(&path, &bytes).unwrap();
-    assert!(matches!(open(&path), Err(Error::OtherFormat { found: 99, .. })));
+    assert!(
+        matches!(open(&path), Err(Error::OtherFormat { found, .. }) if found == u32::from(format))
+    );
     assert_eq!(std::fs::read(&path).unwrap(), bytes);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_alone() {
+    assert_is_refused_and_left_alone(99);
+}
+
+#[test]
+fn the_format_that_was_never_released_is_refused_and_left_alone() {
+    assert_is_refused_and_left_alone(7);
 }
 
 #[test]
