@@ -151,3 +151,22 @@ fn a_fourth_copy_is_given_up_beside_slow_holders_but_not_beside_those_that_are_c
         assert_eq!(cluster.ledger().holders(Name::Parcel(id)).len(), left);
     }
 }
+
+#[test]
+fn a_batch_that_became_too_large_on_its_way_is_refused_as_its_retry_is() {
+    let mut forecast = Forecast::new(1);
+    let [early, late] = ["early", "late"].map(|id| {
+        let Command::AddParcel(mut it) = forecast.record(id.into(), 0) else { unreachable!() };
+        it.batches[0].rows = 2_000_000;
+        Command::AddParcel(it)
+    });
+    forecast.cluster.command(early.clone()).unwrap();
+    let Command::Join(mut small) = forecast.cluster.join_command(9, 9, 9) else { unreachable!() };
+    small.memory_bytes = 128 << 20;
+    forecast.cluster.command(Command::Join(small)).unwrap();
+
+    let refusal = forecast.cluster.command(late).unwrap_err();
+    assert!(matches!(&refusal, Error::TooLarge(why) if why.contains("smaller batches")));
+    forecast.cluster.command(early).unwrap();
+    assert_eq!(forecast.simulation().next_sequence, 1);
+}
