@@ -111,10 +111,11 @@ def all_columns(
             if not any(name == other and _is_copy(label, column) for other, column in pairs):
                 pairs.append((name, label))
     columns: dict[str, Any] = {}
+    has_keys = any(_count_levels(holder) > 1 for holder in holders)
     for name, column in pairs:
-        # An index of integers that has no name only numbers the rows.
+        # An index of integers that has no name, and no other level, only numbers the rows.
         kind = str(getattr(column, "type", getattr(column, "dtype", "")))
-        if name.startswith("__index_level_") and re.match(r"(?i)u?int\d", kind):
+        if name.startswith("__index_level_") and re.match(r"(?i)u?int\d", kind) and not has_keys:
             continue
         if name in PLACE and split_units(column)[1]:
             with contextlib.suppress(InvalidError):
@@ -136,6 +137,13 @@ def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
         (f"__index_level_{level}__" if name is None else str(name), index.get_level_values(level))
         for level, name in enumerate(index.names)
     ]
+
+
+def _count_levels(holder: Any) -> int:
+    """The number of levels in the index of a table or a Series."""
+    if isinstance(holder, pa.Table | pa.RecordBatch):
+        return len((holder.schema.pandas_metadata or {}).get("index_columns", []))
+    return getattr(getattr(holder, "index", None), "nlevels", 0)
 
 
 def _is_copy(label: Any, column: Any) -> bool:

@@ -7,7 +7,7 @@ import contextlib
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Any, cast
+from typing import Any
 
 from stratus.decoding import is_labelled
 
@@ -35,8 +35,9 @@ def remotes_given(source: Any, fields: Sequence[str]) -> list[Any]:
     ]
     # A Dataset that was loaded still has the store that it is to close.
     opener = getattr(getattr(source, "_close", None), "__self__", None)
-    if is_remote and hasattr(opener, "zarr_group"):
-        stores.append(cast("Any", opener).zarr_group.store_path)
+    group = getattr(opener, "zarr_group", None)
+    if group is not None and (is_remote or not where or group.path):
+        stores.append(group.store_path)
     found = {str(store): store for store in stores or ([where] if is_remote else [])}
     # A node never says that a chunk is missing.
     return [store for name, store in found.items() if "/v1/simulations/" not in name]
@@ -73,8 +74,10 @@ def _is_lazy(array: Any) -> bool:
 
 
 def _behind(array: Any) -> Iterator[Any]:
-    """The paths that an array reads. For a Zarr group that has none, its place in its store."""
-    """Looks through the wrappers of xarray and Dask. Only xarray's readers of files say a path."""
+    """The paths that an array reads. For a Zarr group that has none, its place in its store.
+
+    Looks through the wrappers of xarray and Dask. Only xarray's readers of files say a path.
+    """
     library = type(array).__module__.partition(".")[0]
     if _is_lazy(array):
         if where := array.encoding.get("source"):
