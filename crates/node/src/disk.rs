@@ -168,7 +168,10 @@ impl Disk {
             inbox.report(Event::DiskCapacity(budget_bytes.min(used_bytes + available_bytes)));
             let Some(_turn) = background.try_lock() else { return };
             let bytes = (used_bytes / SCRUB_STEPS).max(MIN_SCRUB_BYTES);
-            let Scrubbed { lost, unreadable, .. } = store.scrub(bytes);
+            let Scrubbed { lost, unreadable, found: hidden, .. } = store.scrub(bytes);
+            if !hidden.is_empty() {
+                inbox.report(Event::Found(hidden.into_iter().map(found).collect()));
+            }
             if !unreadable.is_empty() {
                 inbox.report(Event::Unreadable(unreadable));
             }

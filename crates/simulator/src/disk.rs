@@ -203,7 +203,10 @@ impl World {
         let delay = self.between(4000..16_000);
         self.after(delay, move |world| {
             let Some(process) = world.process(id) else { return };
-            let Scrubbed { lost, unreadable, .. } = process.store.scrub(u64::MAX);
+            let Scrubbed { lost, unreadable, found: hidden, .. } = process.store.scrub(u64::MAX);
+            if !hidden.is_empty() {
+                world.tell(id, Event::Found(found(hidden)));
+            }
             for name in lost {
                 world.marks.insert("scrubbing found rot");
                 world.report_damage(id, Event::Corrupted(name));

@@ -31,6 +31,8 @@ pub struct Recovered {
     /// The pages that may hold a record which only a bad sector kept from being found. They may
     /// overlap each other, the records that were found, and the disk's end.
     pub doubtful: Vec<Extent>,
+    /// The pages that could not be read.
+    pub bad_pages: Vec<u64>,
 }
 
 /// The valid fragments of one version of a record, by their offsets in its payload.
@@ -90,7 +92,8 @@ pub fn recover(
         }
         Ok(bad_pages)
     });
-    let mut doubtful = Vec::from_iter(scanned.map_err(Error::Failed)?.into_iter().map(around));
+    let bad_pages = scanned.map_err(Error::Failed)?;
+    let mut doubtful = Vec::from_iter(bad_pages.iter().copied().map(around));
     let writings = writings.into_inner().expect("no thread panics");
     let next_sequence = writings.last_key_value().map_or(0, |(stamp, _)| stamp.sequence + 1);
     let mut records = BTreeMap::new();
@@ -102,7 +105,7 @@ pub fn recover(
             doubtful.extend(extents.into_values());
         }
     }
-    Ok(Recovered { records, next_sequence, doubtful })
+    Ok(Recovered { records, next_sequence, doubtful, bad_pages })
 }
 
 /// The pages of any fragment that has `page` in it.

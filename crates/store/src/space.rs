@@ -140,15 +140,26 @@ impl Space {
         }
     }
 
+    /// The doubtful extents, in order. No two touch.
+    pub fn doubtful(&self) -> Vec<Extent> {
+        let mut merged = Space::new(0, 0, Vec::new());
+        self.doubtful.iter().for_each(|&extent| merged.give_back(extent));
+        merged.take_holes()
+    }
+
+    /// Frees the doubtful extents, but for the parts that are `taken`.
+    pub fn free_doubtful(&mut self, taken: Vec<Extent>) {
+        self.give_back_except(&self.doubtful(), taken);
+        self.doubtful.clear();
+    }
+
     pub fn set_aside_pages(&self) -> u64 {
         self.set_aside.iter().chain(&self.doubtful).map(|extent| extent.pages).sum()
     }
 
-    /// Frees the extents that were set aside.
+    /// Frees the extents that were set aside and hold nothing.
     pub fn take_back_set_aside(&mut self) {
-        let (bad, doubtful) =
-            (std::mem::take(&mut self.set_aside), std::mem::take(&mut self.doubtful));
-        bad.into_iter().chain(doubtful).for_each(|extent| self.give_back(extent));
+        std::mem::take(&mut self.set_aside).into_iter().for_each(|extent| self.give_back(extent));
     }
 
     /// Moves the end down as far towards `goal` as the pages in use allow.

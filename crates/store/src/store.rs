@@ -1,6 +1,6 @@
 //! The records of one disk, shared between threads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::ops::Bound;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -22,6 +22,10 @@ use crate::{Disk, Entry, Error, MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES, Rec
 const KEPT_PAGES: u64 = 4096;
 
 const MAX_OPENING_THREADS: u64 = 8;
+/// The sequence numbers that an opening skips after bad sectors, which may hide the newest records.
+const HIDDEN_SEQUENCES: u64 = 1 << 32;
+/// The most steps of scrubbing between two tries of a bad page. A try can stall a disk for seconds.
+const MAX_STEPS_PER_TRY: u64 = 32;
 
 type LabelTest = fn(&[u8]) -> bool;
 
@@ -35,7 +39,8 @@ pub struct Store {
     /// Held from a group's first write to its flush, and locked before `index`. The OS reports a
     /// failed write to only one flush, so that flush must be the writer's own.
     writer: Mutex<Writer>,
-    /// Held while the rest of the disk is read. Taken after `writer` and before `index`.
+    /// Held while the rest of the disk is read, and while doubtful pages are read or freed. Taken
+    /// after `writer` and before `index`.
     deferred: Mutex<Deferred>,
     index: Mutex<Index>,
     /// How many reads scrubbing and scans have finished.
@@ -57,6 +62,10 @@ struct Deferred {
     unread: Vec<Extent>,
     /// The records that were found there, until they are asked for.
     found: Vec<Entry>,
+    /// The pages that a scan could not read, in the order in which they are to be tried again.
+    bad_pages: VecDeque<u64>,
+    /// The steps of scrubbing that have found some in that list.
+    steps: u64,
 }
 
 struct Index {
@@ -91,6 +100,9 @@ pub struct Scrubbed {
     /// The names of records that the disk failed to read. The store keeps them, because the error
     /// may pass.
     pub unreadable: Vec<Vec<u8>>,
+    /// The records that bad pages hid from the opening, and that the store has from now on. As at
+    /// an opening, some may have been released before it.
+    pub found: Vec<Entry>,
     /// How much was read.
     pub bytes: u64,
     /// Whether the step reached the last record, so that the next begins a new round.
@@ -150,7 +162,9 @@ impl Store {
         let mut space = Space::new(FIRST_RECORD_PAGE, end, taken);
         let unread = deferring.map(|_| space.take_holes()).unwrap_or_default();
         space.set_aside_doubtful(&recovered.doubtful);
-        let sequence = recovered.next_sequence.max(min_sequence);
+        let bad_pages = VecDeque::from(recovered.bad_pages);
+        let skipped = if bad_pages.is_empty() { 0 } else { HIDDEN_SEQUENCES };
+        let sequence = recovered.next_sequence.max(min_sequence) + skipped;
         let next = Stamp { sequence, opening };
         let store = Store {
             disk,
@@ -164,7 +178,7 @@ impl Store {
                 map: None,
                 has_written: false,
             }),
-            deferred: Mutex::new(Deferred { unread, found: Vec::new() }),
+            deferred: Mutex::new(Deferred { unread, found: Vec::new(), bad_pages, steps: 0 }),
             index: Mutex::new(Index {
                 places,
                 covered,
@@ -218,7 +232,49 @@ impl Store {
             space.set_aside_doubtful(doubtful);
             space.set_aside_doubtful(&recovered.doubtful);
         }
+        deferred.bad_pages.extend(recovered.bad_pages);
         Ok(deferred)
+    }
+
+    /// Tries one of the bad pages again, ever less often. If it can be read, scans the doubtful
+    /// pages, and lists the records there that have not been written again.
+    fn find_hidden(&self) -> Option<Vec<Entry>> {
+        let mut deferred = lock(&self.deferred);
+        let page = *deferred.bad_pages.front().filter(|_| deferred.unread.is_empty())?;
+        deferred.steps += 1;
+        let steps = deferred.steps;
+        (steps.is_power_of_two() || steps.is_multiple_of(MAX_STEPS_PER_TRY)).then_some(())?;
+        deferred.bad_pages.rotate_left(1);
+        self.disk.read_uncached(page, Buffer::default().pages(1)).ok()?;
+        let (secret, doubtful) = (self.superblock.secret, lock(&self.index).space.doubtful());
+        let recovered = recover(&*self.disk, secret, &doubtful, 1, &self.background_reads).ok()?;
+        deferred.bad_pages = recovered.bad_pages.into();
+        let (mut index, mut taken, mut found) = (lock(&self.index), Vec::new(), Vec::new());
+        for (name, (entry, place)) in recovered.records {
+            if !index.places.contains_key(&name) {
+                if !(self.is_deferred)(&entry.label) {
+                    index.covered.extend(place.extents.iter().map(|&it| (it.first, it)));
+                }
+                taken.extend(&place.extents);
+                index.places.insert(name, place);
+                found.push(entry);
+            }
+        }
+        index.space.free_doubtful(taken);
+        index.space.set_aside_doubtful(&recovered.doubtful);
+        Some(found)
+    }
+
+    /// Calls `lay_out` with more and more of the pages that were kept out of use. The doubtful ones
+    /// come last, and are kept if even they are too few.
+    fn make_room(&self, lay_out: impl Fn() -> Result<Layout, Error>) -> Result<Layout, Error> {
+        let _no_scan = self.read_the_rest()?;
+        lock(&self.index).space.take_back_set_aside();
+        lay_out().or_else(|_| {
+            let doubtful = lock(&self.index).space.doubtful();
+            lock(&self.index).space.free_doubtful(Vec::new());
+            lay_out().inspect_err(|_| lock(&self.index).space.set_aside_doubtful(&doubtful))
+        })
     }
 
     /// A random id, drawn when the disk was first used. A copy of the disk has the same id.
@@ -251,12 +307,7 @@ impl Store {
             Layout::new(records, first, space, limit_pages)
                 .inspect_err(|_| space.shrink_towards(end))
         };
-        // There may be room among the pages that have not been read.
-        let layout = lay_out().or_else(|_| {
-            drop(self.read_the_rest()?);
-            lock(&self.index).space.take_back_set_aside();
-            lay_out()
-        })?;
+        let layout = lay_out().or_else(|_| self.make_room(lay_out))?;
         let placed = records.iter().zip(&layout.places);
         let prompt = placed.filter(|(record, _)| !(self.is_deferred)(&record.label));
         let prompt = Vec::from_iter(prompt.map(|(_, place)| &place.extents));
@@ -410,6 +461,7 @@ impl Store {
                 false => {}
             }
         }
+        step.found = self.find_hidden().unwrap_or_default();
         step
     }
 

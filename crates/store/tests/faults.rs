@@ -410,6 +410,60 @@ fn a_record_that_a_few_bad_pages_hid_from_one_start_is_found_by_the_next() {
     }
 }
 
+/// Opens a disk as a node does, while the first page that holds a record fails its reads.
+fn open_with_a_bad_page(disk: &SimulatedDisk, budget_bytes: u64) -> Store {
+    disk.fail(Some(Failure::BadPages(3, 4)));
+    Store::open_deferring(disk.clone(), CLUSTER, budget_bytes, <[u8]>::is_empty).unwrap().0
+}
+
+#[test]
+fn a_file_that_cannot_grow_keeps_a_hidden_record_while_it_has_free_pages() {
+    for is_refused_first in [false, true] {
+        let (disk, hidden) = (SimulatedDisk::new(1), record(1, 100));
+        let store = open(&disk).0;
+        store.write(&[hidden.clone(), record(5, 5 << 20), record(2, 1 << 20)]).unwrap();
+        store.release(&record(2, 0).name);
+        store.write(&[record(6, 100)]).unwrap();
+        let store = open_with_a_bad_page(&disk, disk.pages().unwrap() * PAGE);
+        disk.fail(None);
+        if is_refused_first {
+            assert!(store.write(&[record(3, 13 << 20)]).is_err());
+        }
+        store.write(&[record(4, 100)]).unwrap();
+        assert!(holds(&open(&disk).0, &hidden));
+    }
+}
+
+#[test]
+fn a_hidden_record_does_not_come_back_in_place_of_its_replacement() {
+    let disk = SimulatedDisk::new(1);
+    open(&disk).0.write(&[record(1, 100), record(2, 100)]).unwrap();
+    disk.fail(Some(Failure::BadPages(3, 5)));
+    let store = open(&disk).0;
+    disk.fail(None);
+    store.write(&[record(2, 200)]).unwrap();
+    assert!(holds(&open(&disk).0, &record(2, 200)));
+}
+
+#[test]
+fn scrubbing_finds_a_hidden_record_once_its_pages_can_be_read() {
+    for hidden in [record(1, 100), record(0, 100), record(1, 10 << 20), record(0, 10 << 20)] {
+        let disk = SimulatedDisk::new(1);
+        let store = Store::open_deferring(disk.clone(), CLUSTER, u64::MAX, <[u8]>::is_empty);
+        store.unwrap().0.write(&[hidden.clone(), record(3, 1 << 20)]).unwrap();
+        let store = open_with_a_bad_page(&disk, u64::MAX);
+        store.verify_deferred().unwrap();
+        let found = || Vec::from_iter((0..256).flat_map(|_| store.scrub(0).found));
+        assert_eq!(found(), []);
+        disk.fail(None);
+        assert!(found().iter().map(|it| &it.name).eq([&hidden.name]));
+        store.write(&[record(4, 12 << 20), record(27 * 1000, 100)]).unwrap();
+        assert!(holds(&store, &hidden));
+        assert_eq!(store.usage().used_bytes, store.sizes().iter().map(|it| it.1).sum());
+        assert!(holds(&open(&disk).0, &hidden));
+    }
+}
+
 #[test]
 fn a_part_of_the_disk_that_is_away_is_noticed_however_few_records_it_holds() {
     let disk = SimulatedDisk::new(1);

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use super::LocalStore;
 use super::catalog::predecessor;
 use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE};
-use crate::{FileId, Name};
+use crate::{Effect, FileId, Name, RecoveredRecord};
 
 /// Handles the disk's report that it has failed to read, with the names of the records concerned.
 /// There are none if it has failed to verify the deferred records.
@@ -28,6 +28,17 @@ pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
     if cx.failed_write.get().is_none() {
         tracing::error!("a read failed; taking no work until the disk recovers");
         cx.failed_write.set(Some(MIN_PROBE_BYTES));
+    }
+    cx.fault_detected.notify();
+}
+
+/// Handles records that the disk could not read at the start, as if they had been withdrawn then.
+pub(crate) fn on_found(cx: &Rc<LocalStore>, found: Vec<RecoveredRecord>) {
+    for RecoveredRecord { name: disk_name, label, bytes } in found {
+        match (postcard::from_bytes::<(Name, u8)>(&disk_name), postcard::from_bytes(&label)) {
+            (Ok((name, _)), Ok(label)) => cx.catalog.borrow_mut().add_withdrawn(name, label, bytes),
+            _ => cx.rt.emit(Effect::Release(disk_name)),
+        }
     }
     cx.fault_detected.notify();
 }

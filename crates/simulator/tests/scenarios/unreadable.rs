@@ -172,6 +172,29 @@ fn a_commit_that_only_a_lease_keeps_has_not_expired_while_it_may_be_read_again()
 }
 
 #[test]
+fn a_block_that_no_holder_could_read_at_its_start_counts_again_without_a_restart() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let sim = scene.sim;
+        scene.world.until("it is copied", |it| it.ledger().lacking_copies() == 0);
+        let plan = scene.world.ledger().checkpoints[&scene.simulation().state(0)].plan();
+        let name = Name::Block(BlockId { sim, block: plan.assignments[0].block, iteration: 0 });
+        for host in scene.world.hosts() {
+            let page = scene.world.pages_of(host, name)[0];
+            scene.world.kill(host);
+            scene.world.fail_disk(host, Some(Failure::BadPages(page, page + 1)));
+        }
+        scene.world.hosts().into_iter().for_each(|host| scene.world.start(host));
+        scene.world.until("it is missed", |world| world.ledger().holders(name).is_empty());
+        scene.world.pass(20 * SECOND);
+        scene.world.hosts().into_iter().for_each(|host| scene.world.fail_disk(host, None));
+        scene.world.until("it is found", |world| world.ledger().holders(name).len() == 3);
+        scene.world.run(sim, 3).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn a_bad_sector_in_free_space_does_not_keep_its_node_out_of_work() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
