@@ -337,6 +337,21 @@ fn a_stream_of_leases_does_not_keep_an_anchor_from_expiring() {
 }
 
 #[test]
+fn a_stream_of_anchors_does_not_keep_a_leased_commit_from_its_third_copy() {
+    let mut scene = Scene::new(0, 3, |_| {});
+    let sim = scene.sim;
+    // With these times, the next anchor comes before the last has been copied.
+    scene.world.set_times(SECOND / 50, Duration::from_nanos(100));
+    scene.world.set_message_time(SECOND / 1000);
+    scene.world.run(sim, 7).unwrap();
+    pin(&mut scene, None);
+    scene.world.call(Request::Run { sim, until: 100_000 }).unwrap();
+    scene.world.pass(10 * SECOND);
+    assert!(scene.simulation().oldest() > 0);
+    assert!(scene.world.ledger().has_copies(scene.simulation().state(7), 3));
+}
+
+#[test]
 fn a_lease_outlasts_any_number_of_later_ones() {
     let mut scene = Scene::new(0, 3, |it| it.grid = Grid::new([1, 4, 4], [false; 3]).unwrap());
     scene.world.set_times(SECOND / 10_000, Duration::from_nanos(100));
