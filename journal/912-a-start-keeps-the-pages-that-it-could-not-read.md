@@ -1,6 +1,6 @@
 # 912. A start keeps the pages that it could not read
 
-Status: current
+Status: current; extended by 915
 
 **How it showed.** Three real nodes had files of 1.5 MiB, and were started while everything beyond the first MiB failed its reads, as when one target of a parallel
 file system is away. After the errors had ended and the nodes had been restarted, the initial state was gone.
@@ -16,4 +16,4 @@ A later start finds the record if its pages can be read by then. They are used o
 
 **Cost.** The file can grow by 8 MiB for each bad place, and by the remains of released records. A file whose last 64 KiB are bad for good has to be removed, as one with a bad MiB has.
 
-**What remains.** A running node does not look for such a record again. If every holder started without it, reads answer 503 until one of them is restarted.
+**What remained.** A running node did not look for such a record again. See [915](915-a-running-node-finds-the-records-that-its-start-missed.md).
