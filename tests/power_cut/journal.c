@@ -7,8 +7,9 @@
  *
  *   POWER_CUT_FOLDER   the folder whose files are followed
  *   POWER_CUT_JOURNAL  a folder for the journals, on the same file system
- *   POWER_CUT_SHARED   a file of three int64, shared by all processes:
- *                      operations until the cut; the longest flush in microseconds; writes seen
+ *   POWER_CUT_SHARED   a file of four int64, shared by all processes:
+ *                      operations until the cut; the longest flush in microseconds; writes seen;
+ *                      flushes of a file whose new name was not yet flushed
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,12 +29,15 @@
 #include <time.h>
 #include <unistd.h>
 
-enum { LOCKS = 61 };
-enum { COUNTDOWN, FLUSH_US, WRITES };
+enum { LOCKS = 61, MAX_RENAMED = 64 };
+enum { COUNTDOWN, FLUSH_US, WRITES, EARLY_FLUSHES };
 
 static const char *folder, *journal;
 static int64_t *shared;
 static pthread_mutex_t names = PTHREAD_MUTEX_INITIALIZER, locks[LOCKS];
+/* The files that were renamed since the folder's last flush. `names` guards them. */
+static ino_t renamed[MAX_RENAMED];
+static int renamed_count;
 
 static int raw_open(const char *path, int flags, int mode) {
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
@@ -50,7 +54,7 @@ __attribute__((constructor)) static void initialise(void) {
     const char *path = getenv("POWER_CUT_SHARED");
     if (!path) return;
     int fd = raw_open(path, O_RDWR, 0);
-    shared = mmap(0, 3 * sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
+    shared = mmap(0, 4 * sizeof *shared, PROT_READ | PROT_WRITE, MAP_SHARED, fd, 0);
     check(shared != MAP_FAILED, "POWER_CUT_SHARED");
     close(fd);
     journal = getenv("POWER_CUT_JOURNAL");
@@ -133,11 +137,20 @@ int ftruncate64(int fd, off64_t length) {
     CHANGE(fd, length, -1, syscall(SYS_ftruncate, fd, length));
 }
 
+/* A flush makes nothing durable while a cut can still take the file's name away. */
+static void count_if_early(ino_t inode) {
+    pthread_mutex_lock(&names);
+    for (int n = 0; n < renamed_count; n++)
+        if (renamed[n] == inode) __atomic_add_fetch(&shared[EARLY_FLUSHES], 1, __ATOMIC_SEQ_CST);
+    pthread_mutex_unlock(&names);
+}
+
 /* The real flush is left out: the journal is what decides what lasts. */
 static int flush(int fd, long call) {
     struct stat it;
     char path[PATH_MAX];
     if (!is_followed(fd, &it)) return syscall(call, fd);
+    if (!S_ISDIR(it.st_mode)) count_if_early(it.st_ino);
     pthread_mutex_t *lock = S_ISDIR(it.st_mode) ? &names : &locks[it.st_ino % LOCKS];
     pthread_mutex_lock(lock);
     struct timespec now;
@@ -147,6 +160,7 @@ static int flush(int fd, long call) {
     if (S_ISDIR(it.st_mode)) snprintf(path, sizeof path, "%s/names", journal);
     else journal_of(it.st_ino, path);
     syscall(SYS_unlinkat, AT_FDCWD, path, 0);
+    if (S_ISDIR(it.st_mode)) renamed_count = 0;
     pthread_mutex_unlock(lock);
     return 0;
 }
@@ -180,6 +194,8 @@ static long after_renaming(long result) {
 int rename(const char *from, const char *to) {
     if (!is_inside(to)) return syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to);
     before_renaming(from, to);
+    struct stat it;
+    if (!stat(from, &it) && renamed_count < MAX_RENAMED) renamed[renamed_count++] = it.st_ino;
     return after_renaming(syscall(SYS_renameat, AT_FDCWD, from, AT_FDCWD, to));
 }
 

@@ -27,7 +27,7 @@ MAX_FLUSH_US = 10_000
 COUNTDOWN_TIMEOUT_S = 3
 NEVER = 1 << 60
 #: The positions of the numbers that `journal.c` shares with all processes.
-COUNTDOWN, FLUSH_US, WRITES = range(3)
+COUNTDOWN, FLUSH_US, WRITES, EARLY_FLUSHES = range(4)
 CHANGE_HEADER = struct.Struct("4q")
 
 
@@ -49,7 +49,7 @@ class PowerSupply:
         self._library = folder / "journal.so"
         source = Path(__file__).with_name("journal.c")
         subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", self._library, source], check=True)
-        (folder / "shared").write_bytes(struct.pack("3q", NEVER, MAX_FLUSH_US, 0))
+        (folder / "shared").write_bytes(struct.pack("4q", NEVER, MAX_FLUSH_US, 0, 0))
         with (folder / "shared").open("r+b") as file:
             self._shared = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
 
@@ -57,6 +57,14 @@ class PowerSupply:
     def writes(self) -> int:
         """How many writes have been journalled."""
         return self._shared[WRITES]
+
+    @property
+    def early_flushes(self) -> int:
+        """How often a file was flushed after a rename, and before its folder.
+
+        A cut seldom shows that, because any later flush of the folder hides it.
+        """
+        return self._shared[EARLY_FLUSHES]
 
     def connect(self, node: LocalNode) -> None:
         self._journal(node).mkdir(parents=True)

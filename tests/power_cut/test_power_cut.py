@@ -93,6 +93,7 @@ def cut_power_repeatedly(folder: Path, seed: int, nodes: int, cuts: int, lost_di
                 power.cut(cluster.nodes, loses_all=random.random() < 0.5)
             start_all(cluster)
             check_recovery(cluster, clients)
+            assert not power.early_flushes, "a file was relied on before its name was flushed"
             if lost_disks:
                 sim.cancel()
                 cluster.wait()
