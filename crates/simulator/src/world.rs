@@ -137,12 +137,6 @@ impl World {
         self.every(AUDIT_PERIOD, World::audit_holders);
     }
 
-    /// Goes on until just after the next audit of the listed holders.
-    pub fn pass_an_audit(&mut self) {
-        let since_ms = self.now.as_millis() % AUDIT_PERIOD.as_millis();
-        self.pass(AUDIT_PERIOD - Duration::from_millis(since_ms as u64));
-    }
-
     /// The ledger as of the newest entry that the log has committed, which no node may know yet.
     pub fn ledger(&self) -> &Ledger {
         self.consensus.log.ledger()

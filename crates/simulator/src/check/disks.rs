@@ -239,7 +239,7 @@ impl World {
     }
 
     /// Requires every holder that the ledger lists to hold what it is listed for.
-    pub(crate) fn audit_holders(&mut self) {
+    pub fn audit_holders(&mut self) {
         self.survey_all();
         if let Some((member, name)) = self.false_holder() {
             let (node, url) = (member.id, &member.url);
