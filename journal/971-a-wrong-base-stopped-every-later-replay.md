@@ -1,6 +1,6 @@
 # 971. A wrong block under a right one stopped every later replay
 
-Status: current
+Status: current, but [976](976-a-wrong-base-outlived-a-restart.md) frees the blocks sooner, and replaces the second test and what remains
 
 **How it showed.** A faulty machine computed iteration 1 of a replay wrongly, and the replay stopped. The model rounded the wrong bit away, so iteration 2 was right,
 and a reader's lease kept it. After the machine was mended and the failure cleared, the next replay stopped again and blamed sound machines. No wrong cell was served.
