@@ -6,17 +6,19 @@ Status: current
 The node needed that time: it was listed for a block on a wrong base until its first review of chains. With the wait taken out, the replay reused the wrong base and stopped the simulation, on six seeds of six.
 No wrong cell was served. 924554cb (kept as c66de0b) lists this as an open defect.
 
-**Cause.** Suspect blocks were freed in the background, while the node already took work. And a block of an open iteration is never released.
+**Cause.** Suspect blocks were freed in the background, while the node already took work.
 
-**Fix.** A node frees its suspect blocks as it joins. Before the join it rewrites the kept blocks of their chains whole, and releases the suspects whose iterations are not open.
-The join voids its earlier receipts, so it then releases the others, before it takes any work. A kept block that matches its commit is never released, and is replaced only once the whole block is flushed.
+**Fix.** A node frees its suspect blocks before it joins. It rewrites the kept blocks of their chains whole, and releases the suspects whose iterations are not open.
+A kept block that matches its commit is never released, and is replaced only once the whole block is flushed.
 A suspect that is withdrawn and restored also stays suspect.
 
 **Tests.** `a_node_that_was_down_across_two_replays_does_not_keep_a_wrong_base` is stricter. It starts the node at any phase, audits the holders as soon as the node has joined, and reads at once.
-It also leases iteration 2, which on one seed of six had been dropped before the node returned. `a_node_that_joins_during_a_replay_does_not_reuse_a_wrong_base` is new.
-The planted bug is `joining-node-keeps-a-wrong-base`.
+It also leases iteration 2, which on one seed of six had been dropped before the node returned.
+It fails on six seeds of six with the planted bug `joining-node-keeps-a-wrong-base`.
 
 **Cost.** The rewriting of 971 now comes before the join, so a node that holds recomputed commits joins later by that time. It was not timed.
 
-**What remains**, by reading. A replay can stop once more if the failure is cleared before a running node has rewritten its chains, if a node missed the whole failure and did not restart,
-or if its disk is too full for the rewriting. None of these was staged. Each takes a faulty processor, and a model that rounds the wrong bit away.
+**What remains.** By reading, a replay can stop once more if the failure is cleared before a running node has rewritten its chains, if a node missed the whole failure and did not restart,
+if it joins while those iterations are open, or if its disk is too full for the rewriting. Each takes a faulty processor, and a model that rounds the wrong bit away.
+Only the third was staged. The node has no part in iterations that were opened without it, so the replay did not stop, but it is listed for a right block on a wrong base until its next review.
+We tried freeing the open suspects just after the join too. That prevented no stop, so it was not kept.
