@@ -15,7 +15,7 @@ from http_api.client import Client, definition
 def wait_for_line(node, *words):
     deadline = time.monotonic() + 60
     while not any(all(it in line for it in words) for line in node.log.read_text().splitlines()):
-        assert time.monotonic() < deadline, f"no line has {words}"
+        assert time.monotonic() < deadline, f"no line has {words}:\n{node.log.read_text()[-8000:]}"
         time.sleep(0.02)
 
 
@@ -26,10 +26,11 @@ def test_a_change_is_logged_with_its_outcome_though_its_client_hangs_up(cluster,
         request = f"DELETE {path} HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {ada.token}\r\n\r\n"
         # Hang up a little later each time, until the deletion has taken effect.
         delay_s = 0.0002
-        while ada.send("GET", path).status == 200:
+        while (status := ada.send("GET", path).status) == 200:
             with socket.create_connection(("127.0.0.1", node.http_port)) as connection:
                 connection.sendall(request.encode())
                 time.sleep(delay_s := delay_s * 1.3)
+        assert status == 404
         wait_for_line(node, '"ada"', "DELETE", path, "status=200")
 
 

@@ -165,7 +165,7 @@ impl Drop for Arrival<'_> {
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        if !self.1.is_marked() {
+        if self.1.abandon() {
             self.0.abort();
         }
     }
@@ -186,5 +186,36 @@ impl Drop for Unfinished {
             let status = "abandoned";
             tracing::info!(target: CHANGES_TARGET, token, peer, %method, path, status, "request");
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tokio::sync::oneshot;
+    use tokio::task::yield_now;
+
+    use super::*;
+
+    /// Aborting a task that is running stops it only when it next waits, which may be for the node.
+    #[tokio::test]
+    async fn a_change_whose_client_hangs_up_as_it_is_submitted_is_refused_or_runs_to_its_end() {
+        let connection = Arc::new(Mutex::new(None::<Box<dyn Send>>));
+        let (submission, hang_up) = (Submission::default(), Arc::clone(&connection));
+        let (report, outcome) = oneshot::channel();
+        let mut waiting =
+            Box::pin(Record::of(&Request::default()).log_change(submission.clone(), async move {
+                drop(hang_up.lock().unwrap().take());
+                if submission.mark().is_ok() {
+                    yield_now().await;
+                }
+                report.send(()).unwrap();
+                Response::default()
+            }));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(waiting.as_mut().poll(&mut context).is_pending());
+        *connection.lock().unwrap() = Some(Box::new(waiting));
+        outcome.await.expect("the change was submitted, and then logged as abandoned");
     }
 }

@@ -77,7 +77,7 @@ impl Cluster {
     /// Makes a change, as an attempt of the call that `caller` named.
     pub async fn change(&self, caller: &Caller, request: Request) -> Result<Response> {
         self.check_not_alone()?;
-        caller.submission.mark();
+        caller.submission.mark()?;
         self.ask_for(caller, request).await
     }
 
