@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use stratus_protocol::Request;
 use stratus_protocol::ledger::NodeHealth;
-use stratus_simulator::{Slowness, World};
+use stratus_simulator::{HostId, Loss, Slowness, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
 
@@ -40,31 +40,46 @@ fn a_node_takes_over_blocks_when_other_nodes_are_absent_though_as_many() {
     });
 }
 
+/// Returns the only holder of some block of the leased commit 10. It does not lead.
+fn only_holder_of_a_leased_block(seed: u64) -> (Scene, HostId) {
+    let mut scene = Scene::new(seed, 7, |definition| definition.retention = 100);
+    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    scene.world.run(sim, 10).unwrap();
+    scene
+        .world
+        .call(Request::TakeLease { sim, iteration: Some(10), reader: None, user: None })
+        .unwrap();
+    scene.world.run(sim, 20).unwrap();
+    let (leased, leading) = (scene.simulation().state(10), scene.member(leader).id);
+    let holders = scene.world.ledger().checkpoints[&leased].all_holders().collect::<Vec<_>>();
+    let holders = holders.into_iter().find(|holders| !holders.contains(&leading)).unwrap();
+    scene.world.destroy(scene.host_of(holders[0]));
+    scene.world.until("it is down", |it| it.ledger().member(holders[0]).health == NodeHealth::Down);
+    scene.world.await_repair();
+
+    let holder = scene.host_of(holders[1]);
+    (scene, holder)
+}
+
 #[test]
 fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_off() {
     each_seed(|seed| {
-        let mut scene = Scene::new(seed, 7, |definition| definition.retention = 100);
-        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
-        scene.world.run(sim, 10).unwrap();
-        scene
-            .world
-            .call(Request::TakeLease { sim, iteration: Some(10), reader: None, user: None })
-            .unwrap();
-        scene.world.run(sim, 20).unwrap();
-        let (leased, leading) = (scene.simulation().state(10), scene.member(leader).id);
-        let holders = scene.world.ledger().checkpoints[&leased].all_holders().collect::<Vec<_>>();
-        let holders = holders.into_iter().find(|holders| !holders.contains(&leading)).unwrap();
-        scene.world.destroy(scene.host_of(holders[0]));
-        scene
-            .world
-            .until("it is down", |it| it.ledger().member(holders[0]).health == NodeHealth::Down);
-        scene.world.await_repair();
+        let (mut scene, holder) = only_holder_of_a_leased_block(seed);
+        let (leader, mut others) = (scene.world.leader().unwrap(), scene.world.hosts());
+        others.retain(|&host| host != leader && host != holder);
+        scene.world.cut(&[holder], &others);
+        scene.world.cut(&others, &[holder]);
+        scene.world.read(scene.sim, 15).unwrap();
+    });
+}
 
-        let (cut_off, mut others) = ([scene.host_of(holders[1])], scene.world.hosts());
-        others.retain(|&host| host != leader && host != cut_off[0]);
-        scene.world.cut(&cut_off, &others);
-        scene.world.cut(&others, &cut_off);
-        scene.world.read(sim, 15).unwrap();
+#[test]
+fn a_replay_starts_from_an_earlier_commit_if_the_only_holder_of_a_block_is_cut_off_from_forwarders()
+{
+    each_seed(|seed| {
+        let (mut scene, holder) = only_holder_of_a_leased_block(seed);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[holder]);
+        scene.world.read(scene.sim, 15).unwrap();
     });
 }
 
