@@ -26,6 +26,9 @@ from stratus.units import conversion, in_units, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
+#: Every node has the memory for a batch of this size. A shorter row counts as `MIN_ROW_BYTES`.
+ANY_NODE_BYTES = 16 << 20
+MIN_ROW_BYTES = 16
 PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
 #: A smaller table is copied into one buffer, which is cheaper than one send for each column.
@@ -239,6 +242,12 @@ def visible(folder: Path) -> list[Path]:
 def count_rows(paths: Iterable[Path]) -> int:
     """The number of observations in these files."""
     return sum(open_parquet(path).metadata.num_rows for path in paths)
+
+
+def rows_for_any_node(schema: Iterable[Mapping[str, str]]) -> int:
+    """The most rows in a batch that no node is too small for."""
+    row_bytes = sum(np.dtype(field["dtype"]).itemsize for field in schema)
+    return ANY_NODE_BYTES // max(row_bytes, MIN_ROW_BYTES)
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:
