@@ -85,6 +85,7 @@ impl Cluster {
         let time_limit = match request {
             Request::Load { .. } | Request::Observe { .. } => DATA_TIMEOUT,
             Request::Read { .. } | Request::TryRead { .. } | Request::Replay { .. } => DATA_TIMEOUT,
+            Request::ReadInMemory { .. } => DATA_TIMEOUT,
             Request::Create { .. } | Request::Fork(_) => COMPILE_TIMEOUT,
             _ => LEDGER_TIMEOUT,
         };

@@ -66,6 +66,8 @@ pub enum Request {
     TryRead { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
     /// Wait, for as long as it takes, until a part of a commit is on disk.
     Replay { sim: SimId, iteration: Iteration, region: Region },
+    /// As `TryRead`, after a `Replay` has failed. If disks are full, computes the cells in memory.
+    ReadInMemory { sim: SimId, iteration: Iteration, region: Region, field: Option<usize> },
     /// List up to `limit` commits, from this iteration on: [`Response::Commits`].
     Commits { sim: SimId, from: Iteration, limit: u64 },
     /// List up to `limit` batches, from this sequence on: [`Response::Batches`].
@@ -108,7 +110,7 @@ impl Request {
             Drain { .. } | Remove { .. } | Grant { .. } | Revoke { .. } | SetLimits { .. } => true,
             Load { .. } | Observe { .. } | TakeLease { .. } | Release { .. } => false,
             Sync | Wait { .. } | Read { .. } | Commits { .. } | Batches { .. } => false,
-            TryRead { .. } | Replay { .. } => false,
+            TryRead { .. } | Replay { .. } | ReadInMemory { .. } => false,
             FindBatch { .. } | Status | Blocks { .. } => false,
         }
     }
