@@ -6,6 +6,8 @@ import io
 import itertools
 import os
 import re
+import resource
+import shlex
 import socket
 import sys
 import threading
@@ -20,6 +22,7 @@ import pytest
 
 import stratus
 from audit.network import Network
+from stratus import binary
 
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
@@ -599,6 +602,100 @@ def test_a_large_batch_is_not_repaired_onto_a_small_node_that_joined_later():
         assert max(map(peak_rss_mib, small)) <= 128
 
 
+counting = stratus.Model({"t": "f8"}, {"t": "f4"}, {"t": stratus.Sum(1.0)}, cross_check=False)
+
+
+@counting.trigger
+def _(obs, state, emit):
+    emit(int(obs.y + 0.5), int(obs.x + 0.5), t=obs.t)
+
+
+@counting.aggregate
+def _(cell, total):
+    cell.t += total.t
+
+
+def counted(cluster, rows, side=64):
+    """A simulation with one batch, and what one iteration makes of it."""
+    sim = cluster.simulation("counts", counting, {"t": np.zeros((side, side))})
+    y, x, t = np.random.default_rng(0).integers(0, side, (3, rows), dtype="i4")
+    sim.observe({"y": y.astype("f4"), "x": x.astype("f4"), "t": t.astype("f4")}, id="large")
+    return sim, np.bincount(y * side + x, t).reshape(side, side)
+
+
+def await_copies(cluster):
+    while cluster.status()["lacking_copies"]:
+        time.sleep(0.1)
+
+
+def test_a_small_node_takes_keeps_and_gives_the_third_copy_of_a_large_batch_in_slices():
+    sizes_mib = [2048] * 3
+    with sized(sizes_mib) as cluster:
+        sim, expected = counted(cluster, 6_000_000)
+        sizes_mib += [128, 2048]
+        small = cluster.add_node()
+        cluster.nodes[2].stop(drain=True)
+        assert peak_rss_mib(small) <= 128
+        small.kill()
+        small.start()
+        cluster.wait()
+        # Two more machines keep a majority of the voters. Then the small node has the only copy.
+        for _ in range(2):
+            cluster.add_node()
+        while sum(node["voter"] for node in cluster.status()["nodes"]) < 5:
+            time.sleep(0.1)
+        for node in cluster.nodes[:2]:
+            node.kill()
+        for node in cluster.nodes[:2]:
+            node.wipe()
+            node.start()
+        cluster.wait()
+        await_copies(cluster)
+        assert peak_rss_mib(small) <= 128
+        small.stop(drain=True)
+        assert np.array_equal(sim.run(1).t, expected)
+
+
+def test_a_node_that_is_given_less_memory_serves_a_large_batch_in_pieces():
+    # The nodes that join later have the memory for the run, and hold no copy.
+    with sized([2048] * 3) as cluster:
+        sim, expected = counted(cluster, 5_000_000)
+        holders = list(cluster.nodes)
+        for node in holders:
+            node.kill()
+            node.arguments[-1] = "128MiB"
+            node.start()
+        for _ in range(2):
+            cluster.add_node()
+        sim.run(1, timeout_s=60)
+        assert np.array_equal(sim.read(1).t, expected)
+        assert max(map(peak_rss_mib, holders)) <= 128
+
+
+def test_a_file_is_divided_into_batches_that_the_smallest_node_can_hold(tmp_path):
+    names = ["t", *(f"unused{number}" for number in range(9))]
+    wide = stratus.Model({"t": "f8"}, dict.fromkeys(names, "f8"), {"t": stratus.Sum(1.0)})
+
+    @wide.trigger
+    def _(obs, state, emit):
+        emit(int(obs.y), int(obs.x), t=obs.t)
+
+    @wide.aggregate
+    def _(cell, total):
+        cell.t += total.t
+
+    for name, rows in ("a", 10), ("b", 260_000):
+        columns = dict.fromkeys([*names, "y", "x"], np.ones(rows))
+        pq.write_table(pa.table(columns), tmp_path / f"{name}.parquet")
+    with sized([128, 2048, 2048]) as cluster:
+        sim = cluster.simulation("forecast", wide, {"t": np.zeros((4, 4))})
+        acks = sim.ingest(tmp_path)
+        assert [ack.id.split("#")[0] for ack in acks] == ["a.parquet", "b.parquet", "b.parquet"]
+        assert sim.ingest(tmp_path) == acks
+        assert sum(ack.rows for ack in sim.batches()) == 260_010
+        assert peak_rss_mib(cluster.nodes[0]) <= 128
+
+
 def test_a_large_batch_waits_while_a_run_leaves_no_memory_to_sort_it(cluster):
     cluster.simulation("forecast", nudging, zeros(500))
     table, large = pa.table(batch(2_000_000, 500)), noise(6800, 6800)
@@ -611,6 +708,29 @@ def test_a_large_batch_waits_while_a_run_leaves_no_memory_to_sort_it(cluster):
         sim.cancel()
         assert [post.result()[0] for post in posts] == [200] * 2
     assert max(map(peak_rss_mib, cluster.nodes)) <= MEMORY_MIB
+
+
+def test_reads_of_an_old_commit_on_full_disks_are_computed_within_the_memory(tmp_path, monkeypatch):
+    def read(low):
+        window = f"low={low},{low}&high={low + 900},{low + 900}"
+        path = f"/v1/simulations/forecast/iterations/20/cells?{window}"
+        while (answer := send(cluster, "GET", path, node=low % 3))[0] == 429:
+            time.sleep(0.1)
+        return answer == (200, expected[low : low + 900, low : low + 900].tobytes())
+
+    # A write beyond the limit on files then fails, and does not end the node.
+    program = tmp_path / "node"
+    program.write_text(f"#!/bin/sh\ntrap '' XFSZ\nexec {shlex.quote(str(binary.path()))} \"$@\"\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("STRATUS_NODE", str(program))
+    with sized([128] * 3) as cluster, ThreadPoolExecutor(9) as threads:
+        sim = cluster.simulation("forecast", turbulent, noise(1400, 1400), retention=100)
+        expected = sim.run(20).t.to_numpy()
+        sim.run(50)
+        for node in cluster.nodes:
+            resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
+        assert all(threads.map(read, range(0, 450, 50)))
+        assert max(map(peak_rss_mib, cluster.nodes)) <= 128
 
 
 def test_a_caller_that_stops_reading_keeps_no_other_from_the_forwarder():

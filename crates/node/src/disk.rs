@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -110,10 +111,10 @@ impl Disk {
         }
     }
 
-    pub fn read(&self, op: Op, name: Vec<u8>) {
+    pub fn read(&self, op: Op, name: Vec<u8>, range: Range<u64>) {
         let (store, inbox) = (self.store.clone(), self.inbox.clone());
         self.readers.run([task(Reading::Record(op), move || {
-            let result = store.read(&name);
+            let result = store.read_range(&name, range);
             if let Err(error @ (Error::Corrupt | Error::Failed(_))) = &result {
                 tracing::warn!("cannot read a record: {error}");
             }

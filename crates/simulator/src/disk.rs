@@ -1,6 +1,7 @@
 //! A process's use of its store: one group of writes at a time, reads beside it, and scrubbing.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use stratus_protocol::{DiskError, Event, Op, RecoveredRecord};
@@ -158,10 +159,12 @@ impl World {
         }
     }
 
-    pub(crate) fn read_record(&mut self, id: ProcessId, op: Op, name: Vec<u8>) {
+    pub(crate) fn read_record(&mut self, id: ProcessId, op: Op, name: Vec<u8>, range: Range<u64>) {
         let delay = self.about(self.pace.flush / 4) * self[id.host].slowness.disk;
         let read = move |world: &mut World| {
-            let Some(result) = world.process(id).map(|process| process.store.read(&name)) else {
+            let Some(result) =
+                world.process(id).map(|process| process.store.read_range(&name, range))
+            else {
                 return;
             };
             if matches!(result, Err(Error::Corrupt)) {

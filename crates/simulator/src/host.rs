@@ -364,7 +364,7 @@ impl World {
                 self.cancel_job(id, op);
             }
             Effect::Write { op, record } => self.queue_write(id, op, record),
-            Effect::Read { op, name } => self.read_record(id, op, name),
+            Effect::Read { op, name, range } => self.read_record(id, op, name, range),
             Effect::Release(name) => self.release_record(id, name),
             Effect::Propose { term, entry } => self.propose(term, entry),
             Effect::SetVoters { term, voters } => self.want_voters(id, term, &voters),

@@ -2,12 +2,14 @@
 //!
 //! Each fragment describes itself, so it can be found and verified without any other page.
 
+use std::ops::Range;
+
 use bytes::{Buf, BufMut};
 use twox_hash::XxHash3_64;
 
-use crate::PAGE_BYTES;
 use crate::disk::pages_for;
 use crate::space::Extent;
+use crate::{MAX_LABEL_BYTES, MAX_NAME_BYTES, PAGE_BYTES};
 
 /// The longest fragment, which bounds the memory for one read or write.
 pub const MAX_PAGES: u64 = 1024;
@@ -31,6 +33,23 @@ pub struct Stamp {
 pub struct Place {
     pub stamp: Stamp,
     pub extents: Vec<Extent>,
+}
+
+impl Place {
+    /// The fragments that may have some of `range` of the payload, whatever the size of a header.
+    pub fn around(&self, range: &Range<u64>) -> Place {
+        let max_header_bytes = (FIXED_BYTES + MAX_NAME_BYTES + MAX_LABEL_BYTES) as u64;
+        let (mut earliest_start, mut latest_end, mut extents) = (0, 0, Vec::new());
+        for &extent in &self.extents {
+            let bytes = extent.pages * PAGE_BYTES as u64;
+            latest_end += bytes;
+            if earliest_start < range.end && range.start < latest_end {
+                extents.push(extent);
+            }
+            earliest_start += bytes.saturating_sub(max_header_bytes);
+        }
+        Place { stamp: self.stamp, extents }
+    }
 }
 
 /// A fragment's contents.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
@@ -381,12 +381,22 @@ impl Store {
 
     /// The payload of the record called `name`, verified.
     pub fn read(&self, name: &[u8]) -> Result<Bytes, Error> {
+        self.read_range(name, 0..u64::MAX)
+    }
+
+    /// The part of that payload which is in `range`. Only the fragments near it are verified.
+    pub fn read_range(&self, name: &[u8], range: Range<u64>) -> Result<Bytes, Error> {
         loop {
             let place = lock(&self.index).places.get(name).cloned().ok_or(Error::Missing)?;
             let mut payload = Vec::new();
-            let outcome = self.each_piece(name, &place, |fragment| {
-                payload.reserve_exact(fragment.total_bytes as usize - payload.len());
-                payload.extend_from_slice(fragment.part);
+            let outcome = self.each_piece(name, &place.around(&range), |fragment| {
+                let within = |first, bytes| {
+                    let clamped = |at: u64| at.saturating_sub(first).min(bytes) as usize;
+                    clamped(range.start)..clamped(range.end)
+                };
+                payload.reserve_exact(within(0, fragment.total_bytes).len() - payload.len());
+                let wanted = within(fragment.offset, fragment.part.len() as u64);
+                payload.extend_from_slice(&fragment.part[wanted]);
             });
             let Err(error) = outcome else { return Ok(payload.into()) };
             // No lock is held while reading, so the pages may have gone to another record.

@@ -30,6 +30,29 @@ fn records_of_every_size_come_back_after_a_restart() {
 }
 
 #[test]
+fn a_range_of_a_record_has_the_same_bytes_as_the_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let (store, _) = open(&folder.path().join("store")).unwrap();
+    let mut rng = fastrand::Rng::with_seed(1);
+    // The holes that these leave give the next records fragments of many sizes.
+    let small = Vec::from_iter((0..60).map(|number| record(number, rng.usize(..400_000))));
+    store.write(&small).unwrap();
+    small.iter().step_by(2).for_each(|it| store.release(&it.name));
+    for (number, label_bytes) in [(100, MAX_LABEL_BYTES), (101, 0)] {
+        let mut payload = vec![0; 13 << 20];
+        rng.fill(&mut payload);
+        let (label, payload) = (vec![0; label_bytes], payload.into());
+        let whole = Record { label, payload, ..record(number, 0) };
+        store.write(std::slice::from_ref(&whole)).unwrap();
+        for start in (0..13 << 20).step_by(299_993) {
+            let end = start + rng.usize(..1 << 20);
+            let part = store.read_range(&whole.name, start as u64..end as u64).unwrap();
+            assert!(part == whole.payload[start..end.min(13 << 20)], "{start}..{end}");
+        }
+    }
+}
+
+#[test]
 fn a_file_that_several_threads_read_gives_each_record_once() {
     let records: Vec<_> = (0..40).map(|n| record(n, 1_234_567 * (n as usize % 5))).collect();
     let folder = tempfile::tempdir().unwrap();

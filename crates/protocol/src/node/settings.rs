@@ -10,6 +10,6 @@ pub const LIVENESS_PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A data request gets the response `Retry` after this long, so that none is held for a node that
 /// has vanished.
 pub const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Replaces `LONG_POLL_TIMEOUT` for a recomputation. It is longer, because a retry restarts the
-/// work.
+/// Replaces `LONG_POLL_TIMEOUT` for a recomputation, or a scan of a parcel. It is longer, because a
+/// retry restarts the work.
 pub const RECOMPUTATION_TIMEOUT: Duration = Duration::from_secs(600);

@@ -56,6 +56,11 @@ pub const MAX_PROBE_PAUSE: Duration = Duration::from_secs(4);
 /// A range of at most this many rows is scanned, which is quicker than dividing it further.
 pub const LINEAR_SCAN_ROWS: usize = 24;
 
+// Used by `slices.rs`.
+
+/// The size of each slice but the last. It is part of the formats of the disk and the wire.
+pub const SLICE_BYTES: u64 = 4 << 20;
+
 // Used by `unreadable.rs`.
 
 /// The pause between attempts to read what the disk has failed to read.

@@ -8,9 +8,10 @@
 use std::ops::Bound::{Excluded, Unbounded};
 use std::rc::Rc;
 
-use super::LocalStore;
-use super::catalog::predecessor;
-use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE};
+use super::catalog::{Entry, predecessor};
+use super::settings::{MIN_PROBE_BYTES, REREAD_PAUSE, SLICE_BYTES};
+use super::slices::take_slices;
+use super::{LocalStore, slice_at};
 use crate::{Effect, FileId, Name, RecoveredRecord};
 
 /// Handles the disk's report that it has failed to read, with the names of the records concerned.
@@ -18,13 +19,23 @@ use crate::{Effect, FileId, Name, RecoveredRecord};
 pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
     let mut catalog = cx.catalog.borrow_mut();
     for disk_name in disk_names {
-        if let Ok((name, past_len)) = postcard::from_bytes::<(Name, u8)>(disk_name)
-            && catalog.label(name).is_some_and(|label| label.past_len == past_len)
-        {
+        let Ok((name, _)) = postcard::from_bytes::<(Name, u8)>(disk_name) else { continue };
+        catalog.arriving.remove(&name);
+        if catalog.entry(name).is_some_and(|entry| entry.has_disk_name(name, disk_name)) {
             catalog.withdraw(cx, name);
         }
     }
     cx.has_failed_verification.update(|before| before || disk_names.is_empty());
+    note_failed_read(cx);
+}
+
+/// Handles a failure to read a record that is in the catalog.
+pub(super) fn on_read_error(cx: &Rc<LocalStore>, name: Name) {
+    cx.catalog.borrow_mut().withdraw(cx, name);
+    note_failed_read(cx);
+}
+
+fn note_failed_read(cx: &Rc<LocalStore>) {
     if cx.failed_write.get().is_none() {
         tracing::error!("a read failed; taking no work until the disk recovers");
         cx.failed_write.set(Some(MIN_PROBE_BYTES));
@@ -33,7 +44,10 @@ pub(crate) fn on_read_errors(cx: &Rc<LocalStore>, disk_names: &[Vec<u8>]) {
 }
 
 /// Handles records that the disk could not read at the start, as if they had been withdrawn then.
-pub(crate) fn on_found(cx: &Rc<LocalStore>, found: Vec<RecoveredRecord>) {
+pub(crate) fn on_found(cx: &Rc<LocalStore>, mut found: Vec<RecoveredRecord>) {
+    for (name, slices, _) in take_slices(&mut found) {
+        cx.catalog.borrow_mut().withdraw_slices(cx, name, slices);
+    }
     for RecoveredRecord { name: disk_name, label, bytes } in found {
         match (postcard::from_bytes::<(Name, u8)>(&disk_name), postcard::from_bytes(&label)) {
             (Ok((name, _)), Ok(label)) => cx.catalog.borrow_mut().add_withdrawn(name, label, bytes),
@@ -79,7 +93,7 @@ fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
 /// Returns whether the record counts again.
 async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
     let old = cx.catalog.borrow().withdrawn[&name].clone();
-    let is_read = cx.rt.read(old.label.disk_name(name), old.bytes).await.is_ok();
+    let is_read = is_readable(cx, name, &old).await;
     let mut catalog = cx.catalog.borrow_mut();
     let is_same = catalog.withdrawn.get(&name).is_some_and(|entry| entry.serial == old.serial);
     let is_sound = is_read && is_same && catalog.can_restore(name, &old);
@@ -87,6 +101,18 @@ async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
         catalog.restore(cx, name);
     }
     is_sound
+}
+
+async fn is_readable(cx: &Rc<LocalStore>, name: Name, entry: &Entry) -> bool {
+    if !matches!(name, Name::Parcel(id) if !cx.fits_whole(id)) {
+        return entry.read(cx, name, 0..entry.bytes).await.is_ok();
+    }
+    for start in (0..entry.bytes).step_by(SLICE_BYTES as usize) {
+        if entry.read(cx, name, slice_at(start, entry.bytes)).await.is_err() {
+            return false;
+        }
+    }
+    true
 }
 
 /// Withdraws a record whose read hangs, and releases the withdrawn records that are not needed.

@@ -12,7 +12,7 @@ use futures_channel::oneshot;
 use stratus_planner::NodeId;
 
 use super::Transfer;
-use super::settings::{HEDGE_BYTES_PER_S, ROOM_TIMEOUT, SMALL_UPLOAD_BYTES};
+use super::settings::{HEDGE_BYTES_PER_S, MAX_ROOM_REQUESTS, ROOM_TIMEOUT, SMALL_UPLOAD_BYTES};
 use crate::message::{DataRequest, PeerResponse};
 use crate::peers::call;
 use crate::runtime::cancel_on;
@@ -39,9 +39,22 @@ pub(super) async fn ask_for_room(
     if bytes <= SMALL_UPLOAD_BYTES || cx.id() == Some(node) {
         return Some(());
     }
-    let want = DataRequest::Room(name, bytes as u64);
-    let (answer, _) = call(&cx.peers, node, want, Bytes::new()).await?;
-    matches!(answer, PeerResponse::Room).then_some(())
+    for _ in 0..MAX_ROOM_REQUESTS {
+        let (want, asked_at) = (DataRequest::Room(name, bytes as u64), cx.rt.now());
+        let (PeerResponse::Room(waited), _) = call(&cx.peers, node, want, Bytes::new()).await?
+        else {
+            return None;
+        };
+        // If this node was paused meanwhile, the room has gone to another upload.
+        if cx.rt.now() < asked_at + waited + grant_time(bytes as u64) {
+            break;
+        }
+    }
+    Some(())
+}
+
+fn grant_time(bytes: u64) -> Duration {
+    ROOM_TIMEOUT + Duration::from_secs_f64(bytes as f64 / HEDGE_BYTES_PER_S)
 }
 
 /// Answers once `bytes` are reserved. They stay so until the record has been flushed.
@@ -50,19 +63,19 @@ pub(crate) async fn serve_room(
     name: Name,
     bytes: u64,
 ) -> Option<(PeerResponse, Bytes)> {
+    let asked_at = cx.rt.now();
     let ((mut grant, granted), task_cx) = (oneshot::channel(), cx.clone());
     cx.rt.detach(async move {
         let cx = &task_cx;
         let reserving = cx.arriving.reserve(cx, LoadFor::Run, bytes);
         let Some(_room) = cancel_on(grant.cancellation(), reserving).await else { return };
         if grant.send(()).is_ok() {
-            let timeout = ROOM_TIMEOUT + Duration::from_secs_f64(bytes as f64 / HEDGE_BYTES_PER_S);
             let stored = async {
                 storage::arrival(&cx.store, name).await;
                 storage::flushed(&cx.store, name).await
             };
-            cx.rt.timeout(timeout, stored).await;
+            cx.rt.timeout(grant_time(bytes), stored).await;
         }
     });
-    granted.await.ok().map(|()| (PeerResponse::Room, Bytes::new()))
+    granted.await.ok().map(|()| (PeerResponse::Room(cx.rt.now() - asked_at), Bytes::new()))
 }

@@ -4,13 +4,46 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 
+use crate::ledger::Holders;
 use crate::message::{Area, DataRequest, PeerResponse};
 use crate::peers::{Peers, call};
-use crate::{Iteration, NodeId, ParcelId, SimId};
+use crate::storage::SLICE_BYTES;
+use crate::{Iteration, Ledger, Name, NodeId, ParcelId, SimId};
 
-/// The rows that reach each of `areas`, from `parcels` of the cohort `first`. A response may cover
-/// only the first few areas, so this can take several.
+/// Puts last the holders that lack the memory for a parcel, and so read it for each request.
+pub(crate) fn roomy_first(ledger: &Ledger, parcel: ParcelId, mut holders: Holders) -> Holders {
+    if ledger.oversized_bytes(Name::Parcel(parcel)).is_some() {
+        holders.sort_by_key(|&node| !ledger.has_memory_for(node, Name::Parcel(parcel)));
+    }
+    holders
+}
+
+/// The rows that reach each of `areas`, from `parcels` of a cohort. One area may have all the rows of
+/// a parcel that is too large for the source, so it is then requested in parts.
 pub(crate) async fn request_rows(
+    cx: &Rc<Peers>,
+    source: NodeId,
+    cohort: (SimId, Iteration),
+    parcels: &[ParcelId],
+    areas: &[Area],
+) -> Option<Vec<Bytes>> {
+    let names = parcels.iter().map(|&id| Name::Parcel(id));
+    let too_large = names.filter(|&name| !cx.ledger().has_memory_for(source, name));
+    let bytes: u64 = too_large.filter_map(|name| cx.ledger().oversized_bytes(name)).sum();
+    if bytes == 0 {
+        return request_areas(cx, source, cohort, parcels, areas).await;
+    }
+    let count = bytes.div_ceil(2 * SLICE_BYTES) as u32;
+    let divide = |&Area { block, share }: &Area| {
+        share.divided(count).map(move |share| Area { block, share })
+    };
+    let parts = Vec::from_iter(areas.iter().flat_map(divide));
+    let rows = request_areas(cx, source, cohort, parcels, &parts).await?;
+    Some(rows.chunks(count as usize).map(|parts| parts.concat().into()).collect())
+}
+
+/// A response may cover only the first few areas, so this can take several.
+async fn request_areas(
     cx: &Rc<Peers>,
     source: NodeId,
     (sim, first): (SimId, Iteration),

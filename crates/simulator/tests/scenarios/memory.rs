@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use stratus_kernel::Fold;
 use stratus_protocol::ledger::Definition;
-use stratus_protocol::{Name, Request, Response, SimId};
+use stratus_protocol::{Name, Request, Requester, Response, SimId};
 use stratus_simulator::{HostId, World};
 
 use crate::scene::{SECOND, Scene, each_seed};
@@ -102,6 +102,40 @@ fn a_replay_that_nears_a_batch_which_does_not_fit_is_not_restarted_again_and_aga
         scene.world.call_once(scene.follower(), tag, 10 * SECOND);
         scene.world.pass(10 * SECOND);
         assert_eq!(restarts(&scene.world), 0);
+
+        scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
+        scene.world.read(sim, 5).unwrap();
+    });
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_replay_that_waits_for_memory() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 4, |it| it.priority = 1);
+        set_memory(&mut scene, Scene::STATE_BYTES * 14);
+        let definition = Definition { priority: 0, ..scene.world.definition(scene.sim) };
+        let (sim, rows) = (scene.world.create(definition), scene.rows(2000));
+        scene.world.run(sim, 1).unwrap();
+        scene.world.observe(sim, "large", rows).unwrap();
+        scene.world.run(sim, 8).unwrap();
+
+        scene.world.set_times(SECOND / 10, SECOND / 100_000);
+        scene.start_running(1_000_000);
+        let tag = Request::Tag { sim, tag: "old".into(), iteration: 5 };
+        let is_waiting = |world: &World| {
+            let mut runs = world.ledger().runs_of(sim);
+            runs.any(|(_, run)| run.replay_to.is_some() && run.done == 1 && run.open.is_empty())
+        };
+        let hosts = scene.world.hosts();
+        scene.world.call_once(hosts[1], tag.clone(), 5 * SECOND);
+        assert!(is_waiting(&scene.world));
+
+        scene.world.drain(hosts[0]);
+        for _ in 0..6 {
+            scene.world.call_once(hosts[1], tag.clone(), 5 * SECOND);
+        }
+        assert!(is_waiting(&scene.world));
+        assert_eq!(scene.world.ledger().members.len(), 3);
 
         scene.world.call(Request::Cancel { sim: scene.sim }).unwrap();
         scene.world.read(sim, 5).unwrap();
@@ -324,5 +358,26 @@ fn a_node_that_fails_while_steps_and_plans_wait_for_memory_stops_no_run() {
             let last = scene.head().done + 12;
             scene.world.until("it goes on", |it| it.ledger().head(sim).unwrap().1.done >= last);
         }
+    });
+}
+
+#[test]
+fn a_gateway_that_was_paused_does_not_use_a_grant_that_has_ended() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, gateway, rows) = (scene.sim, scene.follower(), scene.rows(30_000).into());
+        let sent = |world: &World, request: &str| {
+            let trace = world.captured_trace();
+            trace.iter().filter(|it| it.contains("> Op(") && it.contains(request)).count()
+        };
+        scene.world.capture_trace();
+        let batch = Request::Observe { sim, id: "large".into(), rows, sender: None, rivals: None };
+        scene.world.send_as(gateway, Requester::default(), batch);
+        scene.world.until("it asks for room", |world| sent(world, "Room(Parcel") == 2);
+        scene.world.set_paused(gateway, true);
+        scene.world.pass(3 * SECOND);
+        scene.world.set_paused(gateway, false);
+        scene.world.until("it uploads", |world| sent(world, "Store(Parcel") > 0);
+        assert!(sent(&scene.world, "Room(Parcel") > 2);
     });
 }
