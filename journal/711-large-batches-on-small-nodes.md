@@ -1,6 +1,6 @@
 # 711. Large batches took gateways and holders past their memory
 
-Status: current
+Status: current, and extended by [715](715-a-large-parcel-in-slices.md), [718](718-a-grant-that-had-ended.md) and [719](719-files-for-small-nodes.md)
 
 **How it showed.** An attack on [707](707-forwarded-messages.md) sent large batches through a small forwarder. The node passed its memory with no link cut too.
 
@@ -28,6 +28,4 @@ Status: current
 **Cost.** One member of under 2 GiB limits the size of everybody's batches. Fewer batches are sorted at once. A large upload takes one more round trip.
 Beside an endless run that fills a small node, a large batch is refused until it is sent in smaller ones.
 
-**What is left.** If a small node joins later, and is the only machine left for a third copy, it takes the copy and passes its memory.
-Leaving a batch with two copies would risk data that cannot be replaced. A fix needs records that are sent, written and read in parts, which was not built.
-`tests/known_issues/scripts/small_node_takes_the_third_copy_of_a_large_batch.py` shows it.
+A small node that joined later, and was the only machine left for a third copy, still passed its memory. [715](715-a-large-parcel-in-slices.md) fixed that.

@@ -37,7 +37,7 @@ A peak here is the kernel's `VmHWM`, which includes the program's code. A node o
 | 707 | a paused caller; a forwarder that is paused now and then | a stall, and 144 MiB of 128: [710](710-a-forwarder-reserves-first.md) |
 | 707 | large batches | 309 MiB of 128: [711](711-large-batches-on-small-nodes.md) |
 
-Nobody but their author has attacked the fixes 708, 710, 711, 713 and 714.
+The attacks on the fixes 708, 710, 711, 713 and 714 are in [980](980-a-second-check-of-the-memory-fixes.md).
 
 ## The allowance of a tenth
 
@@ -63,7 +63,7 @@ The outside recorder ran its memory profile on fresh seeds, with nodes of 128 Mi
 | 5 | 8043678 | 2 | kept | 105 MiB | none |
 | 5 | 9144143 | 3 | kept | 111 MiB | none |
 
-With seed 7128965 a drain took 136 s, and 120 s are allowed (P51). The node then stopped with status 0 after the recorder had given up on it (P32). The cause was not found.
+With seed 7128965 a drain took 136 s, and 120 s are allowed (P51). The node then stopped with status 0 after the recorder had given up on it (P32). [716](716-a-drain-waited-for-other-work.md) has the likely cause.
 
 The main job was measured before 708 to 714, and not again. Eight nodes of 475 MB at the real load peaked at 436 MB ([705](705-paused-though-it-fits.md)).
 The stand-in on 1,000 nodes with `--memory 128MiB` peaked at 96 MB, on 570cfa8e.

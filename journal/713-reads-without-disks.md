@@ -1,6 +1,6 @@
 # 713. A retained commit answered 503 on full disks, though it fitted in memory
 
-Status: current
+Status: current, and extended by [717](717-reads-without-disks-over-http.md)
 
 **How it showed.** Every disk refused writes. A read of a superseded commit answered 503 until there was room, however small the state ([689](689-copies-move-from-full-disks.md)).
 

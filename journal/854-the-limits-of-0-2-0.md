@@ -22,9 +22,9 @@ The documents of 0.2.0 had 19 limits that narrowed an earlier promise. This tabl
 | N14 | `lacking_copies` seldom shows 0 | gone | 684 |
 | N15 | a lease's lost copies are not made again | gone for an expired commit, and any other is recomputed. Two other ways to lose a lease are known issues | 685 |
 | N16 | on full disks a read waits for the run, and leases end | shown unavoidable where both do not fit | 689 |
-| N17 | after a loss of room, recomputed reads answer 503, and copies never move | copies move, and a window whose cone fits in memory is computed there. For a larger one the 503 stays. No script | 689, 713 |
+| N17 | after a loss of room, recomputed reads answer 503, and copies never move | copies move, and a window whose cone fits in memory is computed there. For a larger one the 503 is a known issue | 689, 713, 717 |
 | N18 | surplus copies are kept | gone | 686 |
-| N19 | a burst can pass `--memory` | gone in the runs that were measured, but for a large batch's third copy on a small node, which is a known issue | 690 to 712 |
+| N19 | a burst can pass `--memory` | gone in the runs that were measured | 690 to 718 |
 
 ## Statements that were weaker than in 0.2.0
 
