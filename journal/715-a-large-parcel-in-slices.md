@@ -9,7 +9,7 @@ left for the third copy of 6 million rows, and reached 167 MiB. Holders that wer
 
 **Fix.** While some member lacks the memory for a parcel, that parcel moves in slices of 4 MiB (`storage/slices.rs`). No other parcel is affected.
 
-- Repair fetches and writes one slice at a time. The catalog counts the copy once all its slices are flushed. Each copy has names of its own, a start drops
+- Repair fetches and writes one slice at a time. The catalog counts the copy once all its slices are flushed. Each copy has names of its own, a start withdraws
   an incomplete one, and damage to any slice is damage to the copy. So the ledger and the rules for copies are unchanged.
 - The store reads a range of a record. A holder that is too small serves slices, rows and key samples from one piece at a time, however its copy is stored.
 - Rows are requested from such a holder last, and then in parts, since one block may have them all.
