@@ -23,7 +23,7 @@ A merge, and an index into a list, remember which such arrays the result may be.
 
 The identity is still lost along a loop's back edge, in a list that grows and in a recursion. A loop's body is compiled before its back edge is known, so that
 needs a part of the number's type, which all arithmetic would have to drop. It was not tried. Likewise a value that is a boolean or such an array on some paths only
-passes for a length or is rounded. Both are among the known issues.
+passes for a length or is rounded. Journal 946 fixes both.
 
 ## Journal 940 and 942
 

@@ -653,6 +653,141 @@ def adds_to_an_array_of_no_dimensions_from_a_list(x, n):
     return totals[0]
 
 
+@stopped("another name")
+def adds_to_an_array_from_an_earlier_turn(x, n):
+    value = np.float64(0)
+    for _ in range(n):
+        other_name = value
+        value += 1
+        x += other_name
+        value = np.array(x)
+    return x
+
+
+@stopped("another name")
+def adds_to_an_array_whose_other_name_is_read_after_the_loop(x, n):
+    value, other_name = np.float64(0), np.float64(1)
+    while True:
+        value += 1
+        if (n := n - 1) < 0:
+            return other_name
+        value = other_name = np.array(x)
+
+
+@stopped("another name")
+def adds_to_an_array_that_a_merged_name_may_hold(x, n):
+    total = np.array(x)
+    either = total if n else 1.0
+    total += 1
+    return either
+
+
+@stopped("another name")
+def adds_to_an_array_from_a_growing_list(x, n):
+    totals = [np.array(x + level) for level in range(n + 1)]
+    add_one(totals[n])
+    return totals[n]
+
+
+@stopped("another name")
+def adds_to_an_array_that_a_growing_list_holds(x, n):
+    totals, total = [x] * n, np.array(x)
+    totals.append(total)
+    total += 1
+    return totals[n]
+
+
+@stopped("another name")
+def keeps_each_turns_total_in_a_growing_list(x, n):
+    history, total = [x], np.array(x)
+    for _ in range(n):
+        total += 1
+        history.append(total)
+    return sum(history)
+
+
+def add_at_depth(total, depth):
+    if depth:
+        return add_at_depth(total, depth - 1)
+    total += 1
+    return 0.0
+
+
+def return_from_depth(value, depth):
+    return return_from_depth(value, depth - 1) if depth else value
+
+
+@stopped("another name")
+def adds_to_an_array_in_a_recursion(x, n):
+    total = np.array(x)
+    add_at_depth(total, n + 1)
+    return total
+
+
+@stopped("another name")
+def adds_to_an_array_from_a_recursion(x, n):
+    total = np.array(x)
+    same = return_from_depth(total, n + 1)
+    same += 1
+    return total
+
+
+@stopped("another name")
+def adds_to_what_asarray_did_not_copy(x, n):
+    total = np.array(x)
+    same = np.asarray(total)
+    same += 1
+    return total
+
+
+@stopped("another name")
+def adds_to_an_array_that_waits_as_an_operand(x, n):
+    total = np.array(x)
+    return total * (add_one(total) or 2.0)
+
+
+@stopped("round an array")
+def rounds_an_array_from_an_earlier_turn(x, n):
+    value = np.float64(x)
+    for _ in range(n):
+        value = np.array(x + round(value))
+    return value
+
+
+@stopped("cannot hold an array")
+def looks_up_what_is_an_array_on_one_path(x, n):
+    return {1.0: 2.0}.get(np.array(x) if n else 1.0, 3.0)
+
+
+@stopped("not the length")
+def takes_what_is_a_boolean_on_one_path_for_a_length(x, n):
+    return np.zeros(n and x > 0).size
+
+
+@agrees
+def adds_to_separate_arrays_in_a_loop(x, n):
+    rain, snow, total, last = np.where(x > 0, x, 0.0), np.where(x < 0, x, 0.0), 0.0, 0.0
+    weights = []
+    for level in range(n):
+        weight = np.where(level > 1, x, 0.5)
+        weight *= 2
+        weights.append(weight)
+        total += weight - last
+        rain += weight
+        snow -= rain
+        last = weight
+    weights.append(rain)
+    return round(total) + snow + sum(weights)
+
+
+@agrees
+def adds_to_numbers_beside_arrays_in_a_list_and_a_recursion(x, n):
+    pairs = [(np.array(x), np.float64(level)) for level in range(n + 1)]
+    array, number = return_from_depth(pairs[n], n)
+    number += array
+    return number + pairs[n][1]
+
+
 @stopped("`.flatten()`")
 def writes_to_a_ravelled_join(x, n):
     columns = np.arange(6.0).reshape(2, 3).T * x

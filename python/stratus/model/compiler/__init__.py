@@ -6,6 +6,7 @@ inlines every call, computes whatever is constant, and generates instructions fo
     translate                  the entry point; `entries` has the loops that a node calls (`abi`)
     bytecode, interpreter      decode one function, and run it
     flow, merging, values      variables, branches and loops; the types of values where paths meet
+    aliases                    which numbers may be arrays of no dimensions, and their other names
     calls, recursion, objects  calls and attributes; `registry` maps Python's functions to ours
     operators, iteration       dispatch by type to `arithmetic`, `lists`, `arrays` and `elementwise`
     functions, library         Python's, `math`'s and NumPy's functions

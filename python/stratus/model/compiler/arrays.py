@@ -103,6 +103,10 @@ def _as_length(flow: Flow, length: Any) -> Any:
         return flow.cases(length, lambda option: _as_length(flow, option))
     if python_type(length) is bool and not flow.as_in_0_2:
         flow.fail("TypeError: a boolean is not the length of an array. Use `int`")
+    if getattr(number_type(length), "may_be_boolean", False) and not flow.as_in_0_2:
+        raise UserCodeError(
+            "this may be a boolean, which is not the length of an array. Use `int`."
+        )
     return as_index(flow, length)
 
 

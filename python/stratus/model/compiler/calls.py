@@ -80,7 +80,7 @@ def call(
         return flow.cases(function, lambda it: call(flow, it, arguments, keywords))
     if isinstance(function, Method):
         result = call(flow, function.function, (function.subject, *arguments), keywords)
-        return _as_array(flow, result) if _copies_an_array(flow, function) else result
+        return _converted(flow, function.subject, result) if _converts(function) else result
     if isinstance(function, types.MethodType) and not _is_random(function):
         return call(flow, function.__func__, (function.__self__, *arguments), keywords)
     if isinstance(function, functools.partial):
@@ -110,13 +110,23 @@ def call(
     if is_users and is_numpys and function.__name__ in _KEEP_DTYPES and "dtype" not in keywords:
         result = arrays.made_from_lists(flow, result, arguments[: _KEEP_DTYPES[function.__name__]])
     if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
-        return _as_array(flow, result)
+        made = _as_array(flow, result)
+        if function is np.asarray:
+            flow.aliases.note_sources(made, arguments[:1])
+        return made
     return result
 
 
-def _copies_an_array(flow: "ModelFlow", method: Method) -> bool:
-    is_array = isinstance(method.subject, Scalar) and method.subject in flow.no_dimensions
-    return is_array and _name(method.function).endswith("astype")
+def _converts(method: Method) -> bool:
+    return isinstance(method.subject, Scalar) and _name(method.function).endswith("astype")
+
+
+def _converted(flow: "ModelFlow", subject: Scalar, result: Any) -> Any:
+    """The result of `astype`, which is an array if its subject is."""
+    if subject in flow.no_dimensions:
+        return _as_array(flow, result)
+    flow.aliases.note_successor(subject, result)
+    return result
 
 
 def _as_array(flow: "ModelFlow", number: Scalar) -> Scalar:

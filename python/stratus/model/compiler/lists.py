@@ -85,7 +85,9 @@ def item_at(flow: Flow, sequence: Any, index: Any) -> Any:
     type = _item_type(sequence)
     if type is None:
         flow.fail(OUT_OF_RANGE)
-    return _load(type, _address(sequence, index))
+    item = _load(type, _address(sequence, index))
+    flow.aliases.note_taken(sequence.items, item)
+    return item
 
 
 def _pick(flow: Flow, items: Sequence[Any], index: Value) -> Any:
@@ -105,7 +107,7 @@ def _pick(flow: Flow, items: Sequence[Any], index: Value) -> Any:
         chosen, triples = index.equals(number), zip(row, leaves, kinds, strict=True)
         leaves = [flow.select(chosen, *triple) for triple in triples]
     item = merging.build(type, iter(leaves))
-    flow.note_arrays(item, items)
+    flow.aliases.note_sources(item, items)
     return item
 
 
@@ -142,6 +144,7 @@ def _accept(flow: Flow, heap_list: HeapList, type: merging.Type) -> None:
 
 def _store(flow: Flow, heap_list: HeapList, index: Any, value: Any) -> None:
     type, address = _item_type(heap_list), _address(heap_list, index)
+    flow.aliases.note_kept(heap_list.items, value, flow.moment())
     pairs = zip(merging.flatten(flow, value, type), merging.leaf_types(type), strict=True)
     for number, pair in enumerate(pairs):
         address.store(flow.value(*pair), 8 * number)

@@ -84,6 +84,11 @@ def _split(value: Any) -> tuple[tuple[Any, ...], tuple[Any, ...]] | None:
     return None
 
 
+def parts_of(value: Any) -> tuple[Any, ...]:
+    split = _split(value)
+    return tuple(tuple.__iter__(split[1])) if split else ()
+
+
 def type_of(flow: "Flow", value: Any) -> Type:
     if isinstance(value, Value | Scalar):
         return number_type(value)  # type: ignore[return-value]

@@ -48,6 +48,7 @@ def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
         recursion = Recursion(function, f"recursive{flow.clock()}", variables, type)
         op = _define(flow, recursion, variables)
     type = recursion.inputs
+    flow.aliases.note_kept((recursion.name, "inputs"), inputs, flow.moment())
     flow.require(flow.call("has_stack", result=BOOL), "RecursionError: it recursed too deeply")
     pairs = zip(merging.flatten(flow, inputs, type), merging.leaf_types(type), strict=True)
     leaves, result = [flow.value(*pair) for pair in pairs], _struct(recursion.result)
@@ -59,7 +60,9 @@ def call(flow: "ModelFlow", function: Any, values: tuple[Any, ...]) -> Any:
         flow.add("field", leaf, f"extractvalue {escape(result)} {{}}, {number}", returned)
         for number, leaf in enumerate(merging.leaf_types(recursion.result))
     ]
-    return merging.build(recursion.result, iter(fields))
+    made = merging.build(recursion.result, iter(fields))
+    flow.aliases.note_taken((recursion.name, "result"), made)
+    return made
 
 
 def _accepts(flow: "ModelFlow", declared: merging.Type, given: merging.Type) -> bool:
@@ -109,6 +112,7 @@ def _generate(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]
     with flow.define(recursion.name, types, _struct(recursion.result)) as function:
         flow.scope = flow.scope.at(function.parameters[0])
         values, captured = merging.build(recursion.inputs, iter(function.parameters[1:]))
+        flow.aliases.note_taken((recursion.name, "inputs"), (values, captured))
         flow.variables, count = dict(zip(variables, captured, strict=True)), len(flow.assignments)
         try:
             result = flow.inline(recursion.function, values)
@@ -124,6 +128,7 @@ def _generate(flow: "ModelFlow", recursion: Recursion, variables: list[Variable]
         if not merging.same(needed, recursion.result):
             recursion.result = needed
             return False
+        flow.aliases.note_kept((recursion.name, "result"), result, flow.moment())
         struct, leaves = flow.zero(function.result), merging.flatten(flow, result, needed)
         escaped = escape(function.result)
         for number, (leaf, kind) in enumerate(zip(leaves, merging.leaf_types(needed), strict=True)):

@@ -68,7 +68,10 @@ def _hashed_parts(value: Any) -> tuple[Any, ...]:
 
 def _has_no_hash(flow: Any, value: Any) -> bool:
     if isinstance(value, Scalar):
-        return value in flow.no_dimensions
+        if value in flow.no_dimensions:
+            return True
+        flow.refuse_for_an_array(value, "a key cannot hold an array. Use `float` or `int` first.")
+        return False
     return not isinstance(value, Choice) and python_type(value).__hash__ is None
 
 
