@@ -14,5 +14,7 @@ and refuses the folder if the ledger is by then in a later epoch than the folder
 
 **Cost.** `stratus restore` reads the log once.
 
+A sound folder can be refused if its log was compacted ahead of its node ([882](882-a-sound-folder-whose-log-is-ahead.md)).
+
 **Not covered.** A node that was made a voter and retired again after the backup has a log with no entries. It cannot undo a restore, but the others may wait for "a newer log" until its folder is emptied and put back
 ([879](879-a-retired-voter-in-a-restore.md)).
