@@ -15,7 +15,9 @@ The reviewer wrote none of 708 to 714. All attacks used real processes on busy c
 | 714 | an iteration waits for a review that never judges it | a replay through five iterations with new batches, beside an endless large run | right after one turn of 20 s; 105 of 128 MiB |
 
 Only their author has attacked 715 to 719. For 715, the small node was killed in the middle of its copy, and its file was damaged once while it was stopped and once while it ran.
-It noticed the damage in the running node, its file did not grow, the answer was right, and it reached 95 MiB.
+It noticed the damage in the running node, the answer was right, and it reached 95 MiB at most. The half copy keeps its disk space until a whole one is flushed.
+
+With all these fixes, the nine original reproductions pass. The main job on eight nodes of 475 MB was admitted and right, and peaked at 437 MB.
 
 ## The tests that 708 to 714 changed
 
