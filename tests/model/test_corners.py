@@ -356,6 +356,16 @@ def spaces_a_boolean_number_of_points(x, n):
     return np.linspace(1, 2, x > 0).sum()
 
 
+@stopped("in a list or a tuple")
+def joins_the_items_of_a_dict(x, n):
+    return np.concatenate({n: x}.items()).sum()
+
+
+@stopped("in a list or a tuple")
+def stacks_a_generator(x, n):
+    return np.vstack(np.array([x, level]) for level in range(2)).sum()
+
+
 @stopped("`axis` must be")
 def sorts_along_an_empty_list(x, n):
     return np.sort(np.array([x, 1.0]), [])[0]

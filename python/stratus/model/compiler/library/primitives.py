@@ -101,9 +101,22 @@ def _check_key(flow: Any, value: Any) -> None:
             _check_key(flow, part)
 
 
+def _require_sequence(flow: Flow, arrays: Any) -> None:
+    options = arrays.options if isinstance(arrays, Choice) else (arrays,)
+    kinds = list, tuple, range, np.ndarray
+    if flow.as_in_0_2 or all(issubclass(python_type(it), kinds) for it in options):
+        return
+    if isinstance(arrays, Choice):
+        flow.cases(arrays, lambda option: _require_sequence(flow, option))
+    else:
+        flow.fail("TypeError: the arrays to join must be in a list or a tuple")
+
+
+_require_sequence.takes_choices = True  # type: ignore[attr-defined]
 _as_key.takes_choices = _check_key.takes_choices = True  # type: ignore[attr-defined]
 as_key, check_key = primitive(_as_key), primitive(_check_key)
 refuse, is_pushed, present = primitive(_refuse), primitive(_is_pushed), primitive(_present)
+require_sequence = primitive(_require_sequence)
 is_number = primitive(lambda flow, value: number_type(value) is not None)
 is_known = primitive(lambda flow, value: is_constant(value))
 is_generator = primitive(lambda flow, value: isinstance(value, Generator))

@@ -14,7 +14,14 @@ from stratus.model.compiler.arrays import (
     typed_like,
 )
 from stratus.model.compiler.library.maths import clipped
-from stratus.model.compiler.library.primitives import ABSENT, as_in_0_2, is_known, is_number, refuse
+from stratus.model.compiler.library.primitives import (
+    ABSENT,
+    as_in_0_2,
+    is_known,
+    is_number,
+    refuse,
+    require_sequence,
+)
 from stratus.model.compiler.library.reductions import axes_numbers, axis_number
 from stratus.model.compiler.registry import implements, methods_of
 
@@ -139,6 +146,7 @@ def _axis_first(a, axis):
 
 @implements(np.concatenate, fold=False)
 def concatenate(arrays, /, axis=0):
+    require_sequence(arrays)
     if axis is None:
         return np.concatenate([_flattened(part) for part in arrays])
     parts = [np.asarray(part) for part in arrays]
@@ -178,6 +186,7 @@ def append(arr, values, axis=None):
 
 @implements(np.stack, fold=False)
 def stack(arrays, axis=0):
+    require_sequence(arrays)
     parts = [np.asarray(part) for part in arrays]
     if not as_in_0_2() and len(parts) == 0:
         raise ValueError("there are no arrays to stack")
@@ -189,12 +198,14 @@ def stack(arrays, axis=0):
 
 @implements(np.hstack, fold=False)
 def hstack(tup):
+    require_sequence(tup)
     parts = [_at_least_1d(part) for part in tup]
     return np.concatenate(parts, 0 if parts[0].ndim == 1 else 1)
 
 
 @implements(np.vstack, fold=False)
 def vstack(tup):
+    require_sequence(tup)
     parts = [_at_least_1d(part) for part in tup]
     return np.concatenate([part[None] if part.ndim == 1 else part for part in parts])
 
