@@ -67,5 +67,5 @@ passes, as it should, and its four cases fail with gauges that count no excuses.
 
 - One more statistic for each such sum, and more probes for a silent row. Journal 941 has the measurements.
 - The known issue of values below 6e-11 is a little wider: the sampled rows that make a sum look like a rate times a field may now emit nothing themselves.
-  Journal 947 shows that this also loses a source.
+  Journal 947 mends a source that this lost.
 - A trigger that always needs over 2^18 turns has no excuses, so it stops if its sum has never been large.

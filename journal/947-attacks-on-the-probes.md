@@ -4,7 +4,7 @@ Status: current
 
 A reader who did not write journal 944 attacked two of its parts, in the reference, which runs the nodes' kernel.
 
-## The excuse of a silent row: broken, and open
+## The excuse of a silent row: broken, and fixed
 
 A trigger emits `1e-12 * obs.rate * obs.hours - 0.1 * cell.q`, with `q` at 0. One row of 3,000 has a source, and is not sampled. After ten iterations its cell has 0 and not 6.5e-12, with no error.
 
@@ -14,7 +14,8 @@ sum for a rate times a field, and below 6e-11 that needs no growth. Before journ
 The same source is stopped in iteration 1 if nodes sample its row, and in iteration 2 if it is 1e-9. The client stops it if it has sent the batch and the row has the extreme of a field.
 
 A row that emits has no such excuse if it is small but not 0 with a state of zeros. The same probe of a filled row should tell the two apart.
-That has not been tried. The bug is among the known issues, with the script `small_source_in_an_unsampled_row_is_lost_beside_a_sink.py`.
+It does: `excuses_others` now makes that probe, at the cost of one more for each silent sampled row. The sound models of journal 944 still run.
+`test_silent_rows_do_not_hide_a_small_source_beside_a_sink` fails without it. Nobody has attacked this fix.
 
 ## The limit on turns: held
 

@@ -454,3 +454,24 @@ def test_a_steady_source_is_no_rounded_zero_of_a_field_of_the_state():
 
     with pytest.raises(ModelError, match="`q` are too small"):
         released(model_of(trigger), [1e-11], INITIAL | {"density": 101_325})
+
+
+@pytest.mark.filterwarnings("ignore::stratus.RoundingWarning")
+def test_silent_rows_do_not_hide_a_small_source_beside_a_sink():
+    fields = {"rate": "f8", "hours": "f8"}
+    model = stratus.Model({"q": "f8"}, fields, {"q": stratus.Sum()}, lifetime=None)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), q=1e-12 * obs.rate * obs.hours - 0.1 * state[int(obs.x)].q)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.q += total.q
+
+    batch = {name: np.zeros(3000) for name in ("x", *fields)}
+    # The client samples the extremes of each field, so those are in rows that emit nothing.
+    batch["rate"][1], batch["hours"][2] = 2, 2
+    batch["x"][1500], batch["rate"][1500], batch["hours"][1500] = 1, 1, 1
+    with pytest.raises(ModelError, match="`q` are too small"):
+        stratus.reference(model, {"q": [0.0, 0.0]}, [(1, batch)], 10)

@@ -103,6 +103,11 @@ impl Emitted {
     fn is_large(self, gauge: &Gauge) -> bool {
         self.largest >= LARGE_QUANTA * gauge.quantum
     }
+
+    /// Small, but not zero.
+    fn is_small(self, gauge: &Gauge) -> bool {
+        self.total > 0.0 && !self.is_large(gauge)
+    }
 }
 
 /// Triggers one observation, and returns what it emits to each field of the transition.
@@ -178,7 +183,7 @@ impl Observation<'_> {
             return Ok(Some(Excuse::Misfit));
         }
         // What is small but not zero with no state is the misfit of a field that is always small.
-        let is_tiny_field = at_zero.total > 0.0 && !at_zero.is_large(gauge);
+        let is_tiny_field = at_zero.is_small(gauge);
         Ok((may_grow && !is_tiny_field).then_some(Excuse::SmallState))
     }
 
@@ -187,9 +192,15 @@ impl Observation<'_> {
     /// because of their fields.
     fn excuses_others(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
         let filled = (self.run)(Fields::Filled, Probe::Unchanged)?[gauge.field];
-        Ok(!filled.is_large(gauge)
-            && ((self.run)(Fields::Filled, Probe::Lifted)?[gauge.field].is_large(gauge)
-                || filled.total > 0.0 && self.is_pulse(gauge, Fields::Filled, filled)?))
+        if filled.is_large(gauge) {
+            return Ok(false);
+        }
+        let may_grow = (self.run)(Fields::Filled, Probe::Lifted)?[gauge.field].is_large(gauge);
+        // What is small but not zero with no state has a small source, whatever its sink does.
+        if may_grow && !(self.run)(Fields::Filled, Probe::Zeroed)?[gauge.field].is_small(gauge) {
+            return Ok(true);
+        }
+        Ok(filled.total > 0.0 && self.is_pulse(gauge, Fields::Filled, filled)?)
     }
 
     /// Whether the value is the tail of a smooth function of the state, such as a logistic one.
