@@ -733,6 +733,27 @@ def test_reads_of_an_old_commit_on_full_disks_are_computed_within_the_memory(tmp
         assert max(map(peak_rss_mib, cluster.nodes)) <= 128
 
 
+def test_a_start_rewrites_recomputed_commits_within_the_memory():
+    # Each of these is recomputed, and coded against commits that nobody keeps.
+    paths = [f"/v1/simulations/forecast/iterations/{it}" for it in range(3, 50, 3)]
+
+    def pin_all():
+        assert all(send(cluster, "POST", f"{path}/pin")[0] == 200 for path in paths)
+
+    with sized([128] * 3) as cluster:
+        cluster.simulation("forecast", turbulent, noise(2200, 2200), retention=100).run(52)
+        for path in paths:
+            pin_all()
+            assert send(cluster, "GET", f"{path}/cells?low=0,0&high=2200,2200")[0] == 200
+        pin_all()
+        for node in cluster.nodes:
+            node.kill()
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        assert max(map(peak_rss_mib, cluster.nodes)) <= 128
+
+
 def test_a_caller_that_stops_reading_keeps_no_other_from_the_forwarder():
     def behind_a_proxy(node):
         node.ip = f"127.0.0.{11 + node.index}"
