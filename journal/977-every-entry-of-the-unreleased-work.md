@@ -40,7 +40,7 @@ So were the subjects of its planted bugs and the names of its new tests. It is k
 | a rising timeout marks a silent node up | 635 |
 | a healthy node is declared slow | 647, 895 |
 | no drain ends while a voter that has just moved is down | such a voter keeps its seat here too (601). A drain that waits for a machine that is down is a known issue |
-| two audits on two cores did not settle | one failed again, and is not mended ([978](978-a-fourth-check-from-outside.md)) |
+| two audits on two cores did not settle | one failed again ([978](978-a-fourth-check-from-outside.md)), which led to [986](986-repair-fell-behind-a-run.md) |
 | the other nine | they are in its features: rescues, restores from an archive, stop rules, bookings, assignments, series and `keep_every` |
 
 ## Tried here, and not a defect of this tree

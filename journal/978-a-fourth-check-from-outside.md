@@ -1,6 +1,6 @@
 # 978. A fourth check from outside, and a repair that does not end on busy machines
 
-Status: current. The slow repair is open
+Status: current. The slow repair was mended later, in [986](986-repair-fell-behind-a-run.md)
 
 These runs check the fixes of 708 to 714 and 910 to 914, on 1c14d9c6. The machine had 32 cores and a load of 120 to 180. None gave a wrong answer, lost data or passed a node's memory.
 
@@ -32,5 +32,5 @@ Starvation is probably not the only cause. While iterations run, repair copies t
 But on a starved machine a small block's time is mostly spent waiting for a processor, and the rest multiplies that wait by five.
 With the rest taken out, the first seed passed under a similar load, with 6 faults, though one repair still took 80 s. That is one run, and a seed does not fix the timing.
 
-**Not mended.** The rest is needed where the link is the limit (`repair_leaves_most_of_the_time_to_a_run`). The fix to try is to treat small blocks as small parcels are treated, which are copied 32 at a time with no rest.
+**Not mended here.** The rest is needed where the link is the limit (`repair_leaves_most_of_the_time_to_a_run`). The fix to try is to treat small blocks as small parcels are treated, which are copied 32 at a time with no rest.
 That changes repair in nearly every simulated run, and there was no time to test it. No test shows the defect yet. It has not been looked for on a quiet machine.

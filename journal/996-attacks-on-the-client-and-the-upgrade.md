@@ -28,6 +28,8 @@ All were staged on real nodes. Four found bugs: journal 967, 968, 969 and 995.
 
 ## Known issues
 
+The intervals are fixed in [988](988-the-sides-of-intervals.md). The half-sent file beside a small node has a script, and there was no time to try a fix.
+
 The limits in 963 and 964 break P17 and P41, so each now has a script in `tests/known_issues`.
 The coin's limit would go if every piece were cut from the hashed slabs. That was not tried: it would change the cells of each function that
 depends on its box, and read a slab again for each piece that it overlaps.

@@ -243,6 +243,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [624](624-a-mislaid-folder-during-an-absence.md) A folder that is mislaid while a voter is absent
 - [625](625-review-of-changed-checks.md) A review of 611 to 616, and of the checks that changed with them
 - [626](626-a-pair-confirms-nothing-on-one-disk.md) The survivor of a pair confirms no change on its own disk
+- [870](870-a-pair-names-a-successor.md) The survivor of a pair names a successor, and commits nothing alone
+- [871](871-a-voter-that-is-left-out.md) A voter that is left out is not admitted
+- [872](872-a-log-knows-that-it-was-copied.md) A log knows that it was copied
+- [873](873-a-later-log-without-a-label.md) A later log is found by its epoch, if the folder has no label
+- [874](874-the-waits-that-remain.md) The waits of the voters that remain, and why
+- [875](875-a-disk-that-moves-beside-a-lost-one.md) A disk that moves beside a lost one leaves no machine behind
+- [876](876-an-excluded-voter-is-not-ready.md) An excluded voter is not reported as ready
+- [877](877-a-former-copy-forgave-every-later-copy.md) A voter that began as a copy forgave every later copy
+- [878](878-a-new-leader-confirms-its-second-voter.md) A new leader confirms its second voter before it takes commands
+- [879](879-a-retired-voter-in-a-restore.md) A retired voter's marker stalls a restore of 0.2.0
+- [880](880-a-second-reading-of-the-voters.md) A second reading of the voters' fixes, and of the tests that they changed
+- [881](881-what-commits-after-a-declaration.md) What the survivor of a pair commits after a declaration
+- [882](882-a-sound-folder-whose-log-is-ahead.md) A sound folder of 0.2.0 is refused if its snapshot is an epoch ahead
+- [883](883-attacks-on-the-last-fixes.md) Attacks on 877, 878, 897, 898 and 985
 
 ### Leaders, links and turns
 
@@ -264,6 +278,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [645](645-overstays-outlast-a-term.md) A node remembers overstays from one of its terms to the next
 - [646](646-handovers-in-turn-stay-slow.md) Voters that hand over in turn do not speed up again
 - [647](647-children-count-as-overhead.md) The time of child processes counts as the node's overhead
+- [890](890-a-fourth-copy-outlasted-two-quarantines.md) A fourth copy outlasted two long quarantines
+- [891](891-short-terms-starved-a-run.md) Short terms starved a run
+- [892](892-old-handovers-delayed-a-new-one.md) The handovers for earlier faults delayed the next
+- [893](893-a-long-iteration-kept-leaders-rotating.md) A long iteration kept the leadership rotating
+- [894](894-the-simulators-checks-against-0-2-0.md) The simulator's checks, compared with those of 0.2.0
+- [895](895-the-time-of-children-holds.md) An attack on the time of child processes
+- [896](896-commits-during-faults-of-the-network.md) Commits during faults of the network, on real processes
+- [897](897-overstays-are-in-the-ledger.md) The count of overstays is in the ledger
+- [898](898-an-old-refusal-was-replayed-as-a-success.md) An old refusal was replayed as a success
+- [899](899-attacks-on-copies-handovers-and-suspects.md) Attacks on slow holders, handovers and suspect blocks
 
 ### Copies and disks
 
@@ -301,6 +325,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [861](861-a-read-waits-only-if-there-is-no-room.md) A read waits for the run only if there is no room for both
 - [862](862-a-second-look-at-four-changed-checks.md) A second look at four changed checks
 - [863](863-two-ways-to-lose-a-lease-that-stay.md) Two ways to lose a lease that stay
+- [910](910-a-leased-commit-gets-a-third-copy-before-it-expires.md) A leased commit gets a third copy before it expires
+- [911](911-a-lease-is-refused-and-not-ended-for-their-number.md) Too many leases refuse the next, and do not end the oldest
+- [912](912-a-start-keeps-the-pages-that-it-could-not-read.md) A start keeps the pages that it could not read
+- [913](913-an-anchor-is-charged-for-its-own-blocks.md) An anchor is charged for its own blocks
+- [914](914-five-checks-made-strict-again.md) Five checks made strict again
+- [915](915-a-running-node-finds-the-records-that-its-start-missed.md) A running node finds the records that its start missed
+- [916](916-new-anchors-do-not-starve-a-third-copy.md) New anchors do not starve a leased commit's third copy
+- [917](917-a-second-reading-of-910-to-914.md) A second reading of 910 to 914
 
 ### Memory
 
@@ -324,6 +356,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [707](707-forwarded-messages.md) A node that forwarded around a failed link held any amount
 - [708](708-lists-beside-a-large-state.md) Ordered lists beside their own run's state can pass a node's memory
 - [709](709-review-of-the-memory-fixes.md) A review of the fixes 701 to 705, and of their tests
+- [710](710-a-forwarder-reserves-first.md) A paused caller stopped a forwarder, and a paused forwarder passed its memory
+- [711](711-large-batches-on-small-nodes.md) Large batches took gateways and holders past their memory
+- [712](712-check-of-the-memory-fixes.md) A check of the memory fixes and of their tests
+- [713](713-reads-without-disks.md) A retained commit answered 503 on full disks, though it fitted in memory
+- [714](714-an-unjudged-iteration.md) An iteration with a large batch opened before it was judged
+- [715](715-a-large-parcel-in-slices.md) A node that was too small for a batch took it whole
+- [716](716-a-drain-waited-for-other-work.md) A drain waited for a replay, and behind new anchors
+- [717](717-reads-without-disks-over-http.md) No client could reach the fix for reads on full disks
+- [718](718-a-grant-that-had-ended.md) Paused gateways used grants that had ended
+- [719](719-files-for-small-nodes.md) `ingest` could not send a file of wide rows to a cluster with a small node
 
 ### Security and limits
 
@@ -350,6 +392,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [740](740-a-stranger-who-hangs-up.md) A stranger who hung up made `storage_options` hand out the token
 - [741](741-a-revoked-token-went-on-compiling.md) A revoked token's models went on compiling
 - [742](742-review-of-the-security-tests.md) A review of the changed tests of quotas and monitoring
+- [925](925-records-are-reserved-before-their-commits.md) A run's records took a user with a full quota past it
+- [926](926-a-login-behind-a-proxy.md) Behind a proxy that closes each connection, the login was the token
+- [927](927-a-pasted-token.md) A pasted token went to whoever had a stopped node's port
+- [928](928-a-response-behind-a-proof.md) A stranger who hung up could still answer a request
+- [929](929-views-of-the-cluster.md) Requests for the status held memory that nothing counted
+- [930](930-a-replay-under-a-shared-lease.md) A reader's replay had the forecast's priority under an administrator's lease
+- [931](931-native-code-is-counted.md) A small module's native code was not counted
+- [932](932-the-thirteen-bugs-checked.md) The thirteen security bugs, checked by someone who did not fix them
+- [933](933-a-relay-after-the-page-was-loaded.md) A relay could choose the account of the dashboard's login
+- [934](934-a-full-pool-cancelled-other-users-runs.md) A user who filled the pool cancelled other users' runs
+- [935](935-unsealed-records-beyond-a-fallen-limit.md) Short runs added far more than a 32nd to a fallen limit
+- [936](936-two-gaps-of-the-disk-quota.md) Two gaps of the disk quota stay open
+- [937](937-two-sentences-of-security-md.md) Two sentences of SECURITY.md allow more than in 0.2.0
+- [938](938-second-reading-of-the-security-fixes.md) Fixes 925 to 931 and their tests, checked by someone who did not write them
 
 ### The compiler
 
@@ -382,6 +438,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [776](776-rare-calls-that-gave-another-answer.md) Rare calls that gave another answer than Python
 - [777](777-copysign-of-a-nan-stays-open.md) `copysign` of a NaN stays open
 - [778](778-review-of-changed-tests-of-the-compiler.md) A review of the tests that journal 765 to 773 changed
+- [940](940-copysign-of-a-nan-fails.md) `copysign` does not give a number the sign of a NaN
+- [941](941-nodes-probe-small-values.md) Nodes tell a small source from a value that is small only for now
+- [942](942-keys-that-cannot-be-hashed.md) A list was taken as a key, and empty arrays gave answers
+- [943](943-the-compiler-against-python-and-0-2.md) The compiler against plain Python, and against 0.2
+- [944](944-probes-stopped-sound-models.md) The probes of small sums stopped sound models
+- [945](945-calls-that-numpy-rejects.md) Calls that NumPy rejects gave an answer, and `+=` missed a merged array of no dimensions
+- [946](946-arrays-of-no-dimensions-in-loops.md) `+=` missed an array of no dimensions in a loop, a growing list or a recursion
+- [947](947-attacks-on-the-probes.md) Rows that emit nothing hide a small source beside a sink
+- [948](948-joins-need-a-sequence.md) NumPy's joins took any iterable
 
 ### Clients, exports and launchers
 
@@ -432,6 +497,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [834](834-labels-that-the-default-id-missed.md) The default id missed the labels of a dict's columns
 - [835](835-another-file-filled-the-gaps.md) Another file of the same name filled a half-sent file's gaps
 - [836](836-a-review-of-the-test-of-parts.md) A review of the test of loads in parts
+- [955](955-rivals-of-a-batch.md) Two releases sent the same rows at once, and they counted twice
+- [956](956-sparse-noise-in-an-initial-state.md) Sparse noise was refused as a changed initial state
+- [957](957-a-file-that-changed-during-ingest.md) A file that changed during `ingest` counted rows twice, or mixed two files
+- [958](958-more-labels-that-the-default-id-missed.md) The default id missed three more kinds of label
+- [959](959-an-export-under-another-name.md) An export that was named by `~` or a URL was not checked
+- [960](960-a-folder-among-the-files.md) `stratus run` passed over a folder with a table's name
+- [961](961-a-fork-without-a-divided-file.md) A fork without a file kept all but its first batch
+- [962](962-the-clients-tests-without-their-fixes.md) The client's tests without their fixes
+- [963](963-a-proxy-hid-the-old-client.md) A proxy hid the client of 0.2.0, or made the present one look old
+- [964](964-noise-with-few-outcomes.md) Noise with few outcomes was loaded under the hash of another draw
+- [965](965-an-export-in-the-users-store.md) An export in a store that the user opened was not checked
+- [966](966-a-fork-refused-a-users-own-id.md) A fork refused an id that only looked like a file's
+- [967](967-two-ledgers-under-one-format-number.md) Two encodings of the ledger had one format number
+- [968](968-a-refused-batch-was-recorded.md) A batch that was refused as too large was recorded
+- [969](969-a-loaded-export-from-a-store-with-no-url.md) A loaded export from a store with no URL was not checked
 
 ### Checks and costs
 
@@ -450,3 +530,21 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [854](854-the-limits-of-0-2-0.md) What became of the limits of 0.2.0, and which are new
 - [855](855-review-of-the-wider-audit.md) Review of the wider audit
 - [856](856-a-second-check-from-outside.md) A second check from outside
+- [970](970-a-third-check-from-outside.md) A third check from outside
+- [971](971-a-wrong-base-stopped-every-later-replay.md) A wrong block under a right one stopped every later replay
+- [972](972-a-fork-could-not-be-repeated.md) A fork could not be repeated after a change of retention
+- [973](973-tests-that-fail-without-their-fixes.md) The engine's regression tests fail without their fixes
+- [974](974-the-documents-and-the-journal-checked.md) The documents and the journal, checked against 0.2.0
+- [975](975-a-paused-nodes-neighbour-was-blamed.md) A healthy node was blamed for its link to a paused one
+- [976](976-a-wrong-base-outlived-a-restart.md) A wrong base outlived its node's restart by a second
+- [977](977-every-entry-of-the-unreleased-work.md) Every entry of the unreleased work, accounted for
+- [978](978-a-fourth-check-from-outside.md) A fourth check from outside, and a repair that does not end on busy machines
+- [979](979-planted-bugs-that-were-missed.md) Five planted bugs that were missed
+- [980](980-a-second-check-of-the-memory-fixes.md) Attacks on the last fixes for memory, and a second reading of their tests
+- [985](985-a-change-took-effect-and-was-logged-as-abandoned.md) A change took effect, and was logged as abandoned
+- [986](986-repair-fell-behind-a-run.md) Repair fell behind a run for good
+- [987](987-a-start-passed-the-memory.md) A start passed the node's memory
+- [988](988-the-sides-of-intervals.md) The default id missed which ends belong to an interval
+- [995](995-the-keys-of-an-index.md) The default id missed the integer keys of an index
+- [996](996-attacks-on-the-client-and-the-upgrade.md) Attacks on the client's fixes, and on the upgrade
+- [997](997-a-refused-batch-took-memory.md) A batch that got 429 took a node past its memory

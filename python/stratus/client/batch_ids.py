@@ -100,7 +100,9 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     if types.is_integer(kind) or types.is_floating(kind) or types.is_boolean(kind):
         plain = column if types.is_integer(kind) else column.cast(pa.float64())
         return _of_numbers(_filled(plain), missing)
-    return _of_objects(name, column.to_pylist())
+    # Which ends belong to pandas' intervals is a part of their value that only the type has.
+    sides = [kind.closed.encode()] if hasattr(kind, "closed") else []
+    return itertools.chain(sides, _of_objects(name, column.to_pylist()))
 
 
 def _filled(column: Any) -> np.ndarray:
