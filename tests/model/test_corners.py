@@ -155,6 +155,21 @@ def takes_the_type_of_a_float32_argument(x, n):
     return float(clipped) + float(np.heaviside(n, SINGLES[0]) + 100)
 
 
+@stopped("narrow numbers")
+def takes_the_type_of_a_narrow_integer_argument(x, n):
+    return np.heaviside(n, COVER.astype("u1")[1]) * 0.1
+
+
+@agrees
+def takes_no_type_from_an_integer_argument_beside_a_float(x, n):
+    return np.heaviside(x, COVER.astype("u1")[1]) * 0.1 + np.heaviside(n, True) * 0.1
+
+
+@stopped("booleans have no quantiles")
+def takes_an_empty_list_of_quantiles_of_booleans(x, n):
+    return len(np.quantile(x < FLOORS, [0 for _ in range(n)]))
+
+
 @agrees
 def takes_the_greatest_as_a_quantile(x, n):
     return np.quantile(COVER[: n + 1], 1) * 3

@@ -350,6 +350,16 @@ def _heaviside(number, at_zero):
 def heaviside(a, at_zero, /):
     if _is_single(at_zero) and is_number(a) and origin(a) != "NUMPY":
         return np.float32(map_items(_heaviside, promote(a, np.float32(0))[0], at_zero))
+    if (
+        not as_in_0_2()
+        and is_number(a)
+        and origin(a) != "NUMPY"
+        and np.asarray(a).dtype.kind != "f"
+    ):
+        # An integer of Python's takes the other argument's type.
+        narrow = np.asarray(at_zero).dtype.itemsize < 4
+        if narrow and (not is_number(at_zero) or origin(at_zero) != "PYTHON"):
+            _wide(at_zero)
     return map_items(_heaviside, _wide(a), at_zero)
 
 
