@@ -447,6 +447,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [946](946-arrays-of-no-dimensions-in-loops.md) `+=` missed an array of no dimensions in a loop, a growing list or a recursion
 - [947](947-attacks-on-the-probes.md) Rows that emit nothing hide a small source beside a sink
 - [948](948-joins-need-a-sequence.md) NumPy's joins took any iterable
+- [949](949-two-more-finds-of-the-fuzzer.md) `np.heaviside` with a narrow integer, and no quantiles of booleans
 
 ### Clients, exports and launchers
 
@@ -545,6 +546,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [986](986-repair-fell-behind-a-run.md) Repair fell behind a run for good
 - [987](987-a-start-passed-the-memory.md) A start passed the node's memory
 - [988](988-the-sides-of-intervals.md) The default id missed which ends belong to an interval
+- [989](989-the-checks-after-the-last-change.md) The checks after the last change to the nodes
 - [995](995-the-keys-of-an-index.md) The default id missed the integer keys of an index
 - [996](996-attacks-on-the-client-and-the-upgrade.md) Attacks on the client's fixes, and on the upgrade
 - [997](997-a-refused-batch-took-memory.md) A batch that got 429 took a node past its memory
