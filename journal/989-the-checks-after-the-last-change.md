@@ -39,6 +39,9 @@ The two seeds of the memory profile that had failed, 1689178 and 5098761, passed
 | the scenarios of a wrong block that was left out, and of a tag's third copy, on 200 seeds | all pass |
 | the stress test of a cluster, seeds 61538118, 77682295, 45395934, 79250409 and 99412940 | all pass |
 | the compiler's fuzzer, ten minutes of each mode | two finds, fixed in [949](949-two-more-finds-of-the-fuzzer.md) |
+| the recorder's memory profile, ten fresh seeds, each on 3 and on 5 nodes | no violation in 20 runs |
+| `python -m bench --nodes 8 --size real-load --memory 475MB --retention 0` | right, with a peak of 445 MB |
+| `python -m bench --nodes 1000 --size stand-in --memory 128MiB` | right, with a peak of 97 MB |
 | `make docs` | passes |
 
 The ageing run is still unsettled. On 570cfa8e, at a load of 200, a restart grew from 2.22 to 3.36 s, which fails it. It has not been repeated on a quiet machine.
