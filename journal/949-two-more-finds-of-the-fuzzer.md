@@ -14,4 +14,4 @@ Status: current
 **Cost.** Such a call of `np.heaviside` needs `float(...)`, also where its rounding made no difference. Nobody has attacked this fix.
 
 **Open.** Ten more minutes of each mode, with 18,900 programs, found no wrong answer. Three mistaken calls gave an answer where Python raises an error.
-They are a known issue, with the script `some_calls_that_numpy_rejects_give_an_answer.py`. There was no time to try a fix.
+[Journal 1100](1100-axes-indices-and-methods-that-python-rejects.md) fixes them.

@@ -813,6 +813,155 @@ def adds_to_numbers_beside_arrays_in_a_list_and_a_recursion(x, n):
     return number + pairs[n][1]
 
 
+def doubled(value):
+    value *= 2
+    return value
+
+
+@stopped("another name")
+def adds_to_an_array_in_a_waiting_tuple(x, n):
+    rain = np.array(x)
+    return ((rain, 1.0), doubled(rain))[0][0]
+
+
+@stopped("another name")
+def adds_to_an_array_whose_method_waits(x, n):
+    rain = np.array(x)
+    return rain.clip(doubled(rain) - 100, 100)
+
+
+@stopped("another name")
+def adds_to_an_array_that_a_loop_visits_twice(x, n):
+    total = 0.0
+    for rain in (np.array(x),) * 2:
+        rain *= 0.5
+        total += rain
+    return total
+
+
+@agrees
+def adds_to_an_array_that_a_list_holds_twice(x, n):
+    rains = [np.array(x)] * 2
+    for _ in range(n):
+        x += 1
+    rains[0] += 1
+    return rains[1]
+
+
+@agrees
+def adds_to_an_array_that_map_made(x, n):
+    rain, _ = map(np.asarray, (x, 2.0))
+    same = rain
+    rain += 1
+    return same
+
+
+@stopped("another name")
+def adds_to_an_array_that_was_passed_by_keyword(x, n):
+    rain = np.array(x)
+    same = np.asarray(a=rain)
+    same += 1
+    return rain
+
+
+@functools.cache
+def stored_rain(level):
+    return np.array(1.0 * level)
+
+
+@stopped("another name")
+def adds_to_a_cached_array_of_no_dimensions(x, n):
+    rain = stored_rain(n)
+    rain += x
+    return stored_rain(n)
+
+
+@stopped("cannot hold")
+def adds_a_float_to_an_integer_array_of_no_dimensions(x, n):
+    count = np.where(x > 0, 1, 0)
+    count += x
+    return count
+
+
+@stopped("cannot hold")
+def adds_a_vector_to_what_may_be_an_array_of_no_dimensions(x, n):
+    rain = np.array(x) if n else np.float64(1)
+    rain += np.ones(2)
+    return rain.sum()
+
+
+@agrees
+def adds_to_arrays_whose_other_names_are_not_read_again(x, n):
+    water = np.where(x > 0, x, 0.0)
+    for _ in range(n):
+        sink = min(water, 0.3)
+        water -= sink
+    if n > 1:
+        water = water * 3
+    return doubled(water)
+
+
+@agrees
+def adds_to_arrays_in_a_list_a_dict_and_a_loop(x, n):
+    rates, total = [np.where(x > level, x, 0.0) for level in range(3)], 0.0
+    rates[0] += 1
+    named = {"rain": np.where(x > 0, x, 0.0)}
+    named["rain"] += n
+    for part in (np.where(x > 1, x, 0.0), np.where(x > 2, 1.0, x)):
+        part *= 0.5
+        total += part
+    return sum(rates) + named["rain"] + total
+
+
+@stopped("another name")
+def adds_to_a_view_of_one_item(x, n):
+    wind = np.array([x, 1.0])
+    east = wind[..., 0]
+    east += 1
+    return wind[0]
+
+
+@stopped("another name")
+def adds_to_a_view_of_one_item_by_way_of_asarray(x, n):
+    wind = np.array([x, 1.0])
+    return doubled(np.asarray(wind[..., 0])) + wind[0]
+
+
+@stopped("still views")
+def swaps_two_views_of_one_item(x, n):
+    wind = np.array([x, 1.0])
+    wind[..., 0], wind[..., 1] = wind[..., 1], wind[..., 0]
+    return wind[1]
+
+
+@stopped("still views")
+def scales_an_array_under_a_view_of_one_item(x, n):
+    wind = np.array([x, 1.0])
+    east = wind[..., 0]
+    wind *= 2
+    return east
+
+
+@stopped("still views")
+def fills_an_array_under_a_view_of_one_item(x, n):
+    wind = np.array([x, 1.0])
+    east = wind[..., 0]
+    wind.fill(0)
+    return east
+
+
+@agrees
+def steps_a_vector_by_views_of_its_items(x, n):
+    wind = np.array([x, 1.0])
+    for _ in range(n + 1):
+        east, north = wind[..., 0], wind[..., 1]
+        wind = np.empty_like(wind)
+        wind[..., 0] = east - 0.1 * north
+        wind[..., 1] = north + 0.1 * east
+        wind[..., 1] *= 0.9
+    return wind[..., 0] + wind[..., 1]
+
+
 @stopped("`.flatten()`")
 def writes_to_a_ravelled_join(x, n):
     columns = np.arange(6.0).reshape(2, 3).T * x
@@ -850,6 +999,23 @@ for source, saying in {
     "round(FLOORS[n] > 0)": "TypeError",
     "np.quantile(FLOORS > x, 0.5)": "TypeError",
     "np.clip(x, 0)": "TypeError",
+    "(DIRECTIONS * x).cumsum(True).sum()": "`axis`",
+    "np.max(DIRECTIONS * x, (True,)).sum()": "`axis`",
+    "np.concatenate([DIRECTIONS, DIRECTIONS * x], False).sum()": "`axis`",
+    "np.sum(DIRECTIONS * x, [0]).sum()": "in a tuple",
+    "np.transpose(DIRECTIONS * x, (True, False)).sum()": "constant integers",
+    "np.transpose(DIRECTIONS * x, (1.0, 0.0)).sum()": "constant integers",
+    "DIRECTIONS[x, ()].sum()": "needs an integer",
+    "DIRECTIONS[[], n].sum()": "out of range",
+    "DIRECTIONS[np.zeros(0)].sum()": "must hold integers",
+    "DIRECTIONS[[], [x]].sum()": "must hold integers",
+    "DIRECTIONS[np.array([0] * n), 0].sum()": "`dtype`",
+    "PRESSURES[[], []].sum()": "more indices",
+    "(FLOORS[n] > 0).is_integer()": "AttributeError",
+    "np.array(x).is_integer()": "AttributeError",
+    "(np.array(x) if n else x).is_integer()": "an array has no",
+    "(FLOORS[n] if n else x).astype(int)": "has no `astype`",
+    **({} if hasattr(int, "is_integer") else {"(x > 0).is_integer()": "AttributeError"}),
 }.items():
     function = eval(compile(f"lambda x, n: {source}", __file__, "eval"))
     function.__name__ = source

@@ -4,6 +4,9 @@ Such an array is known by the identity of its `Scalar`, which is lost where path
 list and in a recursion. So the compiler records where each new `Scalar` comes from, and which uses
 would differ for an array. They are checked at the end, when every loop has its back edge. None of
 this changes the generated code.
+
+An index with `...`, as in `wind[..., 0]`, makes such an array that is a view of one item. Compiled
+code holds a copy of the item, so neither may change while the view has a name.
 """
 
 from collections.abc import Iterable, Iterator
@@ -11,12 +14,14 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from stratus.model.compiler import merging
+from stratus.model.compiler.assembly import allocation_of
 from stratus.model.compiler.errors import UserCodeError
-from stratus.model.compiler.ir import Block
+from stratus.model.compiler.ir import Block, Value
 from stratus.model.compiler.values import Choice, ItemType, Scalar
 from stratus.model.site import Site
 
 ALIASED = "this array of no dimensions has another name too. Write `a = a + b`, or use a number."
+VIEWED = "this changes an item that an index with `...` still views. Use `float(a[..., i])` there."
 #: The indices that lead to a part of a value. `None` stands for all its parts.
 Path = tuple[int, ...] | None
 
@@ -72,6 +77,15 @@ class _Update(NamedTuple):
     site: Site
 
 
+class _Write(NamedTuple):
+    """A change to the items of an array, and the values of the names that exist then."""
+
+    allocation: Value
+    names: list[Any]
+    at: Moment
+    site: Site
+
+
 class Aliases:
     """A *keeper* is the `ItemType` of some heap lists, or a key for a recursion's values."""
 
@@ -82,6 +96,11 @@ class Aliases:
         self._successors: list[tuple[Scalar, Scalar]] = []
         self._uses: list[_Use] = []
         self._updates: list[_Update] = []
+        self._writes: list[_Write] = []
+        #: Each view of one item, with the allocation that it views.
+        self._views: dict[Scalar, Value] = {}
+        #: For each allocation, how many views were compiled before it.
+        self._earlier_views: dict[Value, int] = {}
 
     def note_sources(self, made: Any, sources: Iterable[Any]) -> None:
         """`made` may be any of `sources`."""
@@ -108,6 +127,15 @@ class Aliases:
     ) -> None:
         self._updates.append(_Update(old, names, own_names, at, site))
 
+    def note_view(self, view: Scalar, pointer: Value) -> None:
+        self._views[view] = allocation_of(pointer)
+
+    def note_allocation(self, pointer: Value) -> None:
+        self._earlier_views[pointer] = len(self._views)
+
+    def note_write(self, pointer: Value, names: list[Any], at: Moment, site: Site) -> None:
+        self._writes.append(_Write(allocation_of(pointer), names, at, site))
+
     def check(self, certain: set[Scalar]) -> None:
         """Raises a `UserCodeError` for a use that may be wrong, given the known arrays."""
         if not certain:
@@ -116,6 +144,9 @@ class Aliases:
         for update in self._updates:
             if not update.at.block.discarded and self._misses_a_name(update, arrays):
                 raise _refusal(ALIASED, update.site)
+        for write in self._writes if self._views else ():
+            if not write.at.block.discarded and self._misses_a_view(write):
+                raise _refusal(VIEWED, write.site)
         for use in self._uses:
             if not use.at.block.discarded and self._origins(use.number) & arrays:
                 raise _refusal(use.advice, use.site)
@@ -135,6 +166,9 @@ class Aliases:
             return False
         if not origins.isdisjoint(self._keepers):
             return True
+        # Only `a[..., i] += b` stores its result in the array, and its view has no name.
+        if not (origins - {update.old}).isdisjoint(self._views):
+            return True
         # An array that was made in this turn of a loop is none of those from earlier turns.
         before = update.at.clock if origins == {update.old} else None
 
@@ -151,6 +185,21 @@ class Aliases:
             or not all(holds(name, ()) for name in holders)
             or any(may_precede(it.at) and holds(it.value, None) for it in self._kept)
         )
+
+    def _misses_a_view(self, write: _Write) -> bool:
+        """New memory is not that of an earlier view, even in a later turn of a loop."""
+        is_new = write.allocation in self._earlier_views
+        later = list(self._views.items())[self._earlier_views.get(write.allocation, 0) :]
+        stale = {
+            view
+            for view, viewed in later
+            if viewed is write.allocation or not (is_new and viewed in self._earlier_views)
+        }
+        kept = [it.value for it in self._kept if not it.at.block.discarded]
+        return any(not stale.isdisjoint(self._origins(it, None)) for it in write.names + kept)
+
+    def is_view(self, number: Scalar) -> bool:
+        return number in self._views
 
     def _origins(self, value: Any, path: Path = (), before: int | None = None) -> set[Scalar]:
         """The numbers that a part of a value may be, by way of loops that were closed `before`."""

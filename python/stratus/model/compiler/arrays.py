@@ -429,12 +429,19 @@ def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
     if not _is_basic(index):
         check_dtype_is_known(flow, index)
         return flow.invoke(METHODS[np.ndarray].take_by_array, of, index)
-    return load(flow, _select(flow, of, index))
+    item = load(flow, _select(flow, of, index))
+    parts = index if isinstance(index, tuple) else (index,)
+    if isinstance(item, Scalar) and any(part is ... for part in parts) and not flow.as_in_0_2:
+        flow.no_dimensions.add(item)
+        flow.aliases.note_view(item, of.pointer)
+    return item
 
 
 def set_item(flow: "ModelFlow", of: Array, index: Any, value: Any) -> None:
     if not of.writable:
         raise UserCodeError(lists.READ_ONLY)
+    if flow.frame is flow.frame.innermost_of_user():
+        flow.note_write(of.pointer)
     if isinstance(index, str):
         assign(flow, field(flow, of, index), value)
     elif _is_basic(index):
@@ -489,11 +496,18 @@ def for_each(flow: Flow, views: list[Array], visit: Any) -> None:
 def transpose(flow: Flow, source: Any, axes: Any = None) -> Array:
     of = as_array(flow, source)
     order = range(of.ndim)[::-1] if axes is None else lists.known_items(flow, axes)
-    if order is None or not is_constant(tuple(order)) or sorted(order) != list(range(of.ndim)):
-        raise UserCodeError("the axes must be constants, and must name each dimension once.")
+    if order is None or not _are_axes(flow, order) or sorted(order) != list(range(of.ndim)):
+        raise UserCodeError(
+            "the axes must be constant integers, and must name each dimension once."
+        )
     shape, strides = ([values[axis] for axis in order] for values in (of.shape, of.strides))
     permuted = of.permuted or list(order) != sorted(order)
     return view(of, of.pointer, shape, strides, permuted=permuted)
+
+
+def _are_axes(flow: Flow, order: Any) -> bool:
+    kinds = int | np.integer
+    return all(isinstance(it, kinds) and (flow.as_in_0_2 or type(it) is not bool) for it in order)
 
 
 def _is_contiguous(flow: Flow, of: Array) -> Any:
@@ -601,4 +615,5 @@ require_known_dtype, typed_like = primitive(check_dtype_is_known), primitive(_ty
 may_be_boolean = primitive(lambda flow, of: Mark.MAY_BE_BOOLEAN in as_array(flow, of).marks)
 positions = primitive(lambda flow, part, length: slice_bounds(flow, part, length))
 steps = primitive(count_steps)
+note_write = primitive(lambda flow, of: flow.note_write(flow.stand_in(of).pointer))
 index_of = primitive(as_index)

@@ -71,6 +71,8 @@ class Program(NamedTuple):
     names: tuple[str, ...]
     #: The first instruction of an exception handler that the user wrote, if there is one.
     handler: Instruction | None
+    #: By an instruction's offset, the local variables whose values may be read after it.
+    live: dict[int, frozenset[str]]
 
 
 def decode(code: CodeType) -> Program:
@@ -84,7 +86,35 @@ def _decode(code: CodeType, _identity: int) -> Program:
     cells = [name for name in code.co_cellvars if name not in code.co_varnames]
     names = (*code.co_varnames, *cells, *code.co_freevars)
     handlers = (it for block in blocks for it in block.instructions if it.name == "PUSH_EXC_INFO")
-    return Program(_nest(_reverse_postorder(blocks[0])), names, next(handlers, None))
+    order = _reverse_postorder(blocks[0])
+    return Program(_nest(order), names, next(handlers, None), _live_variables(order))
+
+
+def _live_variables(blocks: list[BasicBlock]) -> dict[int, frozenset[str]]:
+    """The variable that an operator assigns, as in `a += b`, counts as live after it."""
+    after: dict[int, frozenset[str]] = {}
+    at_start: dict[BasicBlock, frozenset[str]] = dict.fromkeys(blocks, frozenset())
+    previous = None
+    while previous != at_start:
+        previous = dict(at_start)
+        for block in reversed(blocks):
+            live = frozenset[str]().union(*(at_start[it] for it in block.successors))
+            stored: tuple[str, ...] = ()
+            for step in reversed(block.instructions):
+                after[step.offset] = live.union(stored[:1]) if step.name == "BINARY_OP" else live
+                stored, read = _stored_and_read(step)
+                live = live.union(read).difference(stored)
+            at_start[block] = live
+    return after
+
+
+def _stored_and_read(step: Instruction) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """An instruction that does both stores first."""
+    if "_FAST" not in step.name and step.name != "MAKE_CELL":
+        return (), ()
+    names = step.value if isinstance(step.value, tuple) else (step.value,)
+    stores = step.name.count("STORE_FAST")
+    return names[:stores], names[stores:]
 
 
 def _basic_blocks(code: CodeType) -> list[BasicBlock]:

@@ -105,16 +105,23 @@ def call(
     if flow.as_in_0_2:
         return result
     if isinstance(function, functools._lru_cache_wrapper):
+        flow.aliases.note_kept(function, result, flow.moment())
         return _read_only(flow, result)
-    is_users = not registry.is_library(flow.frame.code, flow.frame.globals)
+    is_users = _calls_for_the_user(flow.frame)
     if is_users and is_numpys and function.__name__ in _KEEP_DTYPES and "dtype" not in keywords:
         result = arrays.made_from_lists(flow, result, arguments[: _KEEP_DTYPES[function.__name__]])
     if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
         made = _as_array(flow, result)
         if function is np.asarray:
-            flow.aliases.note_sources(made, arguments[:1])
+            flow.aliases.note_sources(made, arguments[:1] or [keywords["a"]])
         return made
     return result
+
+
+def _calls_for_the_user(frame: Frame) -> bool:
+    """`map` and `reduce` pass on the result of the user's choice of function."""
+    passes_on = frame.code in (builtins.mapped.__code__, builtins.reduce.__code__)
+    return passes_on or not registry.is_library(frame.code, frame.globals)
 
 
 def _converts(method: Method) -> bool:

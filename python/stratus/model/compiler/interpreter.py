@@ -69,6 +69,9 @@ class Frame:
         self.place: int = flow.place(id(code)) if self.parent else -1
         self.offset, self.line = 0, code.co_firstlineno
         self.stack: list[Any] = []
+        self.slots: list[Variable] = []
+        #: By its place on the stack, each tuple that is being looped over, without the loop's item.
+        self._other_items: dict[int, tuple[Any, ...]] = {}
         self._keywords: tuple[str, ...] = ()
         #: The paths that have reached each offset, and those that have returned.
         self._waiting: dict[int, list[Edge | None]] = defaultdict(list)
@@ -85,6 +88,18 @@ class Frame:
         """Code that Python generated, such as a dataclass's methods, has no lines to cite."""
         own = (it for it in self.callers() if not is_library(it.code, it.globals))
         return next(own, self)
+
+    def dead_slots(self) -> list[Variable]:
+        """The local variables whose present values are never read again."""
+        program = decode(self.code)
+        if (live := program.live.get(self.offset)) is None:
+            return []
+        slots = zip(self.slots, program.names, strict=False)
+        return [slot for slot, name in slots if name not in live]
+
+    def operands(self) -> list[Any]:
+        """What may still be read from the stack."""
+        return [self._other_items.get(place, it) for place, it in enumerate(self.stack)]
 
     def site(self, note: str = "") -> Site:
         named = next((it for it in self.callers() if it.code.co_name[0] != "<"), self)
@@ -165,7 +180,7 @@ class Frame:
         self.offset, self.line = step.offset, step.line
 
         def body(item: Any) -> None:
-            with self._current():
+            with self._current(), self._visiting(stack, item):
                 self.stack = [*stack, item]
                 self._go(loop.header.next)
                 self._run_nodes(loop.body)
@@ -176,6 +191,17 @@ class Frame:
         # Since Python 3.12 the instructions after a loop drop its iterator and an item.
         self.stack = [*stack, None] if sys.version_info >= (3, 12) else stack[:-1]
         self._go(step.value)
+
+    @contextlib.contextmanager
+    def _visiting(self, stack: list[Any], item: Any) -> Iterator[None]:
+        *below, items = stack
+        if type(items) is tuple:
+            at = next((number for number, it in enumerate(items) if it is item), len(items))
+            self._other_items[len(below)] = items[:at] + items[at + 1 :]
+        try:
+            yield
+        finally:
+            self._other_items.pop(len(below), None)
 
     def _run_while(self, loop: LoopRegion) -> None:
         stack = list(self.stack)

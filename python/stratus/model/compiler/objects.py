@@ -162,9 +162,27 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
         found = _of_symbolic(flow, value, name)
         if default is not _MISSING and not _is_in_python(flow, value, name, found):
             return default
+    if isinstance(found, Method) and number_type(value) and not flow.as_in_0_2:
+        if default is not _MISSING and not hasattr(python_type(value), name):
+            return default
+        _check_method_of_number(flow, value, name)
     if found is _MISSING and default is _MISSING:
         flow.refuse(_explain_missing(flow, value, name), value)
     return default if found is _MISSING else found
+
+
+def _check_method_of_number(flow: "ModelFlow", number: Any, name: str) -> None:
+    """The library has one set of methods for all numbers, and each class has only some."""
+    is_scalar = isinstance(number, Scalar)
+    cls = np.ndarray if is_scalar and number in flow.no_dimensions else python_type(number)
+    if hasattr(cls, name):
+        if is_scalar and not hasattr(np.ndarray, name):
+            flow.refuse_for_an_array(number, f"an array has no `{name}`. Use `float` first.")
+    elif is_scalar and number.type.origin is Origin.EITHER:
+        advice = "Wrap it in `np.float64(...)` or `np.int64(...)`."
+        raise UserCodeError(f"this may be a number of Python's, which has no `{name}`. {advice}")
+    else:
+        flow.fail(f"AttributeError: a number of the class `{cls.__name__}` has no `{name}`")
 
 
 def _is_in_python(flow: "ModelFlow", value: Any, name: str, found: Any) -> bool:

@@ -1,5 +1,6 @@
 """NumPy's functions that make, join and index arrays, and the methods of an array."""
 
+import functools
 import itertools
 import math
 
@@ -10,6 +11,7 @@ from stratus.model.compiler.arrays import (
     index_of,
     joined_like,
     may_be_boolean,
+    note_write,
     require_known_dtype,
     typed_like,
 )
@@ -23,7 +25,8 @@ from stratus.model.compiler.library.primitives import (
     require_sequence,
 )
 from stratus.model.compiler.library.reductions import axes_numbers, axis_number
-from stratus.model.compiler.registry import implements, methods_of
+from stratus.model.compiler.registry import implements, methods_of, primitive
+from stratus.model.compiler.values import Choice
 
 
 @implements(np.asarray, fold=False)
@@ -333,6 +336,30 @@ def _listed(index):
     return zeros.shape, tuple([zeros + np.asarray(part) for part in parts])
 
 
+def _check_index(length, part):
+    if is_number(part):
+        if not -length <= index_of(part) < length:
+            raise IndexError("an index is out of range")
+    elif np.asarray(part).dtype.kind == "f" and (isinstance(part, np.ndarray) or len(part)):
+        raise IndexError("an array of indices must hold integers")
+    else:
+        require_known_dtype(part)
+
+
+@primitive
+def _check_indices(flow, a, index):
+    """NumPy makes these checks even if the indices select nothing."""
+    parts = index if isinstance(index, tuple) else (index,)
+    if len(parts) > a.ndim:
+        flow.refuse(f"this array has {a.ndim} dimensions, and is given more indices.")
+    for part, length in zip(parts, a.shape, strict=False):
+        check = functools.partial(flow.invoke, _check_index, length)
+        if isinstance(part, Choice):
+            flow.cases(part, check)
+        else:
+            check(part)
+
+
 @methods_of(np.ndarray)
 class ArrayMethods:
     all, any, argmax, argmin, argsort = np.all, np.any, np.argmax, np.argmin, np.argsort
@@ -369,6 +396,7 @@ class ArrayMethods:
     def fill(self, value):
         if not is_number(value):
             refuse("`fill` takes a number, not {}.", value)
+        note_write(self)
         self[...] = np.array([value], self.dtype)[0]
 
     def flatten(self):
@@ -383,6 +411,7 @@ class ArrayMethods:
         return np.reshape(self, shape[0] if len(shape) == 1 else shape)
 
     def sort(self, axis=-1, kind=None):
+        note_write(self)
         self[...] = np.sort(self, axis_number(axis, self.ndim))
 
     def tolist(self):
@@ -404,6 +433,8 @@ class ArrayMethods:
         made = np.zeros(shape + self.shape[len(parts) :], self.dtype)
         for place in np.ndindex(shape):
             made[place] = self[tuple([part[place] for part in parts])]
+        if not as_in_0_2():
+            _check_indices(self, index)
         return typed_like(made, self)
 
     def put_by_array(self, index, value):
