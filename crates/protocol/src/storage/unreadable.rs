@@ -123,8 +123,9 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
     let (ledger, mut catalog) = (cx.ledger(), cx.catalog.borrow_mut());
     let (mut unneeded, mut base) = (Vec::new(), None);
     for (&name, entry) in catalog.withdrawn.iter().rev() {
+        let may_be_listed = entry.withdrawn_in == cx.me.get();
         let is_needed = match name {
-            _ if ledger.keeps(name) => !ledger.is_surplus_on(cx.config.disk, name),
+            _ if ledger.keeps(name) => may_be_listed || !ledger.is_surplus_on(cx.config.disk, name),
             Name::Block(id) => ledger.is_open(id.sim, id.iteration),
             Name::Parcel(id) | Name::Page(FileId(id), _) => ledger.is_uploading(id),
         };
