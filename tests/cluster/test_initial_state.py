@@ -383,3 +383,47 @@ def test_the_pieces_of_a_steady_source_are_not_cut_from_slabs(monkeypatch, slab_
     source.fingerprint()
     assert source._digests_in_slabs(boxes) == source._digests(boxes)
     assert all((source.reader(boxes)(box)["t"] == values[box]).all() for box in boxes)
+
+
+def test_a_coin_that_always_falls_one_way_for_pieces_is_loaded_as_it_was_hashed(cluster, name):
+    def coin(*box):
+        """Tails for the slab and for the samples. Heads for each piece."""
+        return {"t": 1000 < np.prod([side.stop - side.start for side in box]) < np.prod(SPARSE)}
+
+    cluster.simulation(name, nudging(), coin, shape=SPARSE)
+    assert not cluster.simulation(name, nudging(), lambda *_: {"t": 0}).read(0).t.any()
+
+
+def seeded_by_its_box(*box):
+    random = np.random.default_rng([end for side in box for end in (side.start, side.stop)])
+    return {"t": random.random([side.stop - side.start for side in box])}
+
+
+@pytest.mark.parametrize("parts", [1, 2])
+@pytest.mark.parametrize("has_disk", [True, False])
+def test_a_function_of_its_box_gives_a_cluster_the_cells_that_it_gives_the_reference(
+    cluster, name, monkeypatch, parts, has_disk
+):
+    monkeypatch.setattr("stratus.client.initial.SLAB_BYTES", 250_000)
+    if has_disk:
+        monkeypatch.delattr(Initial, "_from_slabs")
+    else:
+        monkeypatch.setattr(os, "pwrite", lambda *_: 0)
+    for index in range(parts):
+        options = {"shape": SPARSE, "part": (index, parts)}
+        simulation = cluster.simulation(name, nudging(), seeded_by_its_box, **options)
+    simulation.wait(0)
+    expected = {"t": stratus.reference(nudging(), seeded_by_its_box, until=0, shape=SPARSE).t.data}
+    assert_same_bits(simulation.read(0), expected)
+
+
+@pytest.mark.parametrize("part", [None, (1, 2)])
+def test_pieces_that_0_2_0_read_alone_are_not_mixed_with_those_of_slabs(
+    cluster, name, monkeypatch, part
+):
+    with monkeypatch.context() as old:
+        old.setattr(Initial, "reader", lambda self, _: self.cells)
+        cluster.simulation(name, nudging(), seeded_by_its_box, shape=SPARSE, part=(0, 2))
+    with pytest.raises(stratus.ConflictError, match="first sent with other values"):
+        cluster.simulation(name, nudging(), seeded_by_its_box, part=part)
+    assert cluster.open(name).committed == -1

@@ -6,7 +6,7 @@ import math
 import os
 import secrets
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
@@ -16,6 +16,7 @@ from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
 from stratus.client.rechunk import unchunked
 from stratus.client.sources import local_path, paths_behind, paths_given, remotes_given
+from stratus.client.spool import Box, corner, spooled
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
 from stratus.grid import AXES, Grid
@@ -26,7 +27,6 @@ if TYPE_CHECKING:
 
 #: Fields by name; an xarray Dataset; a Zarr, NetCDF or .npz path; or a function of slices.
 InitialLike = Mapping[Any, Any] | Callable[..., Mapping[str, Any]] | str | os.PathLike[str]
-Box = tuple[slice, ...]
 #: A function may be slow. Once a larger state is loaded, only a sample of it is compared.
 MAX_HASHED_FUNCTION_BYTES = 64 << 20
 SLAB_BYTES = 16 << 20
@@ -59,6 +59,8 @@ class Initial:
         #: Each slab with its digest, once all the cells have been hashed.
         self._hashed: list[tuple[Box, bytes]] = []
         self._cutting = threading.Lock()
+        #: Whether a box was found to have other cells alone than in the slabs.
+        self.has_cut_boxes = False
         opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -121,7 +123,7 @@ class Initial:
         """Hashes of the state, as "SAMPLE-ALL". A large function gives ALL only `in_full`."""
         if self._function and self.size_bytes > MAX_HASHED_FUNCTION_BYTES and not in_full:
             return self._sample()
-        slabs = list(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))
+        slabs = self._slabs()
         digests = self._settled(slabs) if self._may_load_noise else self._digests(slabs)
         if digests is None:
             # No other call can have these cells, so none may go on with their load.
@@ -130,23 +132,35 @@ class Initial:
         return f"{self._sample()}-{_combined(digests)}"
 
     def reader(self, boxes: Sequence[Box]) -> Callable[[Box], np.ndarray]:
-        """`cells` for these boxes, which raises if it cannot get those that were hashed.
+        """Reads the cells that these boxes had in the hashed slabs, or raises if it cannot.
 
-        The boxes cut across the slabs. So they are hashed too, and the slabs are then compared.
+        A box that gives other cells when it is read alone, as a function of its box or noise does,
+        is cut from the slabs. It overlaps many, so all such boxes are cut in one pass, onto disk.
         """
         if not boxes or not self._hashed:
             return self.cells
-        own, cut = self._digests(boxes), self._digests_in_slabs(boxes)
-        odd = next((n for n, digest in enumerate(own) if digest != cut[n]), None)
-        # A function's cells may depend on its box. Unlike noise, it then repeats itself every time.
-        is_steady = odd is None or {*self._digests([boxes[odd]] * MAX_READS)} == {own[odd]}
-        digests = dict(zip(map(_corner, boxes), own if is_steady else cut, strict=True))
+        own, hashed = self._digests(boxes), self._digests_in_slabs(boxes)
+        digests = dict(zip(map(corner, boxes), hashed, strict=True))
+        odd = [
+            box for box, digest in zip(boxes, own, strict=True) if digest != digests[corner(box)]
+        ]
+        self.has_cut_boxes |= bool(odd)
+        spool = spooled(odd, self._dtype, self._parts_in_slabs(odd)) if odd else None
 
         def read(box: Box) -> np.ndarray:
-            cells = self.cells(box)
-            return cells if _digest(cells) == digests[_corner(box)] else self._from_slabs(box)
+            cells = spool.cells(box) if spool and box in spool else self.cells(box)
+            return cells if _digest(cells) == digests[corner(box)] else self._from_slabs(box)
 
         return read
+
+    def all_cells(self) -> np.ndarray:
+        """The whole state. A function is asked for the same boxes as when a cluster is loaded."""
+        if not self._function:
+            return self.cells(self.whole)
+        cells = np.empty(self.shape, self._dtype)
+        for slab in self._slabs():
+            cells[slab] = self.cells(slab)
+        return cells
 
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
@@ -192,7 +206,14 @@ class Initial:
 
     def _digests_in_slabs(self, boxes: Sequence[Box]) -> list[bytes]:
         """The digests of the cells that these boxes had when the slabs were hashed."""
-        hashes, slabs = [hashlib.sha256() for _ in boxes], self._slabs_of(_hull(boxes))
+        hashes = [hashlib.sha256() for _ in boxes]
+        for n, part in self._parts_in_slabs(boxes):
+            hashes[n].update(part)
+        return [each.digest() for each in hashes]
+
+    def _parts_in_slabs(self, boxes: Sequence[Box]) -> Iterator[tuple[int, memoryview]]:
+        """The bytes that the hashed slabs have of each box, in order, with the box's position."""
+        slabs = self._slabs_of(_hull(boxes))
         sides = np.array([[(side.start, side.stop) for side in box] for box in boxes])
         read = bounded_map(self._hashed_cells, slabs, THREADS)
         # The slabs are in C order, so the parts of each box are too.
@@ -200,10 +221,13 @@ class Initial:
             starts, stops = np.array([(side.start, side.stop) for side in slab]).T
             overlaps = ((sides[..., 0] < stops) & (starts < sides[..., 1])).all(axis=1)
             for n in np.flatnonzero(overlaps).tolist():
-                hashes[n].update(
-                    np.ascontiguousarray(cells[_within(boxes[n], slab)]).view("u1").data
+                yield (
+                    n,
+                    np.ascontiguousarray(cells[_within(boxes[n], slab)]).ravel().view("u1").data,
                 )
-        return [each.digest() for each in hashes]
+
+    def _slabs(self) -> list[Box]:
+        return list(_slabs(self.shape, SLAB_BYTES // self._dtype.itemsize))
 
     def _sample(self) -> str:
         return _combined(self._digests(_samples(self.shape)))
@@ -269,10 +293,6 @@ def _replaced(what: object) -> ConflictError:
     )
 
 
-def _corner(box: Box) -> tuple[int, ...]:
-    return tuple(side.start for side in box)
-
-
 def _hull(boxes: Sequence[Box]) -> Box:
     return tuple(
         slice(min(side.start for side in sides), max(side.stop for side in sides))
@@ -289,8 +309,8 @@ def _samples(shape: Sequence[int]) -> list[Box]:
     axes = list(zip(np.sqrt([2, 3, 5]), shape, strict=False))
     corners = [[int(k * s % 1 * n) for s, n in axes] for k in range(SAMPLES)]
     return [
-        tuple(slice(low, min(low + SAMPLE_SIDE, n)) for low, n in zip(corner, shape, strict=True))
-        for corner in corners
+        tuple(slice(low, min(low + SAMPLE_SIDE, n)) for low, n in zip(lows, shape, strict=True))
+        for lows in corners
     ]
 
 
@@ -398,6 +418,10 @@ def _opened(source: Any, model: "Model") -> Any:
         exports.check(path, list(model.state))
     for remote in remotes_given(source, list(model.state)):
         exports.check_remote(remote, list(model.state))
+    if isinstance(source, Mapping) and not found:
+        for name in filter(source.__contains__, model.state):
+            if not remotes_given({name: source[name]}, [name]):
+                exports.check_loaded(name, source[name])
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened

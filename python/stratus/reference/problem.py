@@ -46,7 +46,7 @@ class Problem:
         source = Initial(initial, checked(model), grid, stated_shape(grid, shape))
         grid = source.grid or Grid(source.shape)
         grid = grid.replace(periodic=source.periodic if periodic is None else periodic)
-        cells = source.cells(source.whole)
+        cells = source.all_cells()
         packed: list[tuple[int, np.ndarray]] = []
         for sequence, batch in enumerate(batches):
             is_pair = isinstance(batch, tuple | list) and len(batch) == 2
