@@ -84,7 +84,11 @@ class PythonClient:
         try:
             status, got = 200, call()
         except stratus.Error as error:
-            status = next((STATUSES[c] for c in type(error).__mro__ if c in STATUSES), 500)
+            # A lack of room is reported as a doubt if another attempt may still take effect.
+            reason = (
+                error.__cause__ if isinstance(error.__cause__, stratus.CapacityError) else error
+            )
+            status = next((STATUSES[c] for c in type(reason).__mro__ if c in STATUSES), 500)
             body = {"error": {"kind": KINDS.get(status), "message": str(error)}}
             got = {"error": json.dumps(body)}
         return recorder.add(Event(kind, start_s, recorder.now_s(), sent, ANY_NODE, status, got))

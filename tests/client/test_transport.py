@@ -127,3 +127,14 @@ def test_large_bodies_go_to_every_node_but_those_whose_machines_are_sending(stac
     assert len(used) > REGULARS
     # The first request may come before any response.
     assert len(asked) <= 1
+
+
+@pytest.mark.parametrize(
+    ("earlier", "error"), [(429, stratus.CapacityError), (503, stratus.UnavailableError)]
+)
+def test_a_batch_is_refused_for_room_only_if_no_earlier_attempt_can_take_effect(
+    stack, earlier, error
+):
+    url, _ = answering(stack, earlier, 507)
+    with pytest.raises(error, match="because of 507"):
+        post([url, silent(stack, listening=False)], kind="batch")

@@ -513,6 +513,10 @@ def test_the_client_of_0_2_0_does_not_divide_a_file_in_two_ways(cluster, simulat
         lambda n: pd.concat([rows(2).to_pandas()], keys=[n]),
         lambda n: dict(pd.concat([rows(2).to_pandas()], keys=[n])),
         lambda n: pa.table(pd.concat([report("2026-05-01").set_index("time")], keys=[n])),
+        lambda n: pa.table(
+            pd.concat([rows(2).to_pandas()], keys=[(1, n)])
+        ).replace_schema_metadata(),
+        lambda n: rows(1).to_pandas().assign(time=pd.PeriodIndex.from_ordinals([9], freq="MD"[n])),
     ],
 )
 def test_labels_of_any_type_in_any_mapping_tell_tables_apart(simulation, table):
@@ -635,3 +639,99 @@ def test_a_fork_leaves_out_one_batch_whose_id_only_looks_like_a_files(simulation
     first, *others = (simulation.observe(rows(n), id=id) for id, n in sizes.items())
     fork = simulation.fork(f"{simulation.name}-fork", without=first.id, later_batches=True)
     assert counted(fork) == sum(ack.rows for ack in others)
+
+
+@pytest.fixture
+def small_node(monkeypatch):
+    """Batches of over 150 rows are refused, as they are beside a small node."""
+    upload = Sender._upload
+
+    def limited(self, batch):
+        if batches.first_rows(batch.body, 151).num_rows > 150 and not self.find(batch.id):
+            raise stratus.CapacityError("send it as smaller batches")
+        return upload(self, batch)
+
+    monkeypatch.setattr(batches, "rows_for_any_node", lambda _: 150)
+    monkeypatch.setattr(Sender, "_upload", limited)
+    return lambda: monkeypatch.setattr(Sender, "_upload", upload)
+
+
+def send_parts(simulation, table, sizes):
+    for start, count in sizes.items():
+        id = f"a.parquet#{start}" if start else "a.parquet"
+        simulation._sender().send(simulation._sender().prepare(table.slice(start, count), id))
+
+
+def assert_each_row_once(simulation, total):
+    spans = sorted((int(a.id.partition("#")[2] or 0), a.rows) for a in simulation.batches())
+    assert [*itertools.accumulate((n for _, n in spans), initial=0)] == [*dict(spans), total]
+
+
+@pytest.mark.parametrize("threads", [1, 8])
+@pytest.mark.parametrize(
+    "sent",
+    [{0: 400}, {0: 400, 800: 400}, {0: 400, 400: 150, 700: 100}, {0: 400, 550: 150}, {0: 150}],
+)
+def test_a_half_sent_file_is_finished_in_smaller_batches(
+    simulation, tmp_path, request, sent, threads
+):
+    pq.write_table(table := rows(1500), path := tmp_path / "a.parquet")
+    send_parts(simulation, table, sent)
+    leave = request.getfixturevalue("small_node")
+    acks = simulation.ingest(path, batch_rows=400, threads=threads)
+    leave()
+    assert simulation.ingest(path) == acks
+    assert_each_row_once(simulation, 1500)
+    with pytest.raises(stratus.InvalidError) as refusal:
+        simulation.fork(f"{simulation.name}-fork", without="a.parquet")
+    assert all(repr(ack.id) in str(refusal.value) for ack in acks[1:])
+
+
+@pytest.mark.parametrize("is_late_small", [False, True])
+@pytest.mark.parametrize("overtaking", range(6))
+def test_two_clients_that_send_a_span_whole_and_cut_count_no_row_twice(
+    simulation, tmp_path, small_node, is_late_small, overtaking
+):
+    small_node()
+    pq.write_table(table := rows(1200), path := tmp_path / "a.parquet")
+    send_parts(simulation, table, {0: 400})
+    late, early = (
+        list(simulation._sender().jobs_of_files([path], 400, 1, Parts(), small=small))
+        for small in (is_late_small, not is_late_small)
+    )
+    for job in [*early[:overtaking], *late, *early[overtaking:]]:
+        with contextlib.suppress(stratus.ConflictError):
+            job()
+    simulation.ingest(path, batch_rows=400)
+    assert_each_row_once(simulation, 1200)
+
+
+def test_a_file_that_0_2_0_sent_whole_and_in_part_after_it_grew_gets_no_more_rows(
+    simulation, tmp_path
+):
+    pq.write_table(table := rows(1000), path := tmp_path / "a.parquet")
+    send_parts(simulation, table, {0: 300, 400: 400})
+    with pytest.raises(stratus.ConflictError, match="in two ways"):
+        simulation.ingest(path, batch_rows=400)
+    assert counted(simulation) == 700
+
+
+@pytest.mark.parametrize(
+    "column", [pd.period_range("2026-05", periods=2, freq="M"), pd.interval_range(0, 2)]
+)
+def test_a_file_has_one_default_id_whatever_types_the_process_has_used(
+    cluster, simulation, tmp_path, column
+):
+    frame = rows(2).to_pandas().assign(time=column)
+    frame.to_parquet(path := tmp_path / "a.parquet")
+    assert simulation.observe(path) == simulation.observe(frame)
+    opened = f"stratus.connect({str(cluster.dir)!r}).open({simulation.name!r})"
+    for table in repr(str(path)), f"pq.read_table({str(path)!r})":
+        script = f"import stratus, pyarrow.parquet as pq; {opened}.observe({table})"
+        subprocess.run([sys.executable, "-c", script], check=True)
+    assert counted(simulation) == 2
+
+
+def test_a_dataset_with_periods_has_the_default_id_of_its_frame(simulation):
+    frame = rows(2).to_pandas().assign(time=pd.period_range("2026-05", periods=2, freq="M"))
+    assert simulation.observe(xr.Dataset(frame).drop_vars("dim_0")) == simulation.observe(frame)

@@ -696,6 +696,24 @@ def test_a_file_is_divided_into_batches_that_the_smallest_node_can_hold(tmp_path
         assert peak_rss_mib(cluster.nodes[0]) <= 128
 
 
+def test_a_half_sent_file_is_finished_through_a_small_node_that_joined_since(tmp_path):
+    rows, path = 1_200_000, tmp_path / "a.parquet"
+    table = pa.table(dict.fromkeys("yxt", np.ones(2 * rows)))
+    pq.write_table(table, path)
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        token = cluster.create_token("ada", "write")
+        sim = stratus.connect(cluster.url, token).simulation("ada", nudging, zeros(2))
+        sim.observe(table.slice(0, rows), id="a.parquet")
+        small = cluster.add_node(arguments=["--memory", "128MiB"])
+        acks = (
+            stratus.connect(small.url, token, discover=False)
+            .open("ada")
+            .ingest(path, batch_rows=rows)
+        )
+        assert sim.ingest(path) == acks
+        assert sum(ack.rows for ack in sim.batches()) == 2 * rows
+
+
 def test_a_large_batch_waits_while_a_run_leaves_no_memory_to_sort_it(cluster):
     cluster.simulation("forecast", nudging, zeros(500))
     table, large = pa.table(batch(2_000_000, 500)), noise(6800, 6800)

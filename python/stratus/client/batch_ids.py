@@ -42,7 +42,8 @@ def _canonical(name: str, column: Any) -> Iterator[Any]:
     if hasattr(getattr(column, "dtype", None), "na_value"):
         # NumPy would round pandas' nullable integers.
         with contextlib.suppress(*_NOT_CONVERTIBLE):
-            return _of_arrow(name, pa.array(column, from_pandas=True))
+            values = column.data if is_labelled(column) else column
+            return _of_arrow(name, pa.array(values, from_pandas=True))
     plain, units = split_units(column)
     text = units.encode() if isinstance(units, str) else units
     epoch = [text] if isinstance(text, bytes) and b" since " in text else []
@@ -85,6 +86,8 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     kind, types = column.type, pa.types
     if types.is_dictionary(kind):
         return _of_arrow(name, column.cast(kind.value_type))
+    if isinstance(kind, pa.BaseExtensionType):
+        return _of_extension(name, column)
     missing = np.asarray(column.is_null()) if column.null_count else np.zeros(len(column), bool)
     if missing.all():
         return _of_numbers(np.zeros(len(column)), missing)
@@ -100,9 +103,16 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     if types.is_integer(kind) or types.is_floating(kind) or types.is_boolean(kind):
         plain = column if types.is_integer(kind) else column.cast(pa.float64())
         return _of_numbers(_filled(plain), missing)
-    # Which ends belong to pandas' intervals is a part of their value that only the type has.
-    sides = [kind.closed.encode()] if hasattr(kind, "closed") else []
-    return itertools.chain(sides, _of_objects(name, column.to_pylist()))
+    return _of_objects(name, column.to_pylist())
+
+
+def _of_extension(name: str, column: Any) -> Iterator[Any]:
+    """The stored values, which are all that a process sees if it has not registered the type."""
+    kind = column.type
+    # The sides of pandas' intervals, and the length of its periods, are a part of their values.
+    meaning = [str(getattr(kind, key)).encode() for key in ("closed", "freq") if hasattr(kind, key)]
+    chunks = [chunk.storage for chunk in getattr(column, "chunks", [column])]
+    return itertools.chain(meaning, _of_arrow(name, pa.chunked_array(chunks, kind.storage_type)))
 
 
 def _filled(column: Any) -> np.ndarray:

@@ -26,8 +26,11 @@ from stratus.units import conversion, in_units, split_units
 
 MAX_ROWS = 1 << 24
 MAX_BYTES = 256 << 20
-#: Every node has the memory for a batch of this size. A shorter row counts as `MIN_ROW_BYTES`.
-ANY_NODE_BYTES = 16 << 20
+#: Every node takes 16 MiB from any user. This leaves room for a table's headers.
+ANY_NODE_BYTES = 15 << 20
+#: A file's column may be wider than the model's.
+MAX_VALUE_BYTES = 8
+#: A node counts a shorter row as this long.
 MIN_ROW_BYTES = 16
 PLACE = ("latitude", "longitude", "height")
 SUFFIXES = (".parquet", ".pq")
@@ -101,6 +104,8 @@ def all_columns(
         path = Path(observations)
         with reading(path):
             observations = open_parquet(path, body[0] if body[0][:4] == b"PAR1" else None).read()
+    if isinstance(observations, pa.Table | pa.RecordBatch):
+        observations = _with_pandas_types(observations)
     if hasattr(observations, "coords"):
         pairs = list(_flattened(_dataset(observations), fields, grid).items())
     else:
@@ -114,7 +119,10 @@ def all_columns(
             if not any(name == other and _is_copy(label, column) for other, column in pairs):
                 pairs.append((name, label))
     columns: dict[str, Any] = {}
-    has_keys = any(_count_levels(holder) > 1 for holder in holders)
+    # A table that has lost pandas' metadata shows its levels only by their names.
+    has_keys = any(_count_levels(holder) > 1 for holder in holders) or any(
+        re.match(r"__index_level_[1-9]", name) for name, _ in pairs
+    )
     for name, column in pairs:
         # An index of integers that has no name, and no other level, only numbers the rows.
         kind = str(getattr(column, "type", getattr(column, "dtype", "")))
@@ -127,6 +135,20 @@ def all_columns(
             name += "'"
         columns[name] = column
     return columns
+
+
+def _with_pandas_types(table: Any) -> Any:
+    """The table as a process reads it once pandas has registered its periods and intervals."""
+    kinds = ((field.metadata or {}).get(b"ARROW:extension:name", b"") for field in table.schema)
+    if not any(kind.startswith(b"pandas.") for kind in kinds):
+        return table
+    import pandas as pd
+
+    # The first conversion registers both types.
+    pa.array(pd.interval_range(0, 1))
+    with pa.ipc.new_stream(sink := pa.BufferOutputStream(), table.schema) as writer:
+        writer.write(table)
+    return pa.ipc.open_stream(sink.getvalue()).read_all()
 
 
 def _labels(holder: Any, *, with_coords: bool) -> list[tuple[str, Any]]:
@@ -244,10 +266,14 @@ def count_rows(paths: Iterable[Path]) -> int:
     return sum(open_parquet(path).metadata.num_rows for path in paths)
 
 
-def rows_for_any_node(schema: Iterable[Mapping[str, str]]) -> int:
-    """The most rows in a batch that no node is too small for."""
-    row_bytes = sum(np.dtype(field["dtype"]).itemsize for field in schema)
-    return ANY_NODE_BYTES // max(row_bytes, MIN_ROW_BYTES)
+def rows_for_any_node(fields: Collection[str]) -> int:
+    """The most rows in a batch that no node is too small for. Stored ids depend on it."""
+    return ANY_NODE_BYTES // max(len(fields) * MAX_VALUE_BYTES, MIN_ROW_BYTES)
+
+
+def is_too_large(refusal: Exception) -> bool:
+    """Whether a batch was refused for its size, by the cluster or by the node that received it."""
+    return "smaller batches" in str(refusal) or "smaller request" in str(refusal)
 
 
 def explained(refusal: InvalidError, grid: Grid) -> InvalidError:

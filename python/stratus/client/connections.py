@@ -112,6 +112,8 @@ class Attempt:
     def __init__(self, pool: Pool, url: str) -> None:
         self.url = url
         self.sent = False
+        #: Whether the node hung up before it had the whole request.
+        self.is_cut_short = False
         self._pool = pool
         self._socket: socket.socket | None = None
         self._abandoned = False
@@ -224,10 +226,12 @@ class Attempt:
             headers = headers | {"Content-Length": str(body_bytes(body))}
         try:
             self._use(connection)
-            self.sent = True
-            # A node may refuse a request and hang up before it has read the body.
-            with contextlib.suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+            self.sent, self.is_cut_short = True, False
+            try:
                 connection.request(method, urlsplit(self.url).path + path, body, headers)
+            except (BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
+                # A node may refuse a request and hang up before it has read the body.
+                self.is_cut_short = True
             response = connection.getresponse()
             avoid = tuple(response.getheader(AVOID_HEADER, "").split())
             answer = Answer(response.status, response.read(), avoid)

@@ -1,7 +1,11 @@
 """How a Parquet file is divided into batches. A file that was sent before is divided as it was.
 
-The batches are of one size, so the first fixes all the others. Those of 0.2.0 were not, and any of
-them may be missing. Such a file keeps the batches that it has, and its gaps are filled.
+The first batch fixes the size of the file's spans. A later span is one batch, unless a node was too
+small for that: it is then cut into batches of the one size that any node takes. A span's first
+batch has the same id either way, and the others wait for it. So no span is sent in both ways.
+
+The batches of 0.2.0 were uneven, and any of them may be missing. Such a file keeps the batches that
+it has, and its gaps are filled.
 
 A node takes no new part of a file from the client of 0.2.0 once it has a batch with the file's
 name. So that batch is always sent first. For a file that 0.2.0 began, it has no rows.
@@ -17,7 +21,14 @@ from typing import Any, NamedTuple
 
 import pyarrow as pa
 
-from stratus.client.batches import MAX_BYTES, SUFFIXES, count_rows, open_parquet, reading
+from stratus.client.batches import (
+    ANY_NODE_BYTES,
+    MAX_BYTES,
+    SUFFIXES,
+    count_rows,
+    open_parquet,
+    reading,
+)
 from stratus.client.history import Ack
 from stratus.errors import ConflictError, InvalidError
 
@@ -69,7 +80,7 @@ class Division:
     version: "Version | None"
     #: Whether the simulation has some of its later batches, and lacks others.
     is_half_sent: bool = False
-    #: The starts of the batches that fill gaps. The first batch does not fix their sizes.
+    #: The starts of the new batches whose sizes the first batch does not fix.
     gaps: Collection[int] = ()
     #: If the file is new, no batch with a lower sequence is a part of it.
     new_from: int | None = None
@@ -119,26 +130,63 @@ def _version(path: Path) -> Version | None:
     return None
 
 
-def division(path: Path, batch_rows: int, find: Find, parts: Parts) -> Division:
+class Sizes(NamedTuple):
+    """The numbers of rows that a file's batches may have."""
+
+    asked: int
+    #: What any node takes. It depends only on the model, so all clients agree on it.
+    small: int
+    #: Whether a node has refused a larger batch.
+    must_be_small: bool = False
+
+    @property
+    def new(self) -> int:
+        """The size of batches that nothing else fixes."""
+        return min(self.asked, self.small) if self.must_be_small else self.asked
+
+
+def division(path: Path, sizes: Sizes, find: Find, parts: Parts) -> Division:
     """How to divide a file, given the batches that the simulation has."""
     # The parts are taken first, so that another client's are not seen without their first batch.
     seen, stored = parts.next_sequence, parts.of(path.name)
     version, total, known = _version(path), count_rows([path]), find(path.name)
     if stored and (0 in stored or not known or not known.ack.rows):
         # 0.2.0 called the first of several batches `name#0`, and did not wait for it.
-        first_id, around = f"{path.name}#0", _around(path, stored, total, batch_rows)
+        first_id, around = f"{path.name}#0", _around(path, stored, total, sizes.new)
         gaps = {*around} - stored.keys()
         return Division(path, first_id, find(first_id), around, version, bool(gaps), gaps)
-    if known and (rows := known.ack.rows) and (rows == total or stored):
-        batch_rows = rows
-    is_small = total <= batch_rows and path.stat().st_size <= MAX_BYTES
-    starts = () if is_small else range(0, total, batch_rows)
+    span_rows = sizes.new
+    # A lone batch of another size may be the whole of a file that has grown since.
+    if known and (rows := known.ack.rows) and (stored or rows in (total, sizes.asked, sizes.small)):
+        span_rows = rows
+    max_bytes = ANY_NODE_BYTES if sizes.must_be_small else MAX_BYTES
+    is_small = total <= span_rows and path.stat().st_size <= max_bytes
+    starts, gaps = ([], set()) if is_small else _spans(total, span_rows, stored, sizes)
     is_half_sent = bool(stored and {*starts[1:]} - stored.keys())
+    if is_half_sent and stored.keys() - {*starts}:
+        raise _sent_otherwise(path)
     new_from = None if known else seen
-    return Division(path, path.name, known, starts, version, is_half_sent, new_from=new_from)
+    return Division(path, path.name, known, starts, version, is_half_sent, gaps, new_from)
 
 
-def left_out(ids: Sequence[str], find: Find, parts: Parts) -> list[str]:
+def _spans(
+    total: int, span_rows: int, stored: Mapping[int, int], sizes: Sizes
+) -> tuple[list[int], set[int]]:
+    """The starts of a file's batches, and those of the spans that are to be cut anew."""
+    starts, gaps = [0] if total else [], set()
+    for start in range(span_rows, total, span_rows):
+        cuts = range(start, min(start + span_rows, total), sizes.small)
+        if start in stored:
+            is_cut = stored[start] == sizes.small
+        else:
+            # A fork may have left out a span's first batch.
+            is_cut = len(cuts) > 1 and (sizes.must_be_small or not stored.keys().isdisjoint(cuts))
+            gaps.update([start] if is_cut else [])
+        starts += cuts if is_cut else [start]
+    return starts, gaps
+
+
+def left_out(ids: Sequence[str], find: Find, parts: Parts, small_rows: int) -> list[str]:
     """The batches that a fork is to leave out. `name#0` is a divided file's first batch.
 
     Raises if the name of such a file comes alone, which may mean one batch or the whole file.
@@ -146,7 +194,8 @@ def left_out(ids: Sequence[str], find: Find, parts: Parts) -> list[str]:
     matches = {id: match for id in ids if (match := _PART_ID.fullmatch(id))}
     for id in set(ids) - {match[1] for match in matches.values()}:
         first = find(id) if (stored := parts.of(id)) else None
-        if first and (later := [f"{id}#{n}" for n in _later_starts(id, first.ack.rows, stored)]):
+        starts = _later_starts(id, first.ack.rows, stored, small_rows) if first else []
+        if later := [f"{id}#{start}" for start in starts]:
             raise InvalidError(
                 f"{id} was sent in several batches. To leave out all of it, also list "
                 f"{later}. To leave out its first batch alone, give '{id}#0'."
@@ -155,11 +204,11 @@ def left_out(ids: Sequence[str], find: Find, parts: Parts) -> list[str]:
     return [firsts[id] if id in firsts and find(firsts[id]) else id for id in ids]
 
 
-def _later_starts(name: str, rows: int, stored: Mapping[int, int]) -> list[int]:
+def _later_starts(name: str, rows: int, stored: Mapping[int, int], small_rows: int) -> list[int]:
     """The starts of the other parts, if the batch `name` with so many rows begins a file."""
     if not rows:
         return sorted(stored)
-    later = [start for start in sorted(stored) if start % rows == 0]
+    later = [start for start in sorted(stored) if start % rows % small_rows == 0]
     # Users number their own batches in this way too.
     is_file = name.endswith(SUFFIXES) or (rows > 1 and len(later) == len(stored))
     return later if is_file and 0 not in stored else []
@@ -171,12 +220,16 @@ def _around(path: Path, stored: Mapping[int, int], total: int, batch_rows: int) 
     position = covered = 0
     for start, rows in sorted([*stored.items(), (total, 0)]):
         if start + rows > total or position < min(start, covered):
-            raise ConflictError(
-                f"{path.name} has fewer rows than were sent, or was already sent in two ways. "
-                "Send the rows that are missing under a new id."
-            )
+            raise _sent_otherwise(path)
         if start >= position:
             starts += [*range(position, start, batch_rows), start]
             position = start + rows
         covered = max(covered, start + rows)
     return starts[:-1]
+
+
+def _sent_otherwise(path: Path) -> ConflictError:
+    return ConflictError(
+        f"{path.name} has fewer rows than were sent, or was already sent in two ways. "
+        "Send the rows that are missing under a new id."
+    )

@@ -16,7 +16,7 @@ from stratus import binary, errors
 from stratus.client import batches
 from stratus.client.batch_ids import default_id
 from stratus.client.bounded_map import bounded_map
-from stratus.client.division import Division, Known, Parts, division
+from stratus.client.division import Division, Known, Parts, Sizes, division
 from stratus.client.history import Ack
 from stratus.client.transport import Request, Transport, segment
 from stratus.grid import Grid, for_kernel
@@ -67,6 +67,8 @@ class Sender:
         self._path = f"/v1/simulations/~{description['id']}"
         self._schema = description["model"]["observation"]
         self._fields = {field["name"]: field["dtype"] for field in self._schema}
+        #: The most rows in a batch that any node takes.
+        self.small_rows = batches.rows_for_any_node(self._fields)
 
     def prepare(self, observations: Any, id: str | None) -> Batch:
         """Encodes a table. The body may refer to the table's memory."""
@@ -116,15 +118,23 @@ class Sender:
                 yield partial(_naming, id, partial(self._send_table, id, table))
 
     def jobs_of_files(
-        self, paths: Iterable[Path], batch_rows: int, threads: int, parts: Parts
+        self,
+        paths: Iterable[Path],
+        batch_rows: int,
+        threads: int,
+        parts: Parts,
+        *,
+        small: bool = False,
     ) -> Iterator[Job]:
         """A file's first batch has its name, and each later one has `name#first_row`.
 
         The later ones wait for the first. So the first batch fixes how a file is divided, and a
         client that would divide it in another way gets a conflict before it adds any row. For the
-        same reason, the batches that fill gaps wait for each other.
+        same reason, the batches that fill gaps wait for each other. With `small`, each new batch
+        is one that any node takes.
         """
-        divide = partial(self._divide, batch_rows=batch_rows, parts=parts)
+        sizes = Sizes(batch_rows, self.small_rows, small)
+        divide = partial(self._divide, sizes=sizes, parts=parts)
         for file in bounded_map(divide, paths, threads):
             yield from self._jobs_of_file(self._resumed(file, divide))
 
@@ -140,9 +150,9 @@ class Sender:
             self._compare_stored(again)
         return again
 
-    def _divide(self, path: Path, batch_rows: int, parts: Parts) -> Division:
+    def _divide(self, path: Path, sizes: Sizes, parts: Parts) -> Division:
         parts.update(self._batches_from)
-        return division(path, batch_rows, self.find, parts)
+        return division(path, sizes, self.find, parts)
 
     def _claim(self, name: str) -> None:
         """Sends a batch with no rows, after which 0.2.0 can add no part of this file."""
@@ -200,6 +210,10 @@ class Sender:
         try:
             _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
         except errors.InvalidError as refusal:
+            # A small node refuses a large body before it looks at the id.
+            known = self.find(batch.id) if batches.is_too_large(refusal) else None
+            if known and known.fingerprint == self._fingerprint(batch.body):
+                return known.ack
             raise batches.explained(refusal, self._grid) from None
         return Ack.from_json(json.loads(answer))
 
