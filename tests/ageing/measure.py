@@ -3,9 +3,10 @@
 import re
 import statistics
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
+from http_api.client import Client
 from stratus.local import LocalNode
 
 from .workload import Forecast
@@ -80,18 +81,41 @@ def _join(forecast: Forecast) -> float:
 
 
 def _restart(forecast: Forecast) -> float:
-    """The time from a power cut until every node has joined, and an iteration is committed."""
+    """The time from a power cut until every node has joined, and an iteration is committed.
+
+    The nodes then verify their tables, which grow with every batch. That must end before the next
+    restart is timed, or it would slow the other cluster.
+    """
     for node in forecast.nodes:
         node.kill()
-    return _start(forecast.nodes) + forecast.run(1)
+    taken = _start(forecast.nodes, _has_joined) + forecast.run(1)
+    _await(forecast.nodes, _is_healthy)
+    return taken
 
 
-def _start(nodes: Sequence[LocalNode]) -> float:
+def _is_healthy(node: LocalNode) -> bool:
+    return node.health() == 200
+
+
+def _has_joined(node: LocalNode) -> bool:
+    """Whether the node votes and works. It may still be verifying its tables."""
+    try:
+        answer = Client(node.url, None).send("GET", "/v1/health")
+    except OSError:
+        return False
+    return answer.status == 200 or b"still verifying" in answer.body
+
+
+def _start(nodes: Sequence[LocalNode], is_done: Callable[[LocalNode], bool] = _is_healthy) -> float:
     began = time.monotonic()
     for node in nodes:
         node.spawn(found=False)
+    _await(nodes, is_done)
+    return time.monotonic() - began
+
+
+def _await(nodes: Sequence[LocalNode], is_done: Callable[[LocalNode], bool]) -> None:
     for node in nodes:
-        while node.health() != 200:
+        while not is_done(node):
             assert node.running, node.log
             time.sleep(0.002)
-    return time.monotonic() - began

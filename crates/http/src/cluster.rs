@@ -46,14 +46,14 @@ impl Cluster {
     }
 
     /// Also fails until this node's vote and all its copies count, since a rolling restart then
-    /// stops the next node.
+    /// stops the next node. The copies come last, so a node that names them has joined and votes.
     pub async fn check_health(&self) -> Result<()> {
-        if self.node.ready() && !self.node.has_claimed_all() {
-            let why = "this node is still verifying its part of the batch and commit tables";
-            return Err(Kind::Unavailable.with_message(why));
+        if self.node.abstains() || self.node.lacks_its_log().await? {
+            return Err(self.not_caught_up());
         }
-        let has_no_vote = self.node.abstains() || self.node.lacks_its_log().await?;
-        if has_no_vote { Err(self.not_caught_up()) } else { self.check_ready() }
+        self.check_ready()?;
+        let why = "this node is still verifying its part of the batch and commit tables";
+        if self.node.has_claimed_all() { Ok(()) } else { Err(Kind::Unavailable.with_message(why)) }
     }
 
     fn not_caught_up(&self) -> Error {
