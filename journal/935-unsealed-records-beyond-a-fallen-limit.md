@@ -1,6 +1,6 @@
 # 935. Short runs added far more than a 32nd to a fallen limit
 
-Status: current
+Status: replaced by 1081
 
 **How it showed.** In an attack on [925](925-records-are-reserved-before-their-commits.md), a user who was over her limit ran 16 forks for 90 iterations each, and added 29% of the limit.
 

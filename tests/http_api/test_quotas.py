@@ -232,18 +232,70 @@ def test_the_records_of_a_run_cannot_take_a_user_past_the_limit(cluster, user, r
         assert used(replace(ada, url=node.url), "disk_bytes") <= limit
 
 
-def test_short_runs_of_many_forks_add_little_to_a_user_whose_limit_has_fallen(cluster, user):
+def test_short_runs_of_many_forks_add_nothing_to_a_user_whose_limit_has_fallen(cluster, user):
     ada = user()
     path = ada.simulation("parent", retention=0, shape=[1, 1])
     forks = [ada.ok("POST", f"{path}/fork", {"name": f"fork{n}"})["id"] for n in range(16)]
     before = used(ada, "disk_bytes")
-    cluster.set_limits(name_of(ada), disk_bytes=(limit := before - 1))
+    cluster.set_limits(name_of(ada), disk_bytes=before - 1)
     for fork in (f"/v1/simulations/~{id}" for id in forks):
-        # That is too few commits for their records to be sealed.
-        ada.send("POST", f"{fork}/run", {"until": 90})
-        while ada.ok("GET", fork)["status"] == "running":
-            ada.send("GET", f"{fork}/wait?until=90")
-    assert limit // 64 < used(ada, "disk_bytes") - before < limit // 16
+        assert_refused(ada.send("POST", f"{fork}/run", {"until": 90}), "disk_bytes")
+    assert used(ada, "disk_bytes") == before
+
+
+def waits_for_room(admin, path):
+    simulations = admin.ok("GET", "/v1/status")["simulations"]
+    sim = next(it for it in simulations if path.endswith(f"~{it['id']}"))
+    return any("`disk_bytes`" in it["reason"] for it in sim.get("waiting_for", ()))
+
+
+def test_over_a_fallen_limit_an_endless_run_waits_and_the_forecast_does_not(cluster, admin, user):
+    ada = user()
+    path = ada.simulation("endless", retention=0, shape=[1, 1])
+    forecast = admin.simulation("f", priority=1, owner=name_of(ada), retention=0, shape=[1, 1])
+    ada.ok("POST", f"{path}/run", {"until": 10**9})
+    cluster.set_limits(name_of(ada), disk_bytes=0)
+    before = used(ada, "disk_bytes")
+    while not waits_for_room(admin, path):
+        assert ada.ok("GET", path)["status"] == "running"
+    ada.run(forecast, 100)
+    assert used(ada, "disk_bytes") <= before
+    until = ada.ok("GET", path)["committed"] + 100
+    cluster.set_limits(name_of(ada), disk_bytes=None)
+    while (sim := ada.ok("GET", f"{path}/wait?until={until}"))["committed"] < until:
+        assert sim["status"] == "running"
+
+
+def test_a_user_over_a_fallen_limit_can_run_until_her_batches_expire(cluster, user):
+    ada = user()
+    path = ada.simulation("full", retention=0)
+    empty = used(ada, "disk_bytes")
+    ada.ok("POST", f"{path}/batches/a", arrow(table(100_000)))
+    before = used(ada, "disk_bytes")
+    cluster.set_limits(name_of(ada), disk_bytes=(limit := (empty + before) // 2))
+    ada.ok("POST", f"{path}/run", {"until": 200})
+    while (sim := ada.ok("GET", path))["committed"] < 200:
+        assert sim["status"] == "running"
+        assert used(ada, "disk_bytes") <= before
+    assert used(ada, "disk_bytes") <= limit
+
+
+def test_nodes_that_join_do_not_take_a_user_past_the_limit_with_more_blocks():
+    with stratus.LocalCluster(2, threads=1) as cluster:
+        ada = Client(cluster.url, cluster.create_token("ada", "write"))
+        path = ada.simulation("divided", retention=0, shape=[600, 1000])
+        cluster.set_limits("ada", disk_bytes=(limit := used(ada, "disk_bytes") + 100_000))
+        for _ in range(3):
+            cluster.add_node()
+        cluster.wait()
+        ada.run(path, 60)
+        for node in cluster.nodes:
+            assert used(replace(ada, url=node.url), "disk_bytes") <= limit
+        assert len({block["node"] for block in ada.ok("GET", f"{path}/blocks")["blocks"]}) > 2
+        # It goes on in the same blocks when a node is lost.
+        cluster.nodes[-1].kill()
+        ada.run(path, 70)
+        assert used(ada, "disk_bytes") <= limit
 
 
 def test_a_user_who_fills_the_pool_does_not_stop_anothers_run(user):
@@ -259,6 +311,23 @@ def test_a_user_who_fills_the_pool_does_not_stop_anothers_run(user):
     until = ada.ok("GET", path)["committed"] + 1000
     while (sim := ada.ok("GET", f"{path}/wait?until={until}"))["committed"] < until:
         assert sim["status"] == "running"
+
+
+def test_the_records_of_a_long_retention_do_not_take_the_room_of_anothers_run(user):
+    ada, bob = user(), user(disk_bytes=1 << 40, ledger_bytes=64 << 20)
+    path = ada.simulation("long", retention=0, shape=[1, 1])
+    ada.ok("POST", f"{path}/run", {"until": 10**9})
+    usable = 4 * ada.ok("GET", f"/v1/users/{name_of(ada)}/limits")["limits"]["disk_bytes"]["limit"]
+    cells = int(0.65 * usable) // (11 * CELL_BYTES)
+    bob.ok("PUT", "/v1/simulations/empty", definition(shape=[1000, cells // 1000], retention=0))
+    # It is never loaded, so it keeps what it reserves.
+    hoard = "/v1/simulations/hoard"
+    bob.ok("PUT", hoard, definition(shape=[1, 1], retention=None))
+    until, step = 0, 1 << 16
+    while step:
+        is_taken = bob.send("POST", f"{hoard}/run", {"until": until + step}).status == 200
+        until, step = (until + step, step) if is_taken else (until, step // 2)
+    assert 0.7 * usable < used(bob, "disk_bytes") <= usable // 4 * 3 - usable // 64
 
 
 def test_a_refusal_that_the_ledger_keeps_is_short(user):

@@ -1,10 +1,11 @@
 //! All that a user's commands make the cluster hold counts against that user's quotas.
 
-use stratus_grid::Digest;
+use stratus_grid::{Block, Digest};
 use stratus_ledger::{
     Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, LsmConfig,
     NewFile, Proposal, Resource, Role, Summary, Token,
 };
+use stratus_planner::{Assignment, Plan, PlanDelta};
 
 use crate::age::Forecast;
 
@@ -82,7 +83,7 @@ fn a_fork_is_charged_for_the_batch_tables_of_its_deleted_ancestors() {
 /// Makes one commit with the longest record, and seals what has expired. False if the run is over.
 fn commit_and_seal(it: &mut Forecast) -> bool {
     let next = it.simulation().committed.unwrap() + 1;
-    if next > it.simulation().until {
+    if !it.cluster.ledger().can_advance(it.cluster.ledger().head(it.sim).unwrap().1) {
         return false;
     }
     let (run, mut commit) = (it.cluster.ledger().head(it.sim).unwrap().0, it.commit_everywhere());
@@ -138,17 +139,80 @@ fn the_records_of_a_run_never_pass_the_quota() {
     }
 }
 
+/// Lets the limit fall below what Ada holds, and runs as far as that allows.
+fn run_over_a_fallen_limit(it: &mut Forecast) {
+    let before = used(it, Resource::DiskBytes);
+    limit_disk(it, before / 2);
+    while commit_and_seal(it) {
+        assert!(used(it, Resource::DiskBytes) <= before);
+    }
+}
+
 #[test]
-fn a_limit_that_has_fallen_stops_a_run_only_once_its_records_are_many() {
+fn an_endless_run_over_a_fallen_limit_adds_nothing_and_goes_on_when_there_is_room() {
     let mut it = adas_without_retention();
-    let large = NewFile { bytes: 32 * 100_000, ..it.file() };
-    fork(&mut it, "large", 50, Some(large)).unwrap();
-    limit_disk(&mut it, 32 * 100_000);
-    let before = used(&it, Resource::DiskBytes);
-    let added = run_to_the_limit(&mut it) - before;
-    assert!((100_000..200_000).contains(&added), "{added}");
-    let run = Command::Run { sim: it.sim, until: u64::MAX };
+    it.cluster.command(Command::Run { sim: it.sim, until: u64::MAX }).unwrap();
+    run_over_a_fallen_limit(&mut it);
+    assert_eq!(it.simulation().until, u64::MAX);
+    assert!(it.cluster.ledger().check_quota_to_go_on(it.simulation()).is_err());
+    limit_disk(&mut it, 1 << 30);
+    assert!((0..100).all(|_| commit_and_seal(&mut it)));
+}
+
+#[test]
+fn a_run_with_an_end_finishes_over_a_fallen_limit_and_no_other_starts() {
+    let mut it = adas_without_retention();
+    limit_disk(&mut it, 1 << 30);
+    it.cluster.command(Command::Run { sim: it.sim, until: 1000 }).unwrap();
+    run_over_a_fallen_limit(&mut it);
+    assert_eq!(it.simulation().committed, Some(1000));
+    limit_disk(&mut it, 0);
+    let run = Command::Run { sim: it.sim, until: 1001 };
     assert!(matches!(it.cluster.command(run), Err(Error::TooLarge(_))));
+}
+
+#[test]
+fn a_user_over_a_fallen_limit_can_run_until_her_batches_expire() {
+    let mut it = adas_without_retention();
+    limit_disk(&mut it, 1 << 30);
+    send_long_ids(&mut it, 3);
+    let before = used(&it, Resource::DiskBytes);
+    limit_disk(&mut it, before / 2);
+    it.cluster.command(Command::Run { sim: it.sim, until: 400 }).unwrap();
+    while commit_and_seal(&mut it) {
+        assert!(used(&it, Resource::DiskBytes) <= before);
+    }
+    assert!(it.simulation().cohorts.is_empty() && it.simulation().committed == Some(400));
+}
+
+/// Gives the head a plan of the equal blocks at this `depth`.
+fn divide(it: &mut Forecast, depth: u32) {
+    let (run, head) = it.cluster.ledger().head(it.sim).unwrap();
+    let old = it.cluster.ledger().plan_of(head).unwrap().clone();
+    let assign = |at| Assignment { block: Block::at(depth, at), ..old.assignments[0].clone() };
+    let new = Plan { assignments: (0..1 << depth).map(assign).collect(), ..*old };
+    it.cluster.apply_decision(Decision::Plan(run, PlanDelta::between(Some(&old), &new)));
+}
+
+#[test]
+fn blocks_are_charged_when_they_are_opened_and_only_if_they_fit() {
+    let mut it = adas_without_retention();
+    divide(&mut it, 1);
+    for until in [110, 120] {
+        while commit_and_seal(&mut it) {}
+        it.cluster.command(Command::Run { sim: it.sim, until }).unwrap();
+    }
+    divide(&mut it, 3);
+    let run = it.cluster.ledger().head(it.sim).unwrap().0;
+    let enough = used(&it, Resource::DiskBytes) + 6 * 11 * 4096;
+    for (limit, most, blocks) in [(enough - 1, 7, 2), (enough, 8, 8)] {
+        limit_disk(&mut it, limit);
+        assert_eq!(it.cluster.ledger().most_blocks(it.simulation()), most);
+        it.cluster.apply_decision(Decision::Open { run, chain_blocks: 0 });
+        let placement = it.cluster.ledger().runs[&run].open.back().unwrap();
+        assert_eq!(placement.plan.assignments.len(), blocks);
+    }
+    assert_eq!(used(&it, Resource::DiskBytes), enough);
 }
 
 #[test]
