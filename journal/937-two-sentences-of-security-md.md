@@ -1,6 +1,6 @@
 # 937. Two sentences of SECURITY.md allow more than in 0.2.0
 
-Status: current
+Status: replaced by 1082
 
 Both stay, because each is needed by the fix of another bug.
 

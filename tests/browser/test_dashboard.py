@@ -140,7 +140,7 @@ def test_a_relay_that_takes_the_port_of_a_node_that_has_left_gets_no_login(page,
         def relay(route):
             heard.append(route.request.headers.get("authorization"))
             url = route.request.url.replace(node.url, running.url)
-            if "/v1/proof" not in url:
+            if "/v1/whoami?" not in url:
                 return route.fulfill(response=route.fetch(url=url))
             # This is what a node would sign for a relay of another account.
             signed = route.fetch(url=url).json()["signed"]
@@ -153,6 +153,21 @@ def test_a_relay_that_takes_the_port_of_a_node_that_has_left_gets_no_login(page,
         expect(page.locator("#refusal")).not_to_be_empty()
         assert not any(heard)
         expect(page.locator("#refusal")).to_contain_text("another account")
+
+
+def test_a_page_under_another_name_for_loopback_sends_no_pasted_token(cluster, page, expect):
+    alias, heard = "http://login-node.example", []
+
+    def resolve(route):
+        heard.append(route.request.headers.get("authorization"))
+        route.fulfill(response=route.fetch(url=route.request.url.replace(alias, cluster.url)))
+
+    with page.context.browser.new_page() as tab:
+        tab.route("**/*", resolve)
+        sign_in(tab, alias, cluster.token)
+        expect(tab.locator("#refusal:not(:empty), #board:visible")).to_have_count(1)
+        assert not any(heard)
+        expect(tab.locator("#refusal")).to_contain_text("stratus token login")
 
 
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):

@@ -17,19 +17,29 @@ def series(client):
     return {name: float(value) for name, value in pairs}
 
 
-def test_any_token_sees_that_a_forecast_is_stalled_and_nothing_else_of_it():
+def test_only_a_reader_sees_that_a_forecast_is_stalled_and_others_that_they_cannot_see_it():
     stalled = 'stratus_simulation_stalled_seconds{simulation="forecast"}'
+    unreadable = 'stratus_simulation_unreadable{simulation="forecast"}'
     with stratus.LocalCluster(2, threads=1) as cluster:
-        prometheus = Client(cluster.nodes[0].url, cluster.create_token("prometheus", "read"))
-        forecast = cluster.simulation("tornado", nudging(), CASE.initial, priority=1, retention=0)
-        forecast.run(2)
+        prometheus, eve = (
+            Client(cluster.nodes[0].url, cluster.create_token(user, "read"))
+            for user in ("prometheus", "eve")
+        )
+
+        def seen_by_eve():
+            return {name: value for name, value in series(eve).items() if "simulation=" in name}
+
+        options = {"priority": 1, "retention": 0, "readers": ["prometheus"]}
+        cluster.simulation("tornado", nudging(), CASE.initial, **options).run(2)
         eventually(lambda: series(prometheus).get(stalled) == 0, 60)
-        assert [name for name in series(prometheus) if "simulation=" in name] == [stalled]
-        assert prometheus.send("GET", "/v1/simulations/tornado").status == 403
+        assert series(prometheus)[unreadable] == 0
+        assert seen_by_eve() == {unreadable: 1}
+        assert eve.send("GET", "/v1/simulations/tornado").status == 403
         admin = Client(cluster.nodes[0].url, cluster.token)
         admin.ok("POST", "/v1/simulations/tornado/run", {"until": 10**9})
         cluster.nodes[1].kill()
         eventually(lambda: series(prometheus)[stalled] >= 2, 60)
+        assert seen_by_eve() == {unreadable: 1}
         cluster.nodes[1].start()
         eventually(lambda: series(prometheus)[stalled] == 0, 120)
 

@@ -2,7 +2,6 @@
 
 import base64
 import contextlib
-import hashlib
 import hmac
 import http.client
 import io
@@ -24,6 +23,7 @@ import stratus
 from cluster.cases import Case, eventually, nudging
 from http_api.client import Client
 from stratus.client.connections import Attempt
+from stratus.client.proof import Verifier
 
 
 @contextlib.contextmanager
@@ -87,10 +87,9 @@ def test_whoever_has_a_stopped_nodes_port_gets_no_token(wounded, index, relays, 
 
 
 def test_no_proof_is_given_for_the_ipv6_twin_of_a_nodes_address(wounded):
-    key = int.from_bytes(hashlib.sha256(wounded.token.encode()).digest()[:8])
     for port, status in (wounded.nodes[2].http_port, 403), (1, 200):
-        query = urlencode({"key": key, "nonce": "a", "dialled": f"[::1]:{port}"})
-        assert Client(wounded.nodes[0].url, None).send("GET", f"/v1/proof?{query}").status == status
+        _, path = Verifier(wounded.token, [], None).challenge(f"[::1]:{port}")
+        assert Client(wounded.nodes[0].url, None).send("GET", path).status == status
     by_name = f"http://localhost:{wounded.nodes[0].http_port}"
     assert stratus.connect(by_name, wounded.token, discover=False).simulations() == []
 

@@ -22,6 +22,7 @@ import pytest
 
 from fuzz import SECONDS, live_cluster, seeds
 from http_api.client import SHAPE, Client, definition, initial
+from stratus.client.proof import Verifier
 
 pytestmark = [pytest.mark.fuzz, pytest.mark.timeout(SECONDS + 900)]
 
@@ -41,6 +42,7 @@ class Fuzzer:
         self.modules = seeds.hostile_modules([*seeds.DEEDS, seeds.ENDLESS])
         self.hostile = Counter()
         self.key = int.from_bytes(hashlib.sha256(clients[0].token.encode()).digest()[:8])
+        self.signature = Verifier(clients[0].token, [], None)._sign("challenge-a")
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)
@@ -78,6 +80,7 @@ class Fuzzer:
         window = f"low={maybe(0)},{maybe(1)}&high={maybe(5)},{maybe(9)}&field={maybe('t')}"
         key = pick(["zarr.json", "t/zarr.json", "x/c/0", f"t/c/{maybe(0)}/{maybe(0)}"])
         challenge = f"nonce={maybe('a')}&dialled={maybe('127.0.0.1:1')}"
+        challenge += f"&signature={maybe(self.signature)}"
         fork = {"name": f"fork-{small}", "iteration": small, "without": pick([[], ["0"]])}
         method, path, body = pick(
             [
@@ -94,7 +97,7 @@ class Fuzzer:
                 ("GET", f"{sim}/wait?until={maybe(small)}&timeout_s={pick([0, -1, '-inf'])}", None),
                 ("GET", sim + pick(["", "/history", "/blocks", "/pieces"]), None),
                 ("GET", f"{sim}/acknowledgments/{maybe(self.random.randrange(99))}", None),
-                ("GET", f"/v1/proof?key={maybe(self.key)}&{challenge}", None),
+                ("GET", f"/v1/whoami?key={maybe(self.key)}&{challenge}", None),
                 ("POST", "/v1/lost-voters", {"code": "0", "voters": ["0:1.1"]}),
                 ("POST", f"{commit}/pin", None),
                 ("POST", f"{commit}/pin?reader={maybe(small)}", None),

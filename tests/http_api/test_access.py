@@ -1,6 +1,5 @@
 """Who is refused, on every route."""
 
-import hashlib
 import re
 import time
 from dataclasses import replace
@@ -10,6 +9,7 @@ import pytest
 
 import stratus
 from http_api.client import Client, arrow, definition, table
+from stratus.client.proof import Verifier
 
 SIM = "/v1/simulations/{sim}"
 #: Each route, with the least role that it needs and a body that would be accepted.
@@ -90,20 +90,31 @@ def test_these_tests_know_every_route_of_the_server():
         for path, handlers in re.findall(r'\.route\(\s*"(.*?)",(.*)', source)
         for method in re.findall(r"\b(get|put|post|delete)\(", handlers)
     }
-    assert served == {*ROUTES, ("GET", "/v1/health"), ("GET", "/v1/proof")}
+    assert served == {*ROUTES, ("GET", "/v1/health")}
 
 
-def test_a_proof_needs_the_key_of_a_valid_token(admin):
-    def ask(secret):
-        key = int.from_bytes(hashlib.sha256(secret.encode()).digest()[:8])
-        path = f"/v1/proof?key={key}&nonce=a&dialled=127.0.0.1:1"
+def challenge(secret):
+    return Verifier(secret, [], None).challenge("127.0.0.1:1")[1]
+
+
+def test_a_proof_needs_a_valid_token_and_not_only_its_key(admin):
+    def ask(path):
         return replace(admin, token=None).send("GET", path)
 
     secret = admin.grant("prover", "read").token
-    assert ask(secret).status == 200
+    path = challenge(secret)
+    assert ask(path).status == 200
+    for forged in path.replace("nonce=", "nonce=a"), path.partition("&signature")[0]:
+        assert ask(forged).error == UNAUTHENTICATED
     admin.ok("DELETE", "/v1/tokens/prover")
     assert admin.send("GET", "/v1/simulations").status == 200
-    assert ask(secret).error == ask("stratus_made-up").error == UNAUTHENTICATED
+    assert ask(path).error == ask(challenge("stratus_made-up")).error == UNAUTHENTICATED
+
+
+def test_a_proof_does_not_show_the_nodes_folder(cluster, admin):
+    signed = replace(admin, token=None).ok("GET", challenge(cluster.token))["signed"]
+    folder = cluster.dir.stat()
+    assert f"{folder.st_dev}:{folder.st_ino}" not in signed
 
 
 @pytest.mark.parametrize("token", [None, "stratus_made-up"])

@@ -50,7 +50,7 @@ def test_a_wrong_token_is_logged_though_it_is_never_sent_or_its_client_hangs_up(
     node = cluster.nodes[1]
     with pytest.raises(stratus.AccessError):
         stratus.connect(node.url, "a-wrong-secret")
-    wait_for_line(node, "/v1/proof", "status=401")
+    wait_for_line(node, "/v1/whoami", "status=401")
     # An unknown token is refused only after a delay, so a guesser need not wait for that.
     guess = b"GET /v1/whoami HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer guess\r\n\r\n"
 
@@ -123,3 +123,13 @@ def test_a_nodes_files_are_private_even_if_they_were_not_before(tmp_path):
                 path.chmod(0o755)
     finally:
         os.umask(umask)
+
+
+def test_a_nodes_file_that_was_moved_to_another_disk_is_made_private(tmp_path):
+    with stratus.LocalCluster(2, tmp_path / "cluster", threads=1) as cluster:
+        link = cluster.nodes[0].dir / "records"
+    moved = link.rename(tmp_path / "records")
+    moved.chmod(0o644)
+    link.symlink_to(moved)
+    with stratus.LocalCluster(2, tmp_path / "cluster", threads=1):
+        assert moved.stat().st_mode & 0o077 == 0

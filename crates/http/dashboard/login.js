@@ -17,8 +17,11 @@ const base64 = (bytes) =>
     .replaceAll("=", "");
 
 export async function loginFor(secret) {
-  // Over plain HTTP a browser has cryptography only on loopback, where nodes serve it.
-  if (secret.startsWith(PREFIX) || location.protocol !== "http:" || !crypto.subtle) return secret;
+  if (secret.startsWith(PREFIX) || location.protocol !== "http:") return secret;
+  // Over plain HTTP a browser has cryptography only if the URL itself names loopback.
+  if (!crypto.subtle) {
+    throw new Error("Open this page at 127.0.0.1, or paste the output of `stratus token login`.");
+  }
   const hash = await crypto.subtle.digest("SHA-256", bytesOf(secret));
   const key = new DataView(hash).getBigUint64(0);
   const account = await provedAccount(hash, key);
@@ -32,15 +35,16 @@ export async function loginFor(secret) {
 async function provedAccount(hash, key) {
   const host = location.hostname.endsWith("localhost") ? "127.0.0.1" : location.hostname;
   const [nonce, dialled] = [crypto.randomUUID(), `${host}:${location.port || 80}`];
-  const query = new URLSearchParams({ key, nonce, dialled });
-  const signal = AbortSignal.timeout(PROOF_TIMEOUT_MS);
-  const answer = await fetch(`v1/proof?${query}`, { signal, cache: "no-store" });
-  if (!answer.ok) throw new Refusal((await answer.json()).error);
-  const { signed = "", proof } = await answer.json();
   const hmac = { name: "HMAC", hash: "SHA-256" };
   const signer = await crypto.subtle.importKey("raw", hash, hmac, false, ["sign"]);
-  const expected = base64(await crypto.subtle.sign(hmac, signer, bytesOf(signed)));
-  if (proof !== expected || !signed.startsWith(`${nonce} ${dialled} `)) {
+  const sign = async (text) => base64(await crypto.subtle.sign(hmac, signer, bytesOf(text)));
+  const signature = await sign(`challenge-${nonce}`);
+  const query = new URLSearchParams({ key, nonce, dialled, signature });
+  const signal = AbortSignal.timeout(PROOF_TIMEOUT_MS);
+  const answer = await fetch(`v1/whoami?${query}`, { signal, cache: "no-store" });
+  if (!answer.ok) throw new Refusal((await answer.json()).error);
+  const { signed = "", proof } = await answer.json();
+  if (proof !== (await sign(signed)) || !signed.startsWith(`${nonce} ${dialled} `)) {
     throw new Error("This address did not prove that it is a node of the token's cluster.");
   }
   return signed.split(" ").at(-1);

@@ -22,8 +22,7 @@ pub fn create_only_private_files() {
 pub fn close_folder(dir: &Path) {
     let close_all = || -> io::Result<()> {
         close(dir)?;
-        let mut files =
-            fs::read_dir(dir)?.flatten().filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
+        let mut files = fs::read_dir(dir)?.flatten().filter(|it| it.path().is_file());
         files.try_for_each(|file| close(&file.path()))
     };
     match close_all() {

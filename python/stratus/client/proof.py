@@ -74,8 +74,14 @@ class Verifier:
 
     def challenge(self, dialled: str) -> tuple[str, str]:
         """A new nonce, and the path that asks the node at the address `dialled` to sign it."""
-        nonce, key = secrets.token_hex(16), self._key
-        return nonce, "/v1/proof?" + urlencode({"key": key, "nonce": nonce, "dialled": dialled})
+        nonce = secrets.token_hex(16)
+        query = {"key": self._key, "nonce": nonce, "dialled": dialled}
+        query["signature"] = self._sign(f"challenge-{nonce}")
+        return nonce, f"/v1/whoami?{urlencode(query)}"
+
+    def _sign(self, text: str) -> str:
+        signature = hmac.digest(self._hash, text.encode(), "sha256")
+        return base64.urlsafe_b64encode(signature).decode().rstrip("=")
 
     def check(self, url: str, nonce: str, ends: tuple[str, str], body: bytes) -> tuple[bool, str]:
         """Raises unless `body` is a proof for the connection between these two `ends`.
@@ -90,7 +96,7 @@ class Verifier:
         is_indirect = url.startswith("https:") or (client, address) != (own, dialled)
         if is_indirect and url.startswith("http:") and url not in self._tunnels:
             raise RejectedError(f"{url} is not a node, but passes requests on to {address}")
-        if self._home is not None and folder != _identity(self._home):
+        if self._home is not None and folder != self._sign(f"folder-{_identity(self._home)}"):
             raise RejectedError(
                 f"{url} is a node that runs from another folder than {self._home}, which is a "
                 "copy. Name the other folder, or stop its cluster and start this one"
