@@ -45,7 +45,7 @@ same iteration as in the reference.
 
 If a condition on the observation silences every sampled row, nodes see the same for a converged misfit in another row as for a lost source there.
 Letting both run would lose that source silently, so both stop, with the error that names a quantum. Probing every row would tell them apart. It would be paid for
-in every step, since a block cannot know that no other has a large value. That was not built.
+in every step, since a block cannot know that no other has a large value. [Journal 1102](1102-sources-that-few-rows-switch-on.md) tries it.
 
 ## Whether journal 941 should stay
 

@@ -15,7 +15,7 @@ The same source is stopped in iteration 1 if nodes sample its row, and in iterat
 
 A row that emits has no such excuse if it is small but not 0 with a state of zeros. The same probe of a filled row should tell the two apart.
 It does: `excuses_others` now makes that probe, at the cost of one more for each silent sampled row. The sound models of journal 944 still run.
-`test_silent_rows_do_not_hide_a_small_source_beside_a_sink` fails without it. Nobody has attacked this fix.
+`test_silent_rows_do_not_hide_a_small_source_beside_a_sink` fails without it. [Journal 1102](1102-sources-that-few-rows-switch-on.md) attacks this fix.
 
 ## The limit on turns: held
 

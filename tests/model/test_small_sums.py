@@ -475,3 +475,52 @@ def test_silent_rows_do_not_hide_a_small_source_beside_a_sink():
     batch["x"][1500], batch["rate"][1500], batch["hours"][1500] = 1, 1, 1
     with pytest.raises(ModelError, match="`q` are too small"):
         stratus.reference(model, {"q": [0.0, 0.0]}, [(1, batch)], 10)
+
+
+def beside_a_sink(source, fold):
+    fields = {"rate": "f8", "base": "f8", "count": "i8"}
+    model = Model({"q": "f8"}, fields, {"q": fold}, lifetime=None)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        emit(int(obs.x), q=source(obs) - 0.1 * state[int(obs.x)].q)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.q += total.q
+
+    return model
+
+
+def one_station(**fields):
+    """A batch in which only a row that nodes do not sample has these fields, at cell 1."""
+    chosen = np.arange(3000) == 1500
+    given = {"x": 1.0, "rate": 0.0, "base": 0.0, "count": 0} | fields
+    return {name: np.where(chosen, value, 0) for name, value in given.items()}
+
+
+SWITCHED_ON = {
+    "a count": (lambda obs: obs.count, {"count": 3}),
+    "a flag": (lambda obs: obs.rate if obs.count else 0.0, {"rate": 1.0, "count": 1}),
+    "a threshold": (lambda obs: max(obs.rate - 273, 0.0), {"rate": 275.0}),
+    "a frost": (lambda obs: max(-5 - obs.rate, 0.0), {"rate": -7.0}),
+    "a difference": (lambda obs: max(obs.rate - obs.base, 0.0), {"rate": 2.0, "base": 1.0}),
+}
+
+
+@pytest.mark.parametrize("case", SWITCHED_ON)
+def test_a_sink_does_not_hide_a_small_source_that_few_rows_switch_on(case):
+    source, fields = SWITCHED_ON[case]
+    model = beside_a_sink(lambda obs: 1e-12 * source(obs), Sum())
+    with pytest.raises(ModelError, match="`q` are too small"):
+        stratus.reference(model, {"q": [0.0, 0.0]}, [(1, one_station(**fields))], 10)
+
+
+@pytest.mark.parametrize("case", SWITCHED_ON)
+def test_a_large_source_that_is_off_does_not_stop_a_field_at_its_floor(case):
+    source, _ = SWITCHED_ON[case]
+    found, wanted = (
+        stratus.reference(beside_a_sink(source, fold), {"q": [0, 1e-12]}, [(1, one_station())], 5)
+        for fold in (Sum(), Sum(2**-24))
+    )
+    assert found.equals(wanted)

@@ -24,6 +24,8 @@ const TOLERANCE: f64 = 1e-6;
 const SOON_ITERATIONS: u64 = 64;
 /// How far from the present iteration a pulse is looked for.
 const HORIZON_ITERATIONS: u64 = 1 << 16;
+/// This is beyond most thresholds, and a source of under 6e-11 times this is still small.
+const FAR_VALUE: f64 = 1024.0;
 
 /// How an observation is triggered.
 #[derive(Clone, Copy)]
@@ -55,13 +57,17 @@ impl Probe {
             Probe::Zeroed => 0.0,
             _ => return,
         };
-        let field = &mut bytes[..dtype.bytes()];
-        match dtype {
-            Dtype::F4 => field.copy_from_slice(&(new as f32).to_le_bytes()),
-            Dtype::F8 => field.copy_from_slice(&new.to_le_bytes()),
-            Dtype::I4 => field.copy_from_slice(&(new as i32).to_le_bytes()),
-            Dtype::I8 => field.copy_from_slice(&(new as i64).to_le_bytes()),
-        }
+        write(dtype, bytes, new);
+    }
+}
+
+fn write(dtype: Dtype, bytes: &mut [u8], new: f64) {
+    let field = &mut bytes[..dtype.bytes()];
+    match dtype {
+        Dtype::F4 => field.copy_from_slice(&(new as f32).to_le_bytes()),
+        Dtype::F8 => field.copy_from_slice(&new.to_le_bytes()),
+        Dtype::I4 => field.copy_from_slice(&(new as i32).to_le_bytes()),
+        Dtype::I8 => field.copy_from_slice(&(new as i64).to_le_bytes()),
     }
 }
 
@@ -72,15 +78,22 @@ pub(super) enum Fields {
     Given,
     /// With 1 for each float that is 0, such as the rain at a dry station.
     Filled,
+    /// With 1 for each integer that is 0, and each float far from 0 on the side of this sign.
+    Far(f64),
 }
 
 impl Fields {
-    /// Changes the field of the observation at the start of `bytes`.
-    pub fn change(self, dtype: Dtype, bytes: &mut [u8]) {
-        let is_float = matches!(dtype, Dtype::F4 | Dtype::F8);
-        if self == Fields::Filled && is_float && dtype.read(bytes) == 0.0 {
-            Probe::Lifted.change(dtype, bytes, 0);
-        }
+    /// Changes the field of the observation at the start of `bytes`. Far fields with another
+    /// `number` differ, so that their difference is not 0.
+    pub fn change(self, dtype: Dtype, bytes: &mut [u8], number: usize) {
+        let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
+        let new = match self {
+            Fields::Filled if is_float && old == 0.0 => 1.0_f64.copysign(old),
+            Fields::Far(sign) if is_float => sign * (FAR_VALUE + number as f64),
+            Fields::Far(_) if old == 0.0 => 1.0,
+            _ => return,
+        };
+        write(dtype, bytes, new);
     }
 }
 
@@ -196,11 +209,21 @@ impl Observation<'_> {
             return Ok(false);
         }
         let may_grow = (self.run)(Fields::Filled, Probe::Lifted)?[gauge.field].is_large(gauge);
-        // What is small but not zero with no state has a small source, whatever its sink does.
-        if may_grow && !(self.run)(Fields::Filled, Probe::Zeroed)?[gauge.field].is_small(gauge) {
+        if may_grow && !self.has_small_source(gauge)? {
             return Ok(true);
         }
         Ok(filled.total > 0.0 && self.is_pulse(gauge, Fields::Filled, filled)?)
+    }
+
+    /// What is small but not zero with no state has a small source, whatever its sink does. A
+    /// count, a flag or a threshold may have to switch that source on.
+    fn has_small_source(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let mut source = |fields| Ok::<_, Failure>((self.run)(fields, Probe::Zeroed)?[gauge.field]);
+        if source(Fields::Filled)?.is_small(gauge) {
+            return Ok(true);
+        }
+        let far = [source(Fields::Far(1.0))?, source(Fields::Far(-1.0))?];
+        Ok(far.iter().any(|it| it.is_small(gauge)) && !far.iter().any(|it| it.is_large(gauge)))
     }
 
     /// Whether the value is the tail of a smooth function of the state, such as a logistic one.

@@ -45,8 +45,8 @@ impl Sandbox {
     /// The row's position stays as it is.
     fn changed_row(&self, row: &[u8], fields: Fields) -> Vec<u8> {
         let mut row = row.to_vec();
-        for (field, offset) in self.model.observation.offsets().skip(3) {
-            fields.change(field.dtype, &mut row[Origin::BYTES + offset..]);
+        for (number, (field, offset)) in self.model.observation.offsets().skip(3).enumerate() {
+            fields.change(field.dtype, &mut row[Origin::BYTES + offset..], number);
         }
         row
     }
