@@ -7,7 +7,7 @@ Status: current
 A reader who did not write journal 946 attacked it with 101 models. These gave a wrong answer, as they did in 0.2:
 
 - `u = wind[..., 0]` of a vector is a view in NumPy. It missed a later change to `wind`, and `u += 1` did not change `wind`.
-- `+=` missed an array in a tuple or a bound method that waited as an operand, and one that a list held twice after a loop.
+- `+=` missed an array in a tuple or a bound method that waited as an operand, or in the tuple that a loop was visiting.
 - It missed an array from `map(np.asarray, ...)`, from `np.asarray(a=...)` or from a cached function.
 
 `+=` also stored a float or a vector in an array that cannot hold it, where NumPy raises an error.

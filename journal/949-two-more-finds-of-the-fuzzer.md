@@ -11,7 +11,7 @@ Status: current
 
 **Test.** `takes_the_type_of_a_narrow_integer_argument` and `takes_an_empty_list_of_quantiles_of_booleans` in `tests/model/test_corners.py`.
 
-**Cost.** Such a call of `np.heaviside` needs `float(...)`, also where its rounding made no difference. Nobody has attacked this fix.
+**Cost.** Such a call of `np.heaviside` needs `float(...)`, also where its rounding made no difference. Journal 1104 attacks this fix.
 
 **Open.** Ten more minutes of each mode, with 18,900 programs, found no wrong answer. Three mistaken calls gave an answer where Python raises an error.
 [Journal 1100](1100-axes-indices-and-methods-that-python-rejects.md) fixes them.

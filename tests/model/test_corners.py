@@ -962,6 +962,47 @@ def steps_a_vector_by_views_of_its_items(x, n):
     return wind[..., 0] + wind[..., 1]
 
 
+RATE = np.array(0.5)
+WITH_A_GAP = (np.ma.masked_array([1.0, 2.0], [True, False]), 3.0)
+
+
+@agrees
+def asks_whether_arrays_of_no_dimensions_are_floats(x, n):
+    rain = np.where(x > 0, x, 0.0)
+    arrays = isinstance(rain, np.ndarray) + 2 * isinstance(RATE, np.ndarray)
+    return arrays + 4 * isinstance(rain, float) + 8 * isinstance(RATE * 2, float)
+
+
+@stopped("an array on some paths")
+def asks_whether_a_merged_number_is_an_array(x, n):
+    return isinstance(RATE if n else np.float64(x), np.ndarray)
+
+
+@stopped("`isinstance`")
+def asks_for_the_class_of_an_array_of_no_dimensions(x, n):
+    return np.asarray(x).__class__ is np.ndarray
+
+
+@stopped("readonly")
+def adds_to_a_constant_array_of_no_dimensions(x, n):
+    rate = RATE
+    rate += x
+    return rate
+
+
+@stopped("another name")
+def adds_to_what_may_be_a_constant_array_of_no_dimensions(x, n):
+    rate = RATE if n else np.float64(1)
+    rate += x
+    return rate
+
+
+@stopped("`.filled(...)`")
+def adds_up_a_constant_with_masked_items(x, n):
+    table, _ = WITH_A_GAP
+    return np.sum(table)
+
+
 @stopped("`.flatten()`")
 def writes_to_a_ravelled_join(x, n):
     columns = np.arange(6.0).reshape(2, 3).T * x

@@ -22,6 +22,8 @@ from stratus.model.site import Site
 
 ALIASED = "this array of no dimensions has another name too. Write `a = a + b`, or use a number."
 VIEWED = "this changes an item that an index with `...` still views. Use `float(a[..., i])` there."
+#: Stands for any constant array of no dimensions among the origins of a number.
+_CONSTANT: Any = object()
 #: The indices that lead to a part of a value. `None` stands for all its parts.
 Path = tuple[int, ...] | None
 
@@ -97,6 +99,8 @@ class Aliases:
         self._uses: list[_Use] = []
         self._updates: list[_Update] = []
         self._writes: list[_Write] = []
+        #: By their ids, the constants that were taken from arrays of no dimensions.
+        self._constants: dict[int, Any] = {}
         #: Each view of one item, with the allocation that it views.
         self._views: dict[Scalar, Value] = {}
         #: For each allocation, how many views were compiled before it.
@@ -127,6 +131,12 @@ class Aliases:
     ) -> None:
         self._updates.append(_Update(old, names, own_names, at, site))
 
+    def note_constant(self, number: Any) -> None:
+        self._constants[id(number)] = number
+
+    def is_constant_array(self, number: Any) -> bool:
+        return id(number) in self._constants
+
     def note_view(self, view: Scalar, pointer: Value) -> None:
         self._views[view] = allocation_of(pointer)
 
@@ -138,9 +148,9 @@ class Aliases:
 
     def check(self, certain: set[Scalar]) -> None:
         """Raises a `UserCodeError` for a use that may be wrong, given the known arrays."""
-        if not certain:
+        if not certain and not self._constants:
             return
-        arrays = self._with_successors(certain)
+        arrays = self._with_successors(certain | {_CONSTANT})
         for update in self._updates:
             if not update.at.block.discarded and self._misses_a_name(update, arrays):
                 raise _refusal(ALIASED, update.site)
@@ -164,7 +174,7 @@ class Aliases:
         origins = self._origins(update.old)
         if not (changed := origins & arrays):
             return False
-        if not origins.isdisjoint(self._keepers):
+        if _CONSTANT in origins or not origins.isdisjoint(self._keepers):
             return True
         # Only `a[..., i] += b` stores its result in the array, and its view has no name.
         if not (origins - {update.old}).isdisjoint(self._views):
@@ -210,6 +220,8 @@ class Aliases:
                 seen.add((id(value), path))
                 if isinstance(value, Scalar) and not path:
                     found.add(value)
+                elif self.is_constant_array(value) and not path:
+                    found.add(_CONSTANT)
                 waiting += self._steps_back(value, path, before)
         return found
 

@@ -440,7 +440,7 @@ def get_item(flow: "ModelFlow", of: Array | Record, index: Any) -> Any:
 def set_item(flow: "ModelFlow", of: Array, index: Any, value: Any) -> None:
     if not of.writable:
         raise UserCodeError(lists.READ_ONLY)
-    if flow.frame is flow.frame.innermost_of_user():
+    if flow.is_users_line():
         flow.note_write(of.pointer)
     if isinstance(index, str):
         assign(flow, field(flow, of, index), value)

@@ -283,7 +283,9 @@ def _bind(flow: "ModelFlow", function: Any, arguments: Any, keywords: dict[str, 
     if isinstance(function, Closure):
         defaults, keyword_defaults = flow.read(function.state)
     else:
-        defaults = [objects.from_outside(it, "a default") for it in function.__defaults__ or ()]
+        defaults = [
+            objects.from_outside(flow, it, "a default") for it in function.__defaults__ or ()
+        ]
         keyword_defaults = function.__kwdefaults__ or {}
     count = code.co_argcount
     names = code.co_varnames[: count + code.co_kwonlyargcount]

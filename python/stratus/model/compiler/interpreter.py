@@ -295,7 +295,7 @@ class Frame:
         elif cell == CellType():
             raise UserCodeError(f"`{step.value}` has no value.")
         else:
-            self.stack.append(objects.from_outside(cell.cell_contents, step.value))
+            self.stack.append(objects.from_outside(self.flow, cell.cell_contents, step.value))
 
     def STORE_DEREF(self, step: Instruction) -> None:
         cell = self.flow.read(self.slots[step.argument])
@@ -311,7 +311,7 @@ class Frame:
         if value is UNBOUND:
             raise UserCodeError(f"name {step.value!r} is not defined.")
         self.stack += [_NULL] * (step.argument & 1)
-        self.stack.append(objects.from_outside(value, step.value))
+        self.stack.append(objects.from_outside(self.flow, value, step.value))
 
     def IMPORT_NAME(self, step: Instruction) -> None:
         level, names = self._pop(2)

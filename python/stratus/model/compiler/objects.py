@@ -67,19 +67,27 @@ def _read_only(name: str) -> str:
     return f"`{name}` can only be read here. Only `aggregate` writes, to its `cell`."
 
 
-def from_outside(value: Any, label: str) -> Any:
+def from_outside(flow: "ModelFlow", value: Any, label: str) -> Any:
     """Checks a value that the model reads from a global, a closure or an attribute."""
     if not isinstance(value, np.ndarray):
         return value
     # netCDF4 gives a masked array even if nothing is masked.
     if isinstance(value, np.ma.MaskedArray) and not np.ma.is_masked(value):
-        return value.data.view(MaskedTable) if value.ndim else value.data[()]
+        return value.data.view(MaskedTable) if value.ndim else _only_item(flow, value.data)
     if type(value) not in (np.ndarray, np.memmap, np.recarray, MaskedTable):
         raise UserCodeError(
             f"it uses `{label}`, a {type(value).__name__}, which compiled code would take for a "
             "plain array. Make it one, for example with `.filled(...)`."
         )
-    return value if value.ndim else value[()]
+    return value if value.ndim else _only_item(flow, value)
+
+
+def _only_item(flow: "ModelFlow", array: np.ndarray) -> Any:
+    """A constant array of no dimensions is held as its number."""
+    number = array[()]
+    if not flow.as_in_0_2:
+        flow.aliases.note_constant(number)
+    return number
 
 
 def unwrap(function: Any) -> Any:
@@ -174,7 +182,7 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
 def _check_method_of_number(flow: "ModelFlow", number: Any, name: str) -> None:
     """The library has one set of methods for all numbers, and each class has only some."""
     is_scalar = isinstance(number, Scalar)
-    cls = np.ndarray if is_scalar and number in flow.no_dimensions else python_type(number)
+    cls = np.ndarray if flow.is_array(number) else python_type(number)
     if hasattr(cls, name):
         if is_scalar and not hasattr(np.ndarray, name):
             flow.refuse_for_an_array(number, f"an array has no `{name}`. Use `float` first.")
@@ -212,7 +220,7 @@ def _of_constant(flow: "ModelFlow", value: Any, name: str) -> Any:
     if not is_own and (bound := method(stand_in, name)):
         return bound
     try:
-        return from_outside(getattr(value, name), name)
+        return from_outside(flow, getattr(value, name), name)
     except AttributeError:
         return _MISSING
 
@@ -224,7 +232,7 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
             found = mapping.get(key, default)
         except TypeError as error:
             flow.fail(f"TypeError: {error}")
-        return from_outside(found, "an item")
+        return from_outside(flow, found, "an item")
     return flow.invoke(method(flow.stand_in(mapping), "get"), key, default)
 
 
@@ -250,6 +258,8 @@ def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
         if name in like_an_array:
             return like_an_array[name]
     if name == "__class__":
+        if isinstance(value, Scalar):
+            flow.refuse_for_an_array(value, "this may be an array. Use `isinstance`.")
         return python_type(value)
     found = _class_attribute(value, name)
     if name == "_replace" and found is not _MISSING and not overrides(value, name):

@@ -131,6 +131,12 @@ def is_instance(flow: Flow, value: Any, classes: Any, /) -> bool:
         raise UserCodeError("`isinstance` needs constant classes.")
     type = number_type(value)
     answer = issubclass(python_type(value), classes)
+    if type and flow.is_users_line() and issubclass(np.ndarray, classes) != answer:
+        # NumPy has one `True`, so its identity does not show that it came from an array.
+        if flow.is_array(value) and not isinstance(value, np.bool_):
+            return not answer
+        if isinstance(value, Scalar) or flow.is_array(value):
+            flow.refuse_for_an_array(value, "this is an array on some paths. Use `float` first.")
     if type and not is_constant(value):
         possible: list[Any] = [int] * (type.may_be_integer or type.may_be_empty)
         possible += [bool] * (type.may_be_boolean and type.origin is not Origin.NUMPY)
