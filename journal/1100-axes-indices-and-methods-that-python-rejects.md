@@ -32,3 +32,5 @@ Two kinds of model that 0.2 had right are refused. The module that resumes a sim
 - A boolean axis in the few functions that take one, such as `np.median` and `np.stack`. One rule for all functions is easier to keep right.
 - `.clip` or `.astype` of a number that is Python's on some path, such as a total that starts at `0.0` and adds items of a table. Compiled code does not know
   which path was taken, and Python fails if the loop has no turn. `.item()` was refused for that reason already. `np.clip(total, ...)` and `int(total)` compile.
+
+A model that indexes with an array may have another module than before, with the same bits. A simulation that 0.2 began resumes as journal 766 describes.

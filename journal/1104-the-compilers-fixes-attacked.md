@@ -30,3 +30,6 @@ Of the models that compile, 153 also ran on three nodes, and gave Python's answe
 
 With the package and the node of 0.2, `test_a_large_statistic_is_the_float_that_a_cluster_reports` fails, and so do the 15 cases of
 `test_a_lost_source_is_refused_and_the_quantum_that_is_named_keeps_it`. Journal 943 has the same for 750 to 762.
+
+On Python 3.12 and 3.13, `looks_up_what_is_an_array_on_one_path` failed. Those versions copy a short `return` into each branch, so nothing was merged, and the
+model stopped with another message. Its `return` is now longer. It expects the same message, and `tests/model/test_corners.py` passes on all three versions.

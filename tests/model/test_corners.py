@@ -781,7 +781,7 @@ def rounds_an_array_from_an_earlier_turn(x, n):
 
 @stopped("cannot hold an array")
 def looks_up_what_is_an_array_on_one_path(x, n):
-    return {1.0: 2.0}.get(np.array(x) if n else 1.0, 3.0)
+    return {1.0: 2.0}.get(np.array(x) if n else 1.0, 3.0) + n
 
 
 @stopped("not the length")
@@ -975,7 +975,7 @@ def asks_whether_arrays_of_no_dimensions_are_floats(x, n):
 
 @stopped("an array on some paths")
 def asks_whether_a_merged_number_is_an_array(x, n):
-    return isinstance(RATE if n else np.float64(x), np.ndarray)
+    return isinstance(RATE if n else np.float64(x), np.ndarray) + n
 
 
 @stopped("`isinstance`")
@@ -1054,7 +1054,7 @@ for source, saying in {
     "PRESSURES[[], []].sum()": "more indices",
     "(FLOORS[n] > 0).is_integer()": "AttributeError",
     "np.array(x).is_integer()": "AttributeError",
-    "(np.array(x) if n else x).is_integer()": "an array has no",
+    "(np.array(x) if n else x).is_integer() + n + 1": "an array has no",
     "(FLOORS[n] if n else x).astype(int)": "has no `astype`",
     **({} if hasattr(int, "is_integer") else {"(x > 0).is_integer()": "AttributeError"}),
 }.items():
