@@ -186,7 +186,9 @@ class Initial:
         fields = {}
         for name in _names(self._dtype, source):
             fields[name], units = split_units(_supported(name, source[name]))
-            wanted = self._model.attributes.get(name, {}).get("units")
+            declared = self._model.attributes.get(name, {})
+            _check_packing(name, fields[name], declared, self._dtype[name])
+            wanted = declared.get("units")
             if units and wanted and conversion(units, wanted) != 1:
                 raise InvalidError(
                     f"Initial `{name}` is in {units}, but the model declares {wanted}. "
@@ -363,6 +365,19 @@ def _supported(name: str, field: Any) -> Any:
             "Give the file's path, or open it with xarray."
         )
     return field
+
+
+def _check_packing(name: str, field: Any, declared: Mapping[str, Any], dtype: np.dtype) -> None:
+    """Refuses an array whose packing may only be the model's attributes, which a commit shows."""
+    stated = getattr(field, "encoding", {}) | coding_of(field)
+    for key, neutral in ("scale_factor", 1), ("add_offset", 0):
+        is_the_models = declared.get(key, neutral) != neutral and stated.get(key) == declared[key]
+        if is_the_models and np.dtype(stated.get("dtype", field.dtype)) == dtype:
+            raise InvalidError(
+                f"Initial `{name}` has the model's type and `{key}`, so it may not be packed. "
+                "If it is from Stratus, give the whole Dataset or its path. Otherwise give plain "
+                "values."
+            )
 
 
 def _check_shapes(fields: Mapping[str, Any], shape: tuple[int, ...]) -> None:
