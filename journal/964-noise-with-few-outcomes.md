@@ -1,6 +1,6 @@
 # 964. Noise with few outcomes was loaded under the hash of another draw
 
-Status: current
+Status: current, but its exception is removed by [1120](1120-a-load-is-what-was-hashed.md)
 
 ## How it showed
 

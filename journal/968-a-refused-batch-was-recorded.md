@@ -1,6 +1,6 @@
 # 968. A batch that was refused as too large was recorded
 
-Status: current
+Status: current, and extended by [1122](1122-a-refusal-beside-another-attempt.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 969. A loaded export from a store with no URL was not checked
 
-Status: current
+Status: current, and extended by [1124](1124-a-lost-chunk-of-integers.md)
 
 ## How it showed
 
