@@ -224,3 +224,73 @@ fn a_node_whose_scan_has_failed_takes_no_work_until_it_has_ended() {
         scene.world.until("it works", |world| world.ledger().member(node).is_schedulable());
     });
 }
+
+#[test]
+fn a_withdrawn_block_of_a_retained_commit_is_restored_from_its_chain() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |it| it.retention = 100);
+        let name = lease_the_sixth_commit(&mut scene);
+        restart(&mut scene.world);
+        for host in scene.world.hosts() {
+            let page = scene.world.pages_of(host, name)[0];
+            scene.world.fail_disk(host, Some(Failure::BadPages(page, page + 1)));
+        }
+        scene.world.until("it is withdrawn", |world| world.ledger().holders(name).is_empty());
+        scene.world.pass(3 * SECOND);
+        scene.world.heal();
+        scene.world.until("it counts again", |world| !world.ledger().holders(name).is_empty());
+    });
+}
+
+/// Leases commit 6 and runs to 50. Returns the name of the commit's first block.
+fn lease_the_sixth_commit(scene: &mut Scene) -> Name {
+    let sim = scene.sim;
+    scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+    scene.world.run(sim, 6).unwrap();
+    let lease = Request::TakeLease { sim, iteration: None, reader: None, user: None };
+    scene.world.call(lease).unwrap();
+    scene.world.run(sim, 50).unwrap();
+    let plan = scene.world.ledger().checkpoints[&scene.simulation().state(6)].plan();
+    Name::Block(BlockId { sim, block: plan.assignments[0].block, iteration: 6 })
+}
+
+/// Starts both nodes while they cannot read a block of commit 6, which only a lease keeps.
+fn hide_a_block_at_a_start(seed: u64) -> Scene {
+    let mut scene = Scene::new(seed, 2, |_| {});
+    let (sim, name) = (scene.sim, lease_the_sixth_commit(&mut scene));
+    scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    scene.world.pass(5 * SECOND);
+    for host in scene.world.hosts() {
+        // The pages of a difference that was released may still be there.
+        let pages = scene.world.pages_of(host, name);
+        scene.world.kill(host);
+        scene.world.fail_disk(host, Some(Failure::BadPages(pages[0], pages[pages.len() - 1] + 1)));
+    }
+    scene.world.hosts().into_iter().for_each(|host| scene.world.start(host));
+    scene.world.until("all are back", |it| it.hosts().iter().all(|&host| it.is_ready(host)));
+    scene.world.pass(3 * SECOND);
+    scene
+}
+
+#[test]
+fn a_commit_that_only_a_lease_keeps_outlasts_a_start_at_which_no_holder_can_read_it() {
+    each_seed(|seed| {
+        let mut scene = hide_a_block_at_a_start(seed);
+        let (sim, state) = (scene.sim, scene.simulation().state(6));
+        assert!(!scene.world.ledger().is_readable(state));
+        scene.world.heal();
+        scene.world.until("it is found", |world| world.ledger().is_readable(state));
+        scene.world.read(sim, 6).unwrap();
+    });
+}
+
+#[test]
+fn a_hidden_commit_has_not_expired_until_its_lease_has_lapsed() {
+    each_seed(|seed| {
+        let mut scene = hide_a_block_at_a_start(seed);
+        let kept = scene.world.ledger().check_kept(scene.simulation(), 6);
+        assert!(matches!(kept, Err(Error::Unavailable(_))), "{kept:?}");
+        let read = scene.world.read(scene.sim, 6);
+        assert!(matches!(read, Err(Error::Expired(_))), "{read:?}");
+    });
+}
