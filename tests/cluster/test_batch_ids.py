@@ -508,6 +508,8 @@ def test_the_client_of_0_2_0_does_not_divide_a_file_in_two_ways(cluster, simulat
     [
         lambda n: rows(1).to_pandas().set_axis(pd.interval_range(n, periods=1)),
         lambda n: rows(1).to_pandas().set_axis(pd.interval_range(0, 1, closed=("left", "both")[n])),
+        lambda n: pa.table(rows(1).to_pandas().assign(bin=pd.cut([0.5], [0, 1], right=bool(n)))),
+        lambda n: rows(1).to_pandas().assign(of=pd.Period("2026Q1", ("Q-DEC", "Q-JUN")[n])),
         lambda n: pa.table(rows(1).to_pandas().set_axis(pd.CategoricalIndex([f"site {n}"]))),
         lambda n: types.MappingProxyType(dict(report(f"2026-05-0{n + 1}").set_index("time"))),
         lambda n: pd.concat([rows(2).to_pandas()], keys=[n]),

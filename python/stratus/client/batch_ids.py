@@ -85,7 +85,9 @@ def _are_equal(given: Iterable[Any], converted: Iterable[Any]) -> bool:
 def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     kind, types = column.type, pa.types
     if types.is_dictionary(kind):
-        return _of_arrow(name, column.cast(kind.value_type))
+        # A cast cannot decode values of pandas' own types.
+        chunks = [chunk.dictionary_decode() for chunk in getattr(column, "chunks", [column])]
+        return _of_arrow(name, pa.chunked_array(chunks, kind.value_type))
     if isinstance(kind, pa.BaseExtensionType):
         return _of_extension(name, column)
     missing = np.asarray(column.is_null()) if column.null_count else np.zeros(len(column), bool)
