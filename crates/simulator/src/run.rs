@@ -176,13 +176,15 @@ impl World {
 
     /// A host that has both a new disk and a new address looks like a second node of its machine,
     /// so only the operator knows that its old node will never return. That node needs no removal
-    /// while its machine has a host.
+    /// while its machine has a host. The same holds for a node that was down when another disk
+    /// moved to its machine, and so is listed under the label that this disk has left.
     fn is_destroyed(&self, member: &Member) -> bool {
         let host = &self[crate::HostId::of(member)];
         let has_new_disk = host.disk_id().is_some_and(|disk| disk != member.disk);
-        let stays = |&it: &crate::HostId| self[it].machine == host.machine && !self[it].leaving;
-        host.retired
-            || has_new_disk && host.address != member.address && !self.hosts().iter().any(stays)
+        let has_its_label = |machine: usize| format!("m{machine}") == member.machine;
+        let is_elsewhere = host.address != member.address || !has_its_label(host.machine);
+        let stays = |&it: &crate::HostId| has_its_label(self[it].machine) && !self[it].leaving;
+        host.retired || has_new_disk && is_elsewhere && !self.hosts().iter().any(stays)
     }
 
     /// Removes destroyed machines, as an operator would, if fewer than `needed` machines are left.

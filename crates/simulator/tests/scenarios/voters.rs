@@ -197,7 +197,29 @@ fn a_machine_stays_enrolled_when_another_member_takes_its_address_and_its_label(
 }
 
 #[test]
-fn a_disk_that_moves_beside_a_lost_one_leaves_no_machine_behind() {
+fn a_new_disk_on_one_of_two_machines_that_exchanged_labels_leaves_the_other_enrolled() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (first, other) = (HostId(1), HostId(2));
+        [first, other].into_iter().for_each(|host| switch_off(&mut scene, host));
+        scene.world.swap_machines(first, other);
+        scene.world.start(first);
+        scene.world.until("it is back", |it| it.is_ready(first));
+        let new = if seed % 2 == 0 {
+            scene.world.replace_disk(first, None);
+            scene.world.start(first);
+            first
+        } else {
+            scene.world.add_host(other.0)
+        };
+        scene.world.until("it has joined", |it| it.is_ready(new));
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.ledger().voters.len(), 4);
+    });
+}
+
+#[test]
+fn the_machine_that_a_disk_has_left_for_that_of_a_lost_one_counts_until_it_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
         let (emptied, moved) = (HostId(1), HostId(2));
@@ -208,6 +230,12 @@ fn a_disk_that_moves_beside_a_lost_one_leaves_no_machine_behind() {
         scene.world.move_disk(moved, emptied.0);
         scene.world.until("it has moved", |it| it.ledger().members.get(lost).is_none());
         scene.world.start(emptied);
+        scene.world.until("it has joined", |it| it.is_ready(emptied));
+        scene.world.until("four vote", |it| it.ledger().voters.len() == 4);
+        let left = scene.world.ledger().members.iter().find(|it| !it.is_alive()).unwrap();
+        assert_eq!(left.machine, format!("m{}", moved.0));
+        let node = left.id;
+        scene.world.call(Request::Remove { node }).unwrap();
         scene.world.until("three vote, and none is down", |it| {
             it.configured_voters() == 3 && it.ledger().members.iter().all(|it| it.is_alive())
         });
