@@ -208,9 +208,10 @@ def test_a_copied_folder_waits_for_a_voter_that_runs_on_an_empty_one(tmp_path):
         assert_same_bits(simulation.read(3), before)
 
 
+@pytest.mark.parametrize("in_place", [False, True])
 @pytest.mark.parametrize("grows", [False, True])
 def test_a_copy_and_an_empty_folder_forget_no_commit_after_every_node_has_restarted(
-    grows, tmp_path
+    grows, in_place, tmp_path
 ):
     with stratus.LocalCluster(3, threads=1) as cluster:
         simulation = cluster.simulation("cycle", nudging(), CASE.initial)
@@ -221,10 +222,15 @@ def test_a_copy_and_an_empty_folder_forget_no_commit_after_every_node_has_restar
         lagging.kill()
         newer = [cluster.add_node() for _ in range(3 if grows else 0)]
         eventually(lambda: len(voting(cluster)) == (5 if grows else 2))
+        if in_place:
+            # A copy that is written into the existing files shows once it is a second old.
+            time.sleep(1)
         before = simulation.run(6).load()
         for node in cluster.nodes:
             node.kill()
-        put_back(old, tmp_path / "old")
+        if not in_place:
+            old.wipe()
+        shutil.copytree(tmp_path / "old", old.dir, dirs_exist_ok=True)
         own = emptied.dir.rename(cluster.dir / "own")
         for node in (old, emptied, lagging):
             node.start()
@@ -377,18 +383,19 @@ def test_a_restore_is_refused_if_a_log_from_after_the_backup_is_left_in_the_fold
         assert restore(spare).returncode == 0
 
 
-def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_path):
-    def stop_without_labels():
-        for node in cluster.nodes:
-            node.stop()
-            (node.dir / "raft.label").unlink()
+def stop_without_labels(cluster):
+    for node in cluster.nodes:
+        node.stop()
+        (node.dir / "raft.label").unlink()
 
+
+def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
         eventually(lambda: len(voting(cluster)) == 3)
         spare = cluster.add_node()
         cluster.simulation("cycle", nudging(), CASE.initial).run(3)
         cluster.wait()
-        stop_without_labels()
+        stop_without_labels(cluster)
         for node in cluster.nodes:
             shutil.copytree(node.dir, tmp_path / str(node.index))
         for node in cluster.nodes:
@@ -397,7 +404,7 @@ def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_pat
         cluster.nodes[1].kill()
         eventually(lambda: spare in voting(cluster))
         cluster.open("cycle").delete()
-        stop_without_labels()
+        stop_without_labels(cluster)
         for node in cluster.nodes:
             shutil.copytree(tmp_path / str(node.index), node.dir, dirs_exist_ok=True)
         assert "from after the backup" in restore(spare).stderr
@@ -409,6 +416,76 @@ def test_a_later_log_is_also_found_in_a_folder_of_0_2_which_has_no_label(tmp_pat
             node.start()
         cluster.wait()
         assert cluster.open("cycle").committed == 3
+
+
+def move_vote(cluster, source, target):
+    source.kill()
+    eventually(lambda: target in voting(cluster) and len(voting(cluster)) == 3)
+    source.start()
+    cluster.wait()
+
+
+def await_retirement(node):
+    """Waits until the node's log has been replaced by a marker, which is flushed after this line."""
+    eventually(lambda: "voter=None" in node.log.read_text())
+    eventually(lambda: node.health() == 200)
+
+
+def test_a_voter_that_came_and_went_after_a_backup_of_0_2_does_not_stall_its_restore(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        voter, spare = cluster.nodes[-1], cluster.add_node()
+        before = cluster.simulation("cycle", nudging(), CASE.initial).run(3).load()
+        cluster.wait()
+        stop_without_labels(cluster)
+        for node in cluster.nodes:
+            shutil.copytree(node.dir, tmp_path / str(node.index))
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        move_vote(cluster, voter, spare)
+        move_vote(cluster, spare, voter)
+        await_retirement(spare)
+        cluster.open("cycle").delete()
+        stop_without_labels(cluster)
+        for node in cluster.nodes:
+            shutil.copytree(tmp_path / str(node.index), node.dir, dirs_exist_ok=True)
+            assert restore(node).returncode == 0
+        for node in reversed(cluster.nodes):
+            node.start()
+        cluster.wait()
+        assert_same_bits(cluster.open("cycle").read(3), before)
+
+
+def test_a_retired_voter_in_a_backup_of_0_2_does_not_help_an_old_disk_to_lead(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, retired, lagging = cluster.nodes
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        simulation.run(3)
+        copy_folder(old, tmp_path / "old")
+        newer = [cluster.add_node()]
+        lagging.kill()
+        eventually(lambda: newer[0] in voting(cluster) and len(voting(cluster)) == 3)
+        newer.append(cluster.add_node(retired.machine))
+        move_vote(cluster, retired, newer[1])
+        await_retirement(retired)
+        simulation.run(6)
+        for node in cluster.nodes:
+            node.stop()
+        put_back(old, tmp_path / "old")
+        for node in cluster.nodes:
+            put_back(node, node.dir.rename(cluster.dir / f"backup-{node.index}"))
+            (node.dir / "raft.label").unlink()
+            assert restore(node).returncode == 0
+        for node in (old, retired, lagging):
+            node.start()
+        declaration(lagging, retired)
+
+        for node in newer:
+            node.start()
+        cluster.wait()
+        assert cluster.open("cycle").committed == 6
 
 
 def test_a_voter_that_cannot_write_its_log_fails_its_health_check():

@@ -9,6 +9,8 @@ import tarfile
 import pytest
 
 import stratus
+from cluster.cases import eventually
+from cluster.test_voters import complaint
 from formats import contents
 
 ARCHIVES = sorted(contents.FOLDER.glob("*.tar.xz"))
@@ -62,3 +64,26 @@ def check_simulation(sim, model, inherited, acks):
     acks.append(sim.observe(contents.batch("scan-200"), id="scan-200"))
     sim.run(until=status["committed"] + 15)
     check_commit(status["committed"] + 15)
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_folder_from_before_the_upgrade_waits_beside_an_empty_one(archive, tmp_path):
+    for name in "cluster", "backup":
+        with tarfile.open(archive) as file:
+            file.extractall(tmp_path / name, filter="tar")
+    with contents.local_cluster(tmp_path / "cluster" / "cluster") as cluster:
+        old, lagging, mislaid = cluster.nodes
+        lagging.kill()
+        cluster.create_token("kept")
+        mislaid.kill()
+        old.wipe()
+        (tmp_path / "backup" / "cluster" / "nodes" / "0").rename(old.dir)
+        own = mislaid.dir.rename(tmp_path / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: lagging.health() == 200 or "declare-lost" in complaint(lagging))
+
+        mislaid.wipe()
+        own.rename(mislaid.dir)
+        mislaid.start()
+        assert "kept" in [token["name"] for token in cluster.tokens()]

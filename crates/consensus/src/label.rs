@@ -40,6 +40,12 @@ impl Folder {
         read(self).is_some()
     }
 
+    /// Whether the folder holds the marker of a retired voter in place of a log.
+    pub fn is_retired(&self) -> io::Result<bool> {
+        let log = self.read()?.map(Contents::parse);
+        Ok(log.is_some_and(|log| log.is_ok_and(|log| log.identity.voter.is_none())))
+    }
+
     /// The oldest state that the log can give of the time when its voter was added, or since.
     pub fn state_when_added<M: StateMachine>(&self) -> io::Result<Option<M>> {
         let Some(Ok(log)) = self.read()?.map(Contents::parse) else { return Ok(None) };

@@ -1,7 +1,8 @@
 //! Notices a log that was put back by copying files.
 //!
 //! A log records the stamp of its own file, which no copy of the file shares. A log that is found
-//! in another file is marked as a copy until its voter has caught up.
+//! in another file is marked as a copy until its voter has caught up. So is one whose
+//! [witness](crate::witness) shows that it was overwritten.
 //!
 //! This only adds evidence. A snapshot of a whole disk keeps the stamp, so every restarted voter is
 //! still unproven. And a copy may be complete, so it only ever causes a wait beside an empty disk.
@@ -29,12 +30,11 @@ impl Origin {
         stamp.map_or(Self::Unknown, Self::File)
     }
 
-    /// The origin of a log that has been read from a file with `stamp`.
-    pub fn found_in(self, stamp: Option<u64>) -> Self {
-        match (self, stamp) {
-            (Self::File(recorded), Some(stamp)) if recorded != stamp => Self::Copy,
-            _ => self,
-        }
+    /// The origin of a log that has been read from a file with `stamp`. A log of storage format 6
+    /// counts as a copy, since it may be a backup from before the upgrade.
+    pub fn found_in(self, stamp: Option<u64>, was_overwritten: bool) -> Self {
+        let is_other_file = stamp.is_some() && self != Self::of(stamp);
+        if is_other_file || was_overwritten { Self::Copy } else { self }
     }
 }
 

@@ -28,12 +28,22 @@ fn try_record(dir: &Path, address: SocketAddr) -> io::Result<bool> {
         let name = entry?.file_name();
         has_moved |= name.to_str().is_some_and(|it| it.starts_with(FILE_PREFIX) && it != here);
     }
-    let path = dir.join(if has_moved { format!("{FILE_PREFIX}several") } else { here });
+    if has_moved { record_move(dir) } else { create(dir, &here) }?;
+    Ok(has_moved)
+}
+
+/// From now on, this folder does not show that another's disk is lost.
+pub(crate) fn record_move(dir: &Path) -> io::Result<()> {
+    create(dir, &format!("{FILE_PREFIX}several"))
+}
+
+fn create(dir: &Path, name: &str) -> io::Result<()> {
+    let path = dir.join(name);
     if !path.exists() {
         File::create(path)?.sync_all()?;
         File::open(dir)?.sync_all()?;
     }
-    Ok(has_moved)
+    Ok(())
 }
 
 #[cfg(test)]

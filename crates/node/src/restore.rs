@@ -10,10 +10,10 @@ use stratus_protocol::ledger::MAX_EPOCHS;
 use stratus_store::FileDisk;
 use twox_hash::XxHash3_64;
 
-use crate::StartError;
 use crate::cluster_identity::{cluster_ids, id_file};
 use crate::consensus_thread::Replica;
 use crate::epoch_file::EpochFile;
+use crate::{StartError, address_file};
 
 /// Gives a folder that was put back from a backup the cluster id that belongs to `name`.
 ///
@@ -37,6 +37,7 @@ pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
         );
         return Err(io::Error::other(why).into());
     }
+    discard_doubtful_marker(dir)?;
     let new_id = NonZeroU64::MIN | XxHash3_64::oneshot(name.as_bytes());
     // In this order, a crash leaves a folder with two ids, which no node opens.
     File::create(id_file(dir, new_id))?.sync_all()?;
@@ -44,6 +45,18 @@ pub fn mark_restored(dir: &Path, name: &str) -> Result<(), StartError> {
         fs::remove_file(id_file(dir, id))?;
     }
     Ok(File::open(dir)?.sync_all()?)
+}
+
+/// Without a label, a retired voter's marker may be from after the backup, and would make the
+/// restored voters wait for a newer log. If it is in the backup, it keeps an old disk from taking
+/// this folder for an empty one. A folder that has moved does that too: it counts as silent.
+fn discard_doubtful_marker(dir: &Path) -> io::Result<()> {
+    let folder = Folder::new(dir);
+    if !folder.has_label() && folder.is_retired()? {
+        address_file::record_move(dir)?;
+        folder.discard_log()?;
+    }
+    Ok(())
 }
 
 /// Whether the backup was copied over a log that it did not have.
