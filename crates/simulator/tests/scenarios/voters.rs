@@ -256,6 +256,23 @@ fn a_voter_that_cannot_write_its_log_loses_its_seat_to_a_free_machine() {
 }
 
 #[test]
+fn a_voter_that_cannot_write_its_log_loses_its_seat_however_often_it_restarts() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let leader = scene.world.leader();
+        let voter = voters(&scene).into_iter().find(|&it| Some(it) != leader).unwrap();
+        scene.world.block_log(voter);
+        for _ in 0..8 {
+            scene.world.kill(voter);
+            scene.world.start(voter);
+            scene.world.pass(5 * SECOND);
+        }
+        assert_eq!(voters(&scene).len(), 5);
+        assert!(!voters(&scene).contains(&voter));
+    });
+}
+
+#[test]
 fn a_voter_that_cannot_write_its_log_or_be_replaced_delays_no_other_drain() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
