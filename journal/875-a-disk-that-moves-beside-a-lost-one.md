@@ -1,6 +1,8 @@
 # 875. A disk that moves beside a lost one leaves no machine behind
 
-Status: current
+Status: replaced by 1000
+
+This fix could end a cluster, and [1000](1000-a-new-disk-ended-another-machine.md) has undone it.
 
 **How it showed.** Seed 97001109 ([842](842-two-seeds-that-still-fail.md)): four machines had four voters, and a fifth was listed as down for good.
 

@@ -1,6 +1,8 @@
 # 879. A retired voter's marker stalls a restore of 0.2.0
 
-Status: current
+Status: replaced by 1003
+
+[1003](1003-a-marker-gives-way-to-silence.md) has since fixed this.
 
 **How it showed.** [873](873-a-later-log-without-a-label.md) foresaw it, and it has now been staged. A node is made a voter after a backup of 0.2.0, and is retired again. The backup is copied over the folders, which are not emptied first, as they should be.
 `stratus restore` accepts every folder. The voters then wait for "a newer log", for as long as they call that node and it answers.
