@@ -13,6 +13,7 @@ This broke P44 and P50.
 
 **Fix.** 875 is undone. In the first history, the machine that the disk has left stays listed as down until `stratus remove`. That is the rule for every machine that is gone, so the seed of
 [842](842-two-seeds-that-still-fail.md) broke no promise: its operator had not removed a machine that was gone. Matching the address too would only have made the second history rarer.
+The lost disk also needed [1008](1008-a-recruit-waited-for-a-relabelled-voter.md).
 
 **Tests.** `a_new_disk_on_one_of_two_machines_that_exchanged_labels_leaves_the_other_enrolled` fails with 875. The test of 875 is now
 `the_machine_that_a_disk_has_left_for_that_of_a_lost_one_counts_until_it_is_removed`, and ends with the same check after the removal. The simulated operator removes such a member
