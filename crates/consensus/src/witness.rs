@@ -11,7 +11,6 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use crate::file::{seal, unseal};
 use crate::origin;
 
 const FILE: &str = "raft.stamp";
@@ -49,14 +48,19 @@ impl Witness {
 pub(crate) fn is_original(folder: &Path) -> Option<bool> {
     let (mut file, mut bytes) = (File::open(folder.join(FILE)).ok()?, Vec::new());
     file.read_to_end(&mut bytes).ok()?;
-    Some(unseal::<u64>(&bytes).ok()? == origin::stamp(&file.metadata().ok()?))
+    let recorded = u64::from_le_bytes(*bytes.first_chunk()?);
+    (bytes == encode(recorded)).then_some(recorded == origin::stamp(&file.metadata().ok()?))
+}
+
+/// A stamp and its complement.
+fn encode(stamp: u64) -> Vec<u8> {
+    [stamp, !stamp].map(u64::to_le_bytes).concat()
 }
 
 fn write(folder: &Path) -> io::Result<()> {
     let draft = folder.join(DRAFT);
     let file = File::create(&draft)?;
-    let stamp = seal(&origin::stamp(&file.metadata()?)).map_err(io::Error::other)?;
-    file.write_all_at(&stamp, 0)?;
+    file.write_all_at(&encode(origin::stamp(&file.metadata()?)), 0)?;
     fs::rename(draft, folder.join(FILE))
 }
 
@@ -87,7 +91,7 @@ mod tests {
     fn a_witness_that_is_torn_or_missing_says_nothing() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(is_original(dir.path()), None);
-        for torn in [&[][..], &[0; 5], &[0; 14]] {
+        for torn in [&[][..], &[0; 5], &[0; 16]] {
             fs::write(dir.path().join(FILE), torn).unwrap();
             assert_eq!(is_original(dir.path()), None);
         }
