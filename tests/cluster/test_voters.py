@@ -426,7 +426,7 @@ def move_vote(cluster, source, target):
 
 
 def await_retirement(node):
-    """Waits until the node's log has been replaced by a marker, which is flushed after this line."""
+    """Waits until the node has replaced its log by a marker. It abstains meanwhile."""
     eventually(lambda: "voter=None" in node.log.read_text())
     eventually(lambda: node.health() == 200)
 
