@@ -1,6 +1,6 @@
 # 717. No client could reach the fix for reads on full disks
 
-Status: current
+Status: current, and extended by [1063](1063-large-reads-on-full-disks-in-pieces.md)
 
 **How it showed.** On real processes whose disks took no writes, even a window of 10 by 10 cells of an old commit answered 503.
 
@@ -12,5 +12,4 @@ Status: current
 
 **Cost.** That of 713. The wait for the replay was 40 s in these runs, since its restart counts as progress.
 
-**What is left.** A window whose cone does not fit still answers 503. That is not unavoidable where the state fits the memory of all nodes, so it is a known issue:
-`tests/known_issues/scripts/large_read_of_an_old_commit_fails_on_full_disks.py`. A replay that commits without disks was not tried.
+**What is left.** A window whose cone does not fit still answers 503. That is not unavoidable where the state fits the memory of all nodes, so it was a known issue until 1063. A replay that commits without disks was not tried.

@@ -35,6 +35,15 @@ impl Cells {
         Cells::new(region, bytes)
     }
 
+    /// Writes these cells into `bytes`, the values of `region`, which must enclose them.
+    pub fn copy_into(&self, region: Region, bytes: &mut [u8]) {
+        assert!(region.encloses(&self.region), "{} is not within {region}", self.region);
+        let cell_bytes = self.cell_bytes();
+        for (first, run) in self.runs(self.region) {
+            bytes[region.index_of(first) * cell_bytes..][..run.len()].copy_from_slice(run);
+        }
+    }
+
     /// Where the cells are.
     pub fn region(&self) -> Region {
         self.region

@@ -102,6 +102,15 @@ impl Region {
         boxes.push(self);
     }
 
+    /// Its two halves along its longest axis. It must have at least two cells.
+    pub fn halves(&self) -> [Region; 2] {
+        let extent = self.extent();
+        let axis = (0..3).rev().max_by_key(|&axis| extent[axis]).expect("there are axes");
+        let (mut first, mut second, middle) = (*self, *self, self.low[axis] + extent[axis] / 2);
+        (first.high[axis], second.low[axis]) = (middle, middle);
+        [first, second]
+    }
+
     /// Its cells at `z`.
     #[inline]
     pub fn plane(&self, z: u32) -> Region {

@@ -1,6 +1,7 @@
-"""On full disks, a large window of a retained commit answers 503, though it would fit in memory.
+"""On full disks, a cell of a retained commit answers 503 if it depends on very many others.
 
-A replay must write its commits, and a cone must fit an eighth of one node's memory (journal 713).
+A replay must write its commits, and even the smallest piece of this window has a cone of over an
+eighth of one node's memory (journal 1063). The state would fit in the memory of the nodes.
 """
 
 import http.client
@@ -19,12 +20,13 @@ from stratus import binary
 
 SIDE = 1800
 
-model = stratus.Model({"t": "f4"}, cross_check=False)
+model = stratus.Model({"t": "f4"}, neighbours=50, cross_check=False)
 
 
 @model.aggregate
-def _(cell, total):
-    cell.t = 3.9 * cell.t * (1 - cell.t)
+def _(cell, total, state):
+    far = state[cell.y - 50, cell.x + 50].t
+    cell.t = 3.9 * far * (1 - far)
 
 
 def ignoring_file_limits(folder):
@@ -44,11 +46,11 @@ def fill_disk(node):
 
 def read_on_full_disks(cluster):
     initial = {"t": np.random.default_rng(0).random((SIDE, SIDE), "f4")}
-    cluster.simulation("forecast", model, initial, retention=100).run(50)
+    cluster.simulation("forecast", model, initial, periodic=True, retention=100).run(50)
     for node in cluster.nodes:
         fill_disk(node)
     connection = http.client.HTTPConnection("127.0.0.1", cluster.nodes[0].http_port)
-    path = f"/v1/simulations/forecast/iterations/20/cells?low=0,0&high={SIDE},{SIDE}"
+    path = "/v1/simulations/forecast/iterations/20/cells?low=900,900&high=901,901"
     connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.token}"})
     response = connection.getresponse()
     return response.status, response.read()
