@@ -19,19 +19,21 @@ pub(crate) fn roomy_first(ledger: &Ledger, parcel: ParcelId, mut holders: Holder
 }
 
 /// The rows that reach each of `areas`, from `parcels` of a cohort. One area may have all the rows of
-/// a parcel that is too large for the source, so it is then requested in parts.
+/// a parcel that is too large for the source, so it is then requested in parts. They are not joined,
+/// since a run's claim has no room for one more copy.
 pub(crate) async fn request_rows(
     cx: &Rc<Peers>,
     source: NodeId,
     cohort: (SimId, Iteration),
     parcels: &[ParcelId],
     areas: &[Area],
-) -> Option<Vec<Bytes>> {
+) -> Option<Vec<Vec<Bytes>>> {
     let names = parcels.iter().map(|&id| Name::Parcel(id));
     let too_large = names.filter(|&name| !cx.ledger().has_memory_for(source, name));
     let bytes: u64 = too_large.filter_map(|name| cx.ledger().oversized_bytes(name)).sum();
     if bytes == 0 {
-        return request_areas(cx, source, cohort, parcels, areas).await;
+        let rows = request_areas(cx, source, cohort, parcels, areas).await?;
+        return Some(rows.into_iter().map(|whole| vec![whole]).collect());
     }
     let count = bytes.div_ceil(2 * SLICE_BYTES) as u32;
     let divide = |&Area { block, share }: &Area| {
@@ -39,7 +41,7 @@ pub(crate) async fn request_rows(
     };
     let parts = Vec::from_iter(areas.iter().flat_map(divide));
     let rows = request_areas(cx, source, cohort, parcels, &parts).await?;
-    Some(rows.chunks(count as usize).map(|parts| parts.concat().into()).collect())
+    Some(rows.chunks(count as usize).map(<[Bytes]>::to_vec).collect())
 }
 
 /// A response may cover only the first few areas, so this can take several.
