@@ -1,6 +1,6 @@
 # 718. Paused gateways used grants that had ended
 
-Status: current
+Status: current, and extended by [1060](1060-uploads-that-outlast-their-grants.md)
 
 **How it showed.** Eight gateways were paused for 30 s while they waited for room at one holder of 128 MiB. When they went on, it reached 132 MiB in one of six tries.
 

@@ -1,6 +1,6 @@
 # 997. A batch that got 429 took a node past its memory
 
-Status: current
+Status: current, and extended by [1061](1061-batches-of-unknown-size-beside-a-run.md)
 
 ## How it showed
 

@@ -551,13 +551,17 @@ def test_lists_reserve_little_more_than_they_fill(cluster):
     assert sim.read(1).t[:1, 0].to_numpy().tolist() == expected
 
 
-def post_batch(cluster, name, table, node):
-    """Sends a batch to one node, again while it is busy. Returns the status and the body."""
+def as_arrow(table):
     file = io.BytesIO()
     with pa.ipc.new_stream(file, table.schema) as writer:
         writer.write_table(table)
-    path = f"/v1/simulations/forecast/batches/{name}"
-    while (answer := send(cluster, "POST", path, file.getvalue(), node))[0] in (429, 503):
+    return file.getvalue()
+
+
+def post_batch(cluster, name, table, node):
+    """Sends a batch to one node, again while it is busy. Returns the status and the body."""
+    path, body = f"/v1/simulations/forecast/batches/{name}", as_arrow(table)
+    while (answer := send(cluster, "POST", path, body, node))[0] in (429, 503):
         time.sleep(0.1)
     return answer
 

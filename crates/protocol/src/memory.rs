@@ -89,14 +89,18 @@ pub struct MemoryPool {
     evicted_to_bytes: AtomicU64,
     /// Whether a step that would be crowded out waits for an eviction.
     is_eviction_due: AtomicBool,
-    wake_node: OnceLock<WakeNode>,
+    /// Whether a batch has been refused for what the runs hold, since the last review of that.
+    has_refused_batch: AtomicBool,
+    wake_node: OnceLock<Callback<()>>,
+    unfinished_gauge: OnceLock<Callback<u64>>,
 }
 
-struct WakeNode(Box<dyn Fn() + Send + Sync>);
+/// A function of the driver.
+struct Callback<T>(Box<dyn Fn() -> T + Send + Sync>);
 
-impl std::fmt::Debug for WakeNode {
+impl<T> std::fmt::Debug for Callback<T> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("WakeNode")
+        f.write_str("Callback")
     }
 }
 
@@ -127,7 +131,9 @@ impl MemoryPool {
             resident_bytes,
             evicted_to_bytes,
             is_eviction_due,
+            has_refused_batch: AtomicBool::new(false),
             wake_node,
+            unfinished_gauge: OnceLock::new(),
         })
     }
 
@@ -219,6 +225,16 @@ impl MemoryPool {
         self.is_eviction_due.store(true, Relaxed);
     }
 
+    /// Records that runs have left no room for a batch. Idle simulations then give up their rows.
+    pub fn note_refused_batch(&self) {
+        self.has_refused_batch.store(true, Relaxed);
+    }
+
+    /// Whether a batch has been refused since this was last called.
+    pub fn take_refused_batch(&self) -> bool {
+        self.has_refused_batch.swap(false, Relaxed)
+    }
+
     /// Records that the caches have shrunk as far as they can.
     pub fn note_eviction(&self) {
         self.evicted_to_bytes.store(self.total_bytes(), Relaxed);
@@ -227,7 +243,17 @@ impl MemoryPool {
 
     /// Sets how other threads give the node an [`Event::MemoryShort`](crate::Event::MemoryShort).
     pub fn set_waker(&self, wake: impl Fn() + Send + Sync + 'static) {
-        self.wake_node.get_or_init(|| WakeNode(Box::new(wake)));
+        self.wake_node.get_or_init(|| Callback(Box::new(wake)));
+    }
+
+    /// Sets how to measure [`Self::unfinished_bytes`].
+    pub fn set_unfinished_gauge(&self, gauge: impl Fn() -> u64 + Send + Sync + 'static) {
+        self.unfinished_gauge.get_or_init(|| Callback(Box::new(gauge)));
+    }
+
+    /// The size of the other nodes' large requests that have only partly arrived.
+    pub fn unfinished_bytes(&self) -> u64 {
+        self.unfinished_gauge.get().map_or(0, |gauge| gauge.0())
     }
 
     /// Asks the node, from another thread, to shrink its caches if they must. Returns whether it

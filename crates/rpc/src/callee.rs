@@ -138,14 +138,20 @@ impl Callee {
         (greeting, from): (Box<StartHandshake<Socket>>, SocketAddr),
         arrivals: mpsc::Sender<Arrival>,
     ) {
+        let is_consensus = greeting.client_hello().server_name() == Some(CONSENSUS_NAME);
         let traffic = async {
             // Boxed, so that the task does not keep the handshake's memory for life.
             let (reading, writing) = match Box::pin(accept(&endpoint, *greeting)).await {
                 Ok(stream) => tokio::io::split(stream),
                 Err(error) => return error,
             };
+            let mut reader = Reader::new(reading);
+            // A voter must not take a connection that was closed for its memory for a dead process.
+            if !is_consensus {
+                reader.unfinished_bytes = self.activity.unfinished_bytes.clone();
+            }
             tokio::select! {
-                error = self.read(reading, &endpoint, &arrivals) => error,
+                error = self.read(reader, &endpoint, &arrivals) => error,
                 error = self.write(writing) => error,
             }
         };
@@ -158,11 +164,10 @@ impl Callee {
 
     async fn read(
         self: &Arc<Self>,
-        stream: impl AsyncRead + Unpin,
+        mut reader: Reader<impl AsyncRead + Unpin>,
         endpoint: &Endpoint,
         arrivals: &mpsc::Sender<Arrival>,
     ) -> io::Error {
-        let mut reader = Reader::new(stream);
         loop {
             let message = match reader.next().await {
                 Ok(message) => message,
@@ -204,10 +209,16 @@ impl Callee {
         })
     }
 
+    /// The size of the large requests that have only partly arrived.
+    pub fn unfinished_bytes(&self) -> u64 {
+        self.activity.unfinished_bytes.load(Relaxed)
+    }
+
     /// Sends a ping while a long request arrives, because the caller's own pings queue behind the
     /// request on a slow network. The callee closes the connection only if the caller seems to have
     /// vanished: a call that raced with the close would conclude that this process is gone. A caller that
-    /// takes no responses has less time, because they hold memory for which others may be waiting.
+    /// takes no responses, or stops within a large request, has less time, because these hold memory
+    /// for which others may be waiting.
     pub fn tick(&self) {
         let heard = self.activity.heard.swap(false, Relaxed);
         let spoke = self.activity.spoke.swap(false, Relaxed);
@@ -216,7 +227,8 @@ impl Callee {
             state.quiet_ticks = if heard { 0 } else { state.quiet_ticks + 1 };
             (state.quiet_ticks, state.is_writing)
         };
-        if quiet_ticks >= if is_writing && !spoke { STUCK_TICKS } else { 2 * IDLE_TICKS } {
+        let holds_memory = is_writing && !spoke || self.unfinished_bytes() > 0;
+        if quiet_ticks >= if holds_memory { STUCK_TICKS } else { 2 * IDLE_TICKS } {
             self.end(LinkError::Silent);
         } else if heard && !spoke {
             self.post(|state| state.outbox.ping());

@@ -13,8 +13,8 @@ use crate::tls::Tls;
 /// keeps a node that was itself paused from blaming its peers.
 pub(crate) const SILENT_TICKS: u32 = 5;
 
-/// The ticks without a sign of a caller after which its unsent responses are dropped. A caller that
-/// runs has given up on them long before.
+/// The ticks without a sign of a caller after which its unsent responses and unfinished requests
+/// are dropped. A caller that runs has given up on them long before.
 pub(crate) const STUCK_TICKS: u32 = 2 * SILENT_TICKS;
 
 /// The idle ticks after which a connection closes. This keeps connections between frequent cycles,

@@ -5,6 +5,8 @@
 //! classes by length, and at most one of each class is under way, which bounds a reader's memory.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, BufMut, Bytes};
 use tokio::io::{AsyncRead, AsyncReadExt};
@@ -17,6 +19,8 @@ pub(crate) const MAX_FRAME_BYTES: usize = 256 << 10;
 
 const MAX_CLASS_BYTES: [usize; 4] = [64 << 10, 1 << 20, 16 << 20, MAX_MESSAGE_BYTES];
 pub(crate) const CLASSES: usize = MAX_CLASS_BYTES.len();
+/// The classes from this one on hold the large messages.
+const FIRST_LARGE_CLASS: usize = 2;
 const HEADER_BYTES: usize = 17;
 
 pub(crate) fn class(message_bytes: usize) -> usize {
@@ -93,11 +97,14 @@ pub(crate) struct Reader<R> {
     stream: R,
     partial: [Option<Partial>; CLASSES],
     bytes_since_yield: usize,
+    /// The whole size of the large messages that have begun to arrive.
+    pub unfinished_bytes: Arc<AtomicU64>,
 }
 
 impl<R: AsyncRead + Unpin> Reader<R> {
     pub fn new(stream: R) -> Self {
-        Self { stream, partial: Default::default(), bytes_since_yield: 0 }
+        let (partial, bytes_since_yield, unfinished_bytes) = Default::default();
+        Self { stream, partial, bytes_since_yield, unfinished_bytes }
     }
 
     pub async fn next(&mut self) -> io::Result<Message> {
@@ -117,15 +124,23 @@ impl<R: AsyncRead + Unpin> Reader<R> {
                     for slot in &mut self.partial {
                         slot.take_if(|partial| partial.call == header.call);
                     }
+                    self.count_unfinished();
                     return Ok(Message::Cancel(header.call));
                 }
                 Kind::Data => {
-                    if let Some(whole) = self.read_body(&header).await? {
+                    let whole = self.read_body(&header).await?;
+                    self.count_unfinished();
+                    if let Some(whole) = whole {
                         return Ok(Message::Data(header.call, whole));
                     }
                 }
             }
         }
+    }
+
+    fn count_unfinished(&self) {
+        let large = self.partial[FIRST_LARGE_CLASS..].iter().flatten();
+        self.unfinished_bytes.store(large.map(|it| it.message_bytes as u64).sum(), Relaxed);
     }
 
     async fn read_body(&mut self, header: &Header) -> io::Result<Option<Bytes>> {

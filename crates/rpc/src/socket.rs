@@ -61,11 +61,13 @@ pub(crate) struct Meter {
     pub received_bytes: AtomicU64,
 }
 
-/// Whether one connection has moved any bytes since these were last cleared.
+/// Whether one connection has moved any bytes since the flags were last cleared.
 #[derive(Default)]
 pub(crate) struct Activity {
     pub heard: AtomicBool,
     pub spoke: AtomicBool,
+    /// The size of the large requests that have only partly arrived.
+    pub unfinished_bytes: Arc<AtomicU64>,
 }
 
 pub(crate) struct Socket {

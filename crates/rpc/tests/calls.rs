@@ -170,6 +170,35 @@ async fn a_response_that_its_caller_does_not_read_is_soon_freed() {
 }
 
 #[tokio::test]
+async fn a_large_request_that_stops_arriving_is_counted_and_soon_freed() {
+    let config = config();
+    let (caller, _) = Link::bind(&config).unwrap();
+    let (callee, _arrivals) = Link::bind(&Config { tick: QUICK_TICK, ..config }).unwrap();
+    let (relay, bytes) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), 64 << 20);
+    let _call = caller.call(relay.local_addr().unwrap(), Lane::Bulk, vec![0; bytes]);
+    let mut near = relay.accept().await.unwrap().0;
+    let mut far = TcpStream::connect(callee.address()).await.unwrap();
+    let unfinished_bytes = callee.unfinished_bytes();
+    let begun = async {
+        while unfinished_bytes() != bytes as u64 {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        () = begun => {}
+        _ = tokio::io::copy_bidirectional(&mut near, &mut far) => unreachable!(),
+    }
+    // This thread also makes the link's ticks. An idle connection is closed after 240.
+    for _ in 0..100 {
+        sleep(QUICK_TICK).await;
+        if unfinished_bytes() == 0 {
+            return;
+        }
+    }
+    panic!("the callee still holds the request");
+}
+
+#[tokio::test]
 async fn a_node_that_was_paused_does_not_blame_its_peers() {
     let (caller, callee, mut arrivals) = pair(&quick());
     let call = caller.call(callee.address(), Lane::Control, vec![1]);

@@ -3,6 +3,9 @@
 //! A message is in memory once it has arrived, and each gateway knows only its own uploads. So a
 //! gateway first asks for room, and the holder grants it in the order of asking. A grant waits only
 //! for its body and for the disk, and ends if they take too long, so the queue cannot deadlock.
+//!
+//! A body that is slow or has stopped outlasts its grant. The link measures such bodies, and the
+//! next grant waits until enough of them have arrived, or have been dropped with their connections.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -12,7 +15,9 @@ use futures_channel::oneshot;
 use stratus_planner::NodeId;
 
 use super::Transfer;
-use super::settings::{HEDGE_BYTES_PER_S, MAX_ROOM_REQUESTS, ROOM_TIMEOUT, SMALL_UPLOAD_BYTES};
+use super::settings::{
+    HEDGE_BYTES_PER_S, MAX_ROOM_REQUESTS, ROOM_POLL_PERIOD, ROOM_TIMEOUT, SMALL_UPLOAD_BYTES,
+};
 use crate::message::{DataRequest, PeerResponse};
 use crate::peers::call;
 use crate::runtime::cancel_on;
@@ -67,7 +72,13 @@ pub(crate) async fn serve_room(
     let ((mut grant, granted), task_cx) = (oneshot::channel(), cx.clone());
     cx.rt.detach(async move {
         let cx = &task_cx;
-        let reserving = cx.arriving.reserve(cx, LoadFor::Run, bytes);
+        let reserving = async {
+            let room = cx.arriving.reserve(cx, LoadFor::Run, bytes).await;
+            while cx.pool.unfinished_bytes() > cx.pool.max_bytes(MemoryUse::Requests) {
+                cx.rt.sleep(ROOM_POLL_PERIOD).await;
+            }
+            room
+        };
         let Some(_room) = cancel_on(grant.cancellation(), reserving).await else { return };
         if grant.send(()).is_ok() {
             let stored = async {

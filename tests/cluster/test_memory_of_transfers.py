@@ -1,0 +1,183 @@
+"""`--memory` bounds a node whatever arrives at it: batches, other nodes' uploads, and cones."""
+
+import asyncio
+import contextlib
+import io
+import resource
+import shlex
+import socket
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import stratus
+from audit.network import Network
+from cluster.test_memory import (
+    as_arrow,
+    batch,
+    noise,
+    nudging,
+    peak_rss_mib,
+    post_batch,
+    resident_mib,
+    send,
+    sized,
+    turbulent,
+    zeros,
+)
+from stratus import binary
+
+pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
+
+BATCHES = "/v1/simulations/forecast/batches"
+
+
+def without_a_length(table):
+    body = as_arrow(table)
+    return [body[start : start + (1 << 20)] for start in range(0, len(body), 1 << 20)]
+
+
+def compressed(table):
+    file = io.BytesIO()
+    pq.write_table(table, file, compression="zstd")
+    return file.getvalue()
+
+
+@pytest.mark.parametrize("encode", [without_a_length, compressed])
+def test_a_batch_of_unknown_size_is_refused_once_it_outgrows_what_a_run_leaves(encode):
+    body = encode(pa.table(dict.fromkeys("yxt", np.ones(5_000_000, "f4"))))
+    with sized([256] * 3) as cluster:
+        cluster.simulation("forecast", nudging, zeros(500))
+        sim = cluster.simulation("large", turbulent, noise(6800, 6800), retention=0)
+        sim.run(10**6, wait=False)
+        sim.wait(2)
+        answers = {send(cluster, "POST", f"{BATCHES}/{n}", body, n % 3)[0] for n in range(12)}
+        assert max(map(peak_rss_mib, cluster.nodes)) <= 256
+        assert answers <= {413, 429}
+
+
+def test_the_rows_of_an_idle_simulation_give_way_to_a_large_batch():
+    unused = {f"unused{number}": np.ones(1_000_000) for number in range(5)}
+    body = as_arrow(pa.table(batch(1_000_000, 500) | unused))
+    with sized([256] * 3) as cluster:
+        sim = cluster.simulation("forecast", nudging, zeros(500))
+        for number in range(2):
+            sim.observe(batch(1_000_000, 500), id=f"scan-{number}")
+        sim.run(1)
+        # Idle rows are evicted after a minute in any case.
+        for _ in range(40):
+            if (status := send(cluster, "POST", f"{BATCHES}/wide", body, node=1)[0]) != 429:
+                break
+            time.sleep(0.5)
+        assert status == 200
+        assert max(map(peak_rss_mib, cluster.nodes)) <= 256
+
+
+class StallingNetwork(Network):
+    """Stops each connection near the end of a large upload, as if its sender were paused."""
+
+    is_stalling, stalled = True, 0
+
+    async def _pump(self, reader, writer, direction):
+        passed_bytes = 0
+        while data := await reader.read(1 << 18):
+            passed_bytes += len(data)
+            self.stalled += passed_bytes > 22e6
+            while passed_bytes > 22e6 and self.is_stalling:
+                await asyncio.sleep(0.05)
+            writer.write(data)
+            await writer.drain()
+        writer.write_eof()
+
+
+def test_uploads_that_stop_halfway_do_not_add_up_at_a_small_holder():
+    def behind_a_proxy(node):
+        node.ip = f"127.0.0.{11 + node.index}"
+        if node.index == 0:
+            with socket.create_server((node.ip, 0)) as free:
+                port = free.getsockname()[1]
+            network.forward(node.ip, port, node.port)
+            node.advertise = f"{node.ip}:{port}"
+
+    # With three machines, the small node holds every batch.
+    with (
+        contextlib.closing(StallingNetwork()) as network,
+        ThreadPoolExecutor(4) as threads,
+        sized([128] + [4096] * 4, behind_a_proxy, machines=["small"] + ["a", "b"] * 2) as cluster,
+    ):
+        cluster.simulation("forecast", nudging, zeros(500))
+        table, small = pa.table(batch(1_000_000, 500)), cluster.nodes[0]
+        before_mib = resident_mib(small)
+        posts = [threads.submit(post_batch, cluster, n, table, 1 + n) for n in range(4)]
+        while network.stalled < 3:
+            time.sleep(0.1)
+        grown_mib, network.is_stalling = resident_mib(small) - before_mib, False
+        assert {post.result()[0] for post in posts} == {200}
+        # Each of the three has left 21 MiB, unless the holder has dropped it.
+        assert grown_mib < 52
+        assert peak_rss_mib(small) <= 128
+
+
+def test_a_small_gateway_takes_no_cone_whose_other_fields_do_not_fit():
+    fields = [f"f{number}" for number in range(32)]
+    wide = stratus.Model(dict.fromkeys(fields, "f8"), cross_check=False)
+
+    @wide.aggregate
+    def _(cell, total):
+        cell.f0 += 1
+
+    with sized([128, 4096, 4096, 4096]) as cluster:
+        initial = dict.fromkeys(fields, np.zeros((1400, 1400)))
+        sim = cluster.simulation("forecast", wide, initial, retention=100)
+        sim.run(12, wait=False)
+        sim.wait(12)
+        path = "/v1/simulations/forecast/iterations/2/cells?low=0,0&high=490,490&field=f0"
+        while send(cluster, "GET", f"{path}&if_stored=true")[0] == 200:
+            time.sleep(0.1)
+        assert send(cluster, "GET", path) == (200, np.full((490, 490), 2.0).tobytes())
+        assert peak_rss_mib(cluster.nodes[0]) <= 128
+
+
+def test_a_large_window_of_an_old_commit_on_full_disks_is_computed_in_pieces(tmp_path, monkeypatch):
+    model = stratus.Model(
+        {"a": "f4", "t": "f8"},
+        {"t": "f4"},
+        {"t": stratus.Sum(1.0)},
+        reach=1,
+        neighbours=1,
+        lifetime=50,
+    )
+
+    @model.trigger
+    def _(obs, state, emit):
+        emit(int(obs.z + 0.5), int(obs.y + 0.5), int(obs.x + 0.5), t=obs.t)
+
+    @model.aggregate
+    def _(cell, total, state):
+        cell.a = 3.9 * cell.a * (1 - cell.a)
+        around = state[cell.z, cell.y - 1, cell.x].t + state[cell.z - 1, cell.y, cell.x + 1].a
+        cell.t = total.t + around
+
+    # A write beyond the limit on files then fails, and does not end the node.
+    program = tmp_path / "node"
+    program.write_text(f"#!/bin/sh\ntrap '' XFSZ\nexec {shlex.quote(str(binary.path()))} \"$@\"\n")
+    program.chmod(0o755)
+    monkeypatch.setenv("STRATUS_NODE", str(program))
+    with sized([128] * 3) as cluster:
+        initial = {"a": noise(3, 800, 800)["t"], "t": np.zeros((3, 800, 800))}
+        sim = cluster.simulation("forecast", model, initial, periodic=True, retention=100)
+        rows = batch(20_000, 800)
+        sim.observe(rows | {"z": rows["t"] % 2})
+        expected = sim.run(20).t.to_numpy()[:, 1:, :797].tobytes()
+        sim.run(50)
+        for node in cluster.nodes:
+            resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
+        path = "/v1/simulations/forecast/iterations/20/cells?low=0,1,0&high=3,800,797&field=t"
+        status, body = send(cluster, "GET", path)
+        assert (status, body == expected) == (200, True), body[:200]
+        assert max(map(peak_rss_mib, cluster.nodes)) <= 128
