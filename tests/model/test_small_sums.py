@@ -505,6 +505,8 @@ SWITCHED_ON = {
     "a threshold": (lambda obs: max(obs.rate - 273, 0.0), {"rate": 275.0}),
     "a frost": (lambda obs: max(-5 - obs.rate, 0.0), {"rate": -7.0}),
     "a difference": (lambda obs: max(obs.rate - obs.base, 0.0), {"rate": 2.0, "base": 1.0}),
+    "a code": (lambda obs: obs.count == 7, {"count": 7}),
+    "a table": (lambda obs: (0.0, 0.0, 0.0, 2.0)[obs.count] * obs.rate, {"rate": 1.0, "count": 3}),
 }
 
 
@@ -524,3 +526,28 @@ def test_a_large_source_that_is_off_does_not_stop_a_field_at_its_floor(case):
         for fold in (Sum(), Sum(2**-24))
     )
     assert found.equals(wanted)
+
+
+WITH_A_TAIL = {
+    "a profile": lambda obs, now: obs.count * math.exp(-((obs.base / 200) ** 2)),
+    "an inverse square": lambda obs, now: 0.1 * obs.count / (1 + obs.base**2),
+    "a decay": lambda obs, now: obs.count * math.exp(-0.05 * obs.base * now),
+    "a late pulse": lambda obs, now: obs.count * math.exp(-(((now - abs(obs.base)) / 99 - 9) ** 2)),
+    "a pulse at a code": lambda obs, now: (obs.count > 1) * math.exp(-((now - 3 * obs.count) ** 2)),
+}
+
+
+@pytest.mark.parametrize("case", WITH_A_TAIL)
+def test_the_tail_of_a_large_source_that_is_off_does_not_stop_a_front(case):
+    source = WITH_A_TAIL[case]
+
+    def run(fold):
+        model = beside_a_sink(None, fold)
+
+        @model.trigger
+        def trigger(obs, state, emit):
+            emit(int(obs.x), q=source(obs, state.iteration) - 0.1 * state[int(obs.x)].q)
+
+        return stratus.reference(model, {"q": [0, 1e-12]}, [(1, one_station())], 45)
+
+    assert run(Sum()).equals(run(Sum(2**-24)))

@@ -26,6 +26,8 @@ const SOON_ITERATIONS: u64 = 64;
 const HORIZON_ITERATIONS: u64 = 1 << 16;
 /// This is beyond most thresholds, and a source of under 6e-11 times this is still small.
 const FAR_VALUE: f64 = 1024.0;
+/// Integers from 1 to this are tried as the code of a kind of observation.
+const LAST_CODE: u8 = 31;
 
 /// How an observation is triggered.
 #[derive(Clone, Copy)]
@@ -78,8 +80,12 @@ pub(super) enum Fields {
     Given,
     /// With 1 for each float that is 0, such as the rain at a dry station.
     Filled,
+    /// With 1 for each float or integer that is 0.
+    Flagged,
     /// With 1 for each integer that is 0, and each float far from 0 on the side of this sign.
     Far(f64),
+    /// With 1 for each float that is 0, and this for each integer.
+    Coded(u8),
 }
 
 impl Fields {
@@ -88,9 +94,11 @@ impl Fields {
     pub fn change(self, dtype: Dtype, bytes: &mut [u8], number: usize) {
         let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
         let new = match self {
-            Fields::Filled if is_float && old == 0.0 => 1.0_f64.copysign(old),
+            Fields::Given => return,
             Fields::Far(sign) if is_float => sign * (FAR_VALUE + number as f64),
-            Fields::Far(_) if old == 0.0 => 1.0,
+            Fields::Coded(code) if !is_float => f64::from(code),
+            Fields::Filled if !is_float => return,
+            _ if old == 0.0 => 1.0_f64.copysign(old),
             _ => return,
         };
         write(dtype, bytes, new);
@@ -102,9 +110,13 @@ impl Fields {
 pub(super) struct Emitted {
     total: f64,
     largest: f64,
+    has_failed: bool,
 }
 
 impl Emitted {
+    /// A trigger that raises an error, or runs out of turns, has emitted nothing.
+    pub const FAILED: Emitted = Emitted { total: 0.0, largest: 0.0, has_failed: true };
+
     /// Values that are not finite are left out. They would fail a step.
     pub fn add(&mut self, values: impl Iterator<Item = f64>) {
         for size in values.map(f64::abs).filter(|size| size.is_finite()) {
@@ -130,6 +142,7 @@ type Run<'a> = &'a mut dyn FnMut(Fields, Probe) -> Result<Vec<Emitted>, Failure>
 pub(super) fn count_excuses(
     gauges: &[Gauge],
     iteration: u64,
+    has_integers: bool,
     run: Run<'_>,
     statistics: &mut [i128],
 ) -> Result<(), Failure> {
@@ -138,7 +151,7 @@ pub(super) fn count_excuses(
         return Ok(());
     }
     let moved = run(Fields::Given, Probe::Moved)?;
-    let mut observation = Observation { run, iteration, now, moved };
+    let mut observation = Observation { run, iteration, has_integers, now, moved };
     for gauge in gauges {
         let now = observation.now[gauge.field];
         if now.is_large(gauge) {
@@ -156,6 +169,7 @@ pub(super) fn count_excuses(
 struct Observation<'a> {
     run: Run<'a>,
     iteration: u64,
+    has_integers: bool,
     now: Vec<Emitted>,
     moved: Vec<Emitted>,
 }
@@ -216,14 +230,51 @@ impl Observation<'_> {
     }
 
     /// What is small but not zero with no state has a small source, whatever its sink does. A
-    /// count, a flag or a threshold may have to switch that source on.
+    /// count, a flag, a threshold or a code may have to switch that source on.
     fn has_small_source(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
-        let mut source = |fields| Ok::<_, Failure>((self.run)(fields, Probe::Zeroed)?[gauge.field]);
-        if source(Fields::Filled)?.is_small(gauge) {
+        if self.source(gauge, Fields::Filled)?.is_small(gauge) {
             return Ok(true);
         }
-        let far = [source(Fields::Far(1.0))?, source(Fields::Far(-1.0))?];
-        Ok(far.iter().any(|it| it.is_small(gauge)) && !far.iter().any(|it| it.is_large(gauge)))
+        // Far floats would show only the tail of a source that is large with the row's own.
+        let flagged = self.source(gauge, Fields::Flagged)?;
+        if flagged.is_large(gauge) {
+            return Ok(false);
+        }
+        let mut far = Vec::new();
+        for fields in [Fields::Far(1.0), Fields::Far(-1.0)] {
+            far.push((fields, self.source(gauge, fields)?));
+        }
+        if self.stays_small(gauge, &far)? {
+            return Ok(true);
+        }
+        let coded = if flagged.total == 0.0 { self.coded_sources(gauge)? } else { Vec::new() };
+        self.stays_small(gauge, &coded)
+    }
+
+    fn source(&mut self, gauge: &Gauge, fields: Fields) -> Result<Emitted, Failure> {
+        Ok((self.run)(fields, Probe::Zeroed)?[gauge.field])
+    }
+
+    /// A failure ends the search, since it is slow and most often would recur with later codes.
+    fn coded_sources(&mut self, gauge: &Gauge) -> Result<Vec<(Fields, Emitted)>, Failure> {
+        let last = if self.has_integers { LAST_CODE } else { 0 };
+        let mut sources = Vec::new();
+        for fields in (1..=last).map(Fields::Coded) {
+            let source = self.source(gauge, fields)?;
+            if source.has_failed {
+                break;
+            }
+            sources.push((fields, source));
+        }
+        Ok(sources)
+    }
+
+    /// Whether the largest of these sources is small, and is no pulse.
+    fn stays_small(&mut self, gauge: &Gauge, tried: &[(Fields, Emitted)]) -> Result<bool, Failure> {
+        match tried.iter().max_by(|a, b| a.1.largest.total_cmp(&b.1.largest)) {
+            Some(&(fields, it)) if it.is_small(gauge) => Ok(!self.is_pulse(gauge, fields, it)?),
+            _ => Ok(false),
+        }
     }
 
     /// Whether the value is the tail of a smooth function of the state, such as a logistic one.

@@ -6,7 +6,7 @@
 
 use std::array::from_fn;
 
-use stratus_grid::{Cell, Origin, Region};
+use stratus_grid::{Cell, Dtype, Origin, Region};
 
 use super::instance::{Instance, Stop};
 use super::{Sandbox, Sweep, blame, name_observation};
@@ -29,6 +29,8 @@ impl Sandbox {
             return Ok(counts);
         }
         let (mut instance, _watched) = (None, watch());
+        let mut fields = self.model.observation.offsets().skip(3);
+        let has_integers = fields.any(|(it, _)| matches!(it.dtype, Dtype::I4 | Dtype::I8));
         let sampled = input.observations.iter().flat_map(|rows| rows.sampled());
         for (cell, row) in sampled.filter(|&(cell, _)| input.region.contains(cell)) {
             let region = Region { low: cell, high: cell.map(|index| index + 1) };
@@ -36,7 +38,7 @@ impl Sandbox {
             let mut run = |fields, probe| {
                 self.probe(&mut instance, &input, &self.changed_row(row, fields), probe)
             };
-            count_excuses(&self.gauges, input.iteration, &mut run, &mut counts)?;
+            count_excuses(&self.gauges, input.iteration, has_integers, &mut run, &mut counts)?;
         }
         instance.into_iter().for_each(|instance| self.put_back(instance));
         Ok(counts)
@@ -51,7 +53,6 @@ impl Sandbox {
         row
     }
 
-    /// A trigger that raises an error, or runs out of turns, has emitted nothing.
     fn probe(
         &self,
         kept: &mut Option<Instance>,
@@ -68,7 +69,7 @@ impl Sandbox {
         });
         match probed {
             Err(Failure { certain: true, .. }) => {
-                Ok(vec![Emitted::default(); self.model.transition.len()])
+                Ok(vec![Emitted::FAILED; self.model.transition.len()])
             }
             other => other,
         }
