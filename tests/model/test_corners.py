@@ -831,6 +831,35 @@ def adds_to_an_array_whose_method_waits(x, n):
 
 
 @stopped("another name")
+def adds_to_an_array_that_a_generator_visits_twice(x, n):
+    total = 0.0
+    for _, rain in enumerate((np.array(x),) * 2):
+        rain += 1
+        total += rain
+    return total
+
+
+@stopped("another name")
+def adds_to_an_array_that_waits_in_a_generator(x, n):
+    def sums(first):
+        yield first + ((yield 1.0) or 0)
+
+    rain, total = np.array(x), 0.0
+    for value in sums(rain):
+        rain += 1
+        total += value
+    return total
+
+
+@agrees
+def adds_to_arrays_that_a_generator_visits_once(x, n):
+    rain, snow = np.array(x), np.array(2 * x)
+    for number, amount in enumerate((rain, snow)):
+        amount += number + n
+    return rain + 10 * snow
+
+
+@stopped("another name")
 def adds_to_an_array_that_a_loop_visits_twice(x, n):
     total = 0.0
     for rain in (np.array(x),) * 2:

@@ -596,7 +596,11 @@ class Frame:
     def YIELD_VALUE(self, _: Instruction) -> None:
         if self.on_yield is None:
             raise UserCodeError("it cannot use `async`.")
-        self.on_yield(self.stack.pop())
+        self.flow.suspended.append(self)
+        try:
+            self.on_yield(self.stack.pop())
+        finally:
+            self.flow.suspended.pop()
         self.stack.append(None)
 
     def LOAD_ASSERTION_ERROR(self, _: Instruction) -> None:
