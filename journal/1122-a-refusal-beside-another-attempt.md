@@ -1,6 +1,6 @@
 # 1122. The client refused a batch that was in, or went in later
 
-Status: current
+Status: current, and extended by [1127](1127-a-refusal-after-a-lost-request.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1124. A damaged export that xarray had read and closed was restored with zeros
 
-Status: current
+Status: current, and extended by [1129](1129-a-lost-chunk-beside-a-whole-export.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1125. A commit's array was unpacked by the model's attributes
 
-Status: current
+Status: current, and extended by [1130](1130-a-widened-array-unpacked-by-the-models-attributes.md)
 
 **How it showed.** A model declared a `scale_factor` among its attributes. `initial={"t": state.t}` then started a simulation with scaled cells, and no error (P69).
 

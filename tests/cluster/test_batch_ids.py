@@ -737,3 +737,16 @@ def test_a_file_has_one_default_id_whatever_types_the_process_has_used(
 def test_a_dataset_with_periods_has_the_default_id_of_its_frame(simulation):
     frame = rows(2).to_pandas().assign(time=pd.period_range("2026-05", periods=2, freq="M"))
     assert simulation.observe(xr.Dataset(frame).drop_vars("dim_0")) == simulation.observe(frame)
+
+
+def test_a_table_with_binned_values_has_the_default_id_of_its_frame(simulation):
+    frame = rows(3).to_pandas().assign(band=pd.cut([1, np.nan, 9], 3))
+    assert simulation.observe(pa.Table.from_pandas(frame)) == simulation.observe(frame)
+    assert simulation.observe(frame.assign(band=pd.cut([9, np.nan, 1], 3))).sequence == 1
+
+
+def test_categories_of_string_views_have_the_default_id_of_their_strings(simulation):
+    names = pa.array(["a", "b"], pa.string_view())
+    coded = pa.DictionaryArray.from_arrays(pa.array([1, None, 0], pa.uint32()), names)
+    ack = simulation.observe(rows(3).append_column("site", coded))
+    assert simulation.observe(rows(3).append_column("site", pa.array(["b", None, "a"]))) == ack

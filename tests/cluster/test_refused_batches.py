@@ -1,5 +1,6 @@
 """A batch that a call refuses for its size is out, so its rows can be sent as smaller ones."""
 
+import socket
 import threading
 
 import numpy as np
@@ -11,6 +12,7 @@ from stratus.client.connections import Attempt
 
 #: It is sent as 19 MB, which is too much for a small node to receive, and is stored as 10 MB.
 TABLE = dict.fromkeys("zyxt", np.ones(600_000))
+FEW = {key: column[:10] for key, column in TABLE.items()}
 
 
 @pytest.fixture(scope="module")
@@ -87,3 +89,80 @@ def test_a_batch_is_not_refused_for_room_while_an_attempt_may_yet_find_some(
     arrive.set()
     eventually(lambda: list(simulation.batches()), 60)
     assert refusal.type is stratus.UnavailableError
+
+
+def hold_first_batch(monkeypatch):
+    """The first batch's connection breaks, as at a proxy. Returns a function that delivers it."""
+    exchange, held = Attempt._exchange, []
+
+    def broken(self, connection, method, path, headers, body):
+        if "/batches/" not in path or held:
+            return exchange(self, connection, method, path, headers, body)
+        late = Attempt(self._pool, self.url)
+        held.append(lambda: late.send(method, path, headers, body, reuse=False))
+        near, far = socket.socketpair()
+        with connection.sock, far:
+            connection.sock = near
+            far.shutdown(socket.SHUT_WR)
+            return exchange(self, connection, method, path, headers, body)
+
+    monkeypatch.setattr(Attempt, "_exchange", broken)
+    return lambda: held[0]()
+
+
+def test_a_batch_is_not_refused_for_room_after_a_kept_connection_broke(uneven, name, monkeypatch):
+    simulation = opened(uneven, name, uneven.nodes[:1])
+    uneven.set_limits(name, disk_bytes=1)
+    deliver = hold_first_batch(monkeypatch)
+    with pytest.raises(stratus.Error) as refusal:
+        simulation.observe(FEW, id="a")
+    uneven.set_limits(name, disk_bytes=1 << 30)
+    assert deliver().status == 200
+    assert refusal.type is stratus.UnavailableError
+
+
+def test_a_connection_that_was_closed_while_idle_puts_no_refusal_in_doubt(uneven, name):
+    simulation = opened(uneven, name, uneven.nodes[:1])
+    uneven.set_limits(name, disk_bytes=1)
+    idle = simulation._transport.pool._idle
+    assert idle
+    for _, connection in idle:
+        connection.sock.shutdown(socket.SHUT_RD)
+    with pytest.raises(stratus.CapacityError):
+        simulation.observe(FEW, id="a")
+
+
+def give_up(monkeypatch, simulation, node, table):
+    """A call for batch `a` times out. Its request arrives when the returned event is set."""
+    arrive = delay_first_batch(monkeypatch, simulation, node)
+    with monkeypatch.context() as patch:
+        patch.setattr(simulation._transport, "timeout_s", 1)
+        with pytest.raises(stratus.UnavailableError, match="gave no answer"):
+            simulation.observe(table, id="a")
+    return arrive
+
+
+def test_a_batch_is_not_refused_for_room_after_a_call_for_it_was_given_up(
+    uneven, name, monkeypatch
+):
+    simulation = opened(uneven, name, uneven.nodes[:1])
+    arrive = give_up(monkeypatch, simulation, uneven.nodes[0], FEW)
+    uneven.set_limits(name, disk_bytes=1)
+    with pytest.raises(stratus.Error) as refusal:
+        simulation.observe(FEW, id="a")
+    with pytest.raises(stratus.CapacityError):
+        simulation.observe(FEW, id="b")
+    uneven.set_limits(name, disk_bytes=1 << 30)
+    arrive.set()
+    eventually(lambda: list(simulation.batches()), 60)
+    assert refusal.type is stratus.UnavailableError
+
+
+def test_a_small_node_acknowledges_a_batch_in_doubt_once_it_is_recorded(uneven, name, monkeypatch):
+    simulation = opened(uneven, name, uneven.nodes[-1:])
+    arrive = give_up(monkeypatch, simulation, uneven.nodes[0], TABLE)
+    with pytest.raises(stratus.UnavailableError, match="with its id, 'a'"):
+        simulation.observe(TABLE, id="a")
+    arrive.set()
+    eventually(lambda: list(simulation.batches()), 60)
+    assert [simulation.observe(TABLE, id="a")] == list(simulation.batches())

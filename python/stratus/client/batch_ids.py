@@ -85,9 +85,7 @@ def _are_equal(given: Iterable[Any], converted: Iterable[Any]) -> bool:
 def _of_arrow(name: str, column: Any) -> Iterator[Any]:
     kind, types = column.type, pa.types
     if types.is_dictionary(kind):
-        # A cast cannot decode values of pandas' own types.
-        chunks = [chunk.dictionary_decode() for chunk in getattr(column, "chunks", [column])]
-        return _of_arrow(name, pa.chunked_array(chunks, kind.value_type))
+        return _of_arrow(name, _without_dictionary(column))
     if isinstance(kind, pa.BaseExtensionType):
         return _of_extension(name, column)
     missing = np.asarray(column.is_null()) if column.null_count else np.zeros(len(column), bool)
@@ -106,6 +104,17 @@ def _of_arrow(name: str, column: Any) -> Iterator[Any]:
         plain = column if types.is_integer(kind) else column.cast(pa.float64())
         return _of_numbers(_filled(plain), missing)
     return _of_objects(name, column.to_pylist())
+
+
+def _without_dictionary(column: Any) -> Any:
+    """Arrow's own cast fails for the intervals of `pandas.cut`, and for views of strings."""
+    kind = column.type.value_type
+    plain = {"string_view": pa.large_string(), "binary_view": pa.large_binary()}.get(str(kind))
+    chunks = [
+        (chunk.dictionary.cast(plain) if plain else chunk.dictionary).take(chunk.indices)
+        for chunk in getattr(column, "chunks", [column])
+    ]
+    return pa.chunked_array(chunks, plain or kind)
 
 
 def _of_extension(name: str, column: Any) -> Iterator[Any]:

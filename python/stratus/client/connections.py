@@ -8,6 +8,7 @@ import contextlib
 import http.client
 import json
 import os
+import select
 import socket
 import ssl
 import threading
@@ -70,7 +71,11 @@ class Pool:
             if entry is None:
                 return None
             self._idle.remove(entry)
-            return entry[1]
+        if _has_ended(connection := entry[1]):
+            # A request that is sent on it would look as if only its answer had been lost.
+            connection.close()
+            return None
+        return connection
 
     def open(self, url: str, timeout_s: float) -> http.client.HTTPConnection:
         """A new connection to `url`."""
@@ -104,6 +109,15 @@ class Pool:
                 self._idle.pop()[1].close()
 
 
+def _has_ended(idle: http.client.HTTPConnection) -> bool:
+    """Whether the other end has hung up. It sends nothing else on an idle connection."""
+    if idle.sock is None:
+        return True
+    poll = select.poll()
+    poll.register(idle.sock, select.POLLIN)
+    return bool(poll.poll(0))
+
+
 class Attempt:
     """One request to one node."""
 
@@ -114,6 +128,8 @@ class Attempt:
         self.sent = False
         #: Whether the node hung up before it had the whole request.
         self.is_cut_short = False
+        #: Whether a first copy was sent whole, and its connection broke. It may still take effect.
+        self.has_lost_copy = False
         self._pool = pool
         self._socket: socket.socket | None = None
         self._abandoned = False
@@ -130,6 +146,7 @@ class Attempt:
             # The node may have closed the idle connection. If so, retry on a new connection.
             with contextlib.suppress(OSError, http.client.HTTPException):
                 return self._exchange(kept, method, path, headers, body)
+            self.has_lost_copy = self.sent and not self.is_cut_short
         verifier = self._pool.verifier
         is_known_proxy = verifier is not None and self.url in verifier.proxies
         connection = self._open(is_checked=is_known_proxy)

@@ -372,9 +372,13 @@ def _check_packing(name: str, field: Any, declared: Mapping[str, Any], dtype: np
     stated = getattr(field, "encoding", {}) | coding_of(field)
     for key, neutral in ("scale_factor", 1), ("add_offset", 0):
         is_the_models = declared.get(key, neutral) != neutral and stated.get(key) == declared[key]
-        if is_the_models and np.dtype(stated.get("dtype", field.dtype)) == dtype:
+        if not is_the_models:
+            continue
+        # Packed values are integers, and take less room. Arithmetic may widen a commit's cells.
+        stored = np.dtype(stated.get("dtype", field.dtype))
+        if stored.kind == "f" or np.can_cast(dtype, stored):
             raise InvalidError(
-                f"Initial `{name}` has the model's type and `{key}`, so it may not be packed. "
+                f"Initial `{name}` is {stored} with the model's `{key}`, so it may not be packed. "
                 "If it is from Stratus, give the whole Dataset or its path. Otherwise give plain "
                 "values."
             )
@@ -433,9 +437,11 @@ def _opened(source: Any, model: "Model") -> Any:
         exports.check(path, list(model.state))
     for remote in remotes_given(source, list(model.state)):
         exports.check_remote(remote, list(model.state))
-    if isinstance(source, Mapping) and not found:
+    if isinstance(source, Mapping):
+        # A field in memory may be from another export, or from before this one was mended.
         for name in filter(source.__contains__, model.state):
-            if not remotes_given({name: source[name]}, [name]):
+            alone = {name: source[name]}
+            if not remotes_given(alone, [name]) and paths_given(alone, [name]).isdisjoint(found):
                 exports.check_loaded(name, source[name])
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:

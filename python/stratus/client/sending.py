@@ -209,11 +209,13 @@ class Sender:
         path = f"{self._path}/batches/{segment(batch.id)}{batch.condition()}"
         try:
             _, answer = self._transport.send(Request("POST", path, batch.body, kind="batch"))
-        except errors.InvalidError as refusal:
+        except (errors.InvalidError, errors.UnavailableError) as refusal:
             # A small node refuses a large body before it looks at the id.
             known = self.find(batch.id) if batches.is_too_large(refusal) else None
             if known and known.fingerprint == self._fingerprint(batch.body):
                 return known.ack
+            if isinstance(refusal, errors.UnavailableError):
+                raise
             raise batches.explained(refusal, self._grid) from None
         return Ack.from_json(json.loads(answer))
 
