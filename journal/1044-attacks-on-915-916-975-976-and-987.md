@@ -2,7 +2,7 @@
 
 Status: current
 
-Someone who wrote none of these fixes staged one weak spot of each, on real processes. Every read was compared with the expected cells.
+Someone who wrote none of these fixes staged one weak spot of each, on real processes. That was before 1042, so replays still made chains. Every read was compared with the expected cells.
 
 | fix | sequence | outcome |
 |---|---|---|
@@ -11,6 +11,6 @@ Someone who wrote none of these fixes staged one weak spot of each, on real proc
 | 916 | a tag, a drain and a lost disk, beside a fast run and 50 leases a second | held. The tag took 0.7 s and the drain 5.4 s. Expiry lagged, as 916 says |
 | 975 | a node has two failed links, and is paused for 0.55 s in every 0.63 s, so its reports are nearly always overdue | held. Only that node was excluded, and commits went on |
 | 976, 987 | all three nodes are killed again while their starts rewrite recomputed chains | held |
-| 976, 987 | at that moment writes fail, or reads fail, or reads hang, on all the nodes that are rewriting | held, with 1042. Every commit was read within 3 s of the fault's end. While all reads hung, no node answered |
+| 976, 987 | at that moment writes fail, or reads fail, or reads hang, on all the nodes that are rewriting | held. Every commit was read within 3 s of the fault's end. While all reads hung, no node answered |
 
 The attack on 988 broke it (1043). The simulator found what 1041 and 1042 fix.

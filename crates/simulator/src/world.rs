@@ -151,12 +151,6 @@ impl World {
         }
     }
 
-    /// Lets time pass until the holders have just been audited.
-    pub fn pass_the_next_audit(&mut self) {
-        let late = Duration::from_nanos((self.now.as_nanos() % AUDIT_PERIOD.as_nanos()) as u64);
-        self.pass(AUDIT_PERIOD - late + Duration::from_millis(1));
-    }
-
     /// Runs until `reached` holds, or panics with `what` after a timeout.
     pub fn until(&mut self, what: &str, mut reached: impl FnMut(&mut World) -> bool) {
         let deadline = self.now + PROGRESS_TIMEOUT;

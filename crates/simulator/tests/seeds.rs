@@ -66,3 +66,8 @@ fn a_seed_replays_exactly() {
 fn the_seed_that_released_a_listed_copy_passes() {
     assert_eq!(simulate(132_009_195, false).err(), None);
 }
+
+#[test]
+fn the_seed_that_coded_a_block_against_a_wrong_one_passes() {
+    assert_eq!(simulate(263_885_735, false).err(), None);
+}
