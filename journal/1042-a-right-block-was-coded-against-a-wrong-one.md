@@ -24,6 +24,7 @@ The freeing of suspect blocks stays, for the chains in folders of 0.2.0 and for 
 a wrong base. So `joining-node-keeps-a-wrong-base` now takes out this fix too.
 
 **Cost.** A recomputation writes and copies most of its blocks whole, since the iteration before is seldom committed when a step begins. First computations are not affected.
+A replay of 45 iterations of a very smooth field of 4 MB flushed 356 MB in place of 18 MB, and took about a second either way on three local nodes. Over a slow link it will take longer.
 
 **What remains.** A failure that is cleared within milliseconds, before a node has heard of it, leaves that node no time to release its wrong block, and the replay can stop once more.
 The README lists this, and `a_failure_that_is_cleared_before_a_node_has_heard_of_it_does_not_stop_the_next_replay` is expected to fail.
