@@ -816,3 +816,22 @@ def test_a_caller_that_stops_reading_keeps_no_other_from_the_forwarder():
         assert all(it.result() for it in reads + others)
         print(f"the peak was {peak_rss_mib(forwarder)} MiB")
         assert peak_rss_mib(forwarder) <= 128
+
+
+def test_a_new_leader_asks_for_the_samples_of_few_batches_at_once(cluster):
+    def send_batches(number):
+        sim = cluster.simulation(f"station-{number}", nudging, zeros(8))
+        for id in range(250):
+            sim.observe(batch(1, 8), id=str(id))
+
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(send_batches, range(16)))
+    idle = cluster.simulation("idle", nudging, zeros(8))
+    idle.run(3)
+    (address,) = (node["address"] for node in cluster.status()["nodes"] if node["leader"])
+    before_mib = {node: highest_mib(node) for node in cluster.nodes if node.address != address}
+    next(node for node in cluster.nodes if node.address == address).kill()
+    idle.run(20)
+    grown_mib = max(highest_mib(node) - before for node, before in before_mib.items())
+    print(f"the new leader grew by {grown_mib} MiB")
+    assert grown_mib < 24
