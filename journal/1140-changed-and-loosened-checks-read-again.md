@@ -48,3 +48,4 @@ These still accept more than 0.2.0 did. We counted how often 126 seeds from 7710
 `age.rs` has its 10% again, and two more conditions. `accounts.rs` and `leaderless.rs` only add requirements.
 
 We also read the change of [1020](1020-the-ageing-run-timed-the-verification.md). It times a restart up to the state in which 0.2.0 answered 200, and so is as strict.
+The simulated operator of [1000](1000-a-new-disk-ended-another-machine.md) removes one more kind of machine, so it is less strict. We accept that, since the old test required the behaviour that broke P44.

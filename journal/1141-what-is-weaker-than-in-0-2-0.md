@@ -41,7 +41,8 @@ The nodes see the same, and going on loses commits in the second, as 0.2.0 did. 
 
 | limits | in the documents now |
 |---|---|
-| N1, N2, N3, N5, N14, N18, N19 | gone. The audit allowed a tenth over `--memory`, and so could not have seen N19 ([1140](1140-changed-and-loosened-checks-read-again.md)) |
+| N1, N2, N3, N5, N14, N18 | gone |
+| N19 | gone from the documents, but **seen again** once the audit allowed nothing over `--memory` ([1144](1144-the-fifth-check-from-outside.md)) |
 | N4, N6, N8, N9, N10, N13, N17 | known issues |
 | N11 | a known issue. Its line left out a node that was removed before 64 others left, and now has it |
 | N7, N12, N16 | shown unavoidable in 874, 974 and 689 |
