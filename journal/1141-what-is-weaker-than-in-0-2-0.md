@@ -11,7 +11,7 @@ Somebody who wrote none of it compared the documents with those of 0.2.0, and ju
 | a copied folder beside empty disks waits | **yes, and it was not a known issue.** See below |
 | a running voter that is declared lost beside an absent one counts as empty for longer | **yes.** 0.2.0 said "until it is heard from". It takes a false declaration, and then a second bad disk, to lose anything. It is the price of [617](617-an-absent-voter.md), which ends a wait |
 | a survivor that restarts needs a new declaration | yes: P49 says one. P48 forces it |
-| any token sees whether a forecast is stalled | yes, by one bit ([937](937-two-sentences-of-security-md.md)) |
+| any token sees whether a forecast is stalled | yes, by one bit ([937](937-two-sentences-of-security-md.md)), until 1082 restored the sentence |
 | a folder is emptied before a backup is put back | yes: one more step. Two known issues have what is left |
 | a model fails if the default quantum would lose a source | yes: 0.2.0 said that this is no error. The sound models that stop are a known issue |
 | a batch may take an eighth of the smallest node's memory | yes, where nodes differ in size and one has under 2 GiB. 0.2.0 measured it against the gateway alone. It keeps P60 |
@@ -49,4 +49,4 @@ The nodes see the same, and going on loses commits in the second, as 0.2.0 did. 
 | N15 | gone, but for leases that outgrow the disk ([910](910-a-leased-commit-gets-a-third-copy-before-it-expires.md)). The two known issues that 854 names are fixed |
 
 `docs/promises.md` named none of the limits that are no known issue, and so said more than is true. It now has a table of them.
-Its 78 rows are those of 0.2.0, but for the new command in P49 and the proof in P72. Every test that it names exists.
+Its 78 rows are those of 0.2.0, but for the new command in P49. Every test that it names exists.
