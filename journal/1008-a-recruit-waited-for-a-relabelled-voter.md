@@ -10,6 +10,10 @@ So the loss was never repaired, and two more lost disks ended the cluster.
 **Fix** (`membership_plan.rs`). Of several voters of its machine that are not ready, a recruit must replace only one: a lost one first, and that at its own address. The others may keep their seats, as the last choice. The machine gains no vote.
 This changes only steps that used to wait.
 
-**Test.** `a_recruit_replaces_a_lost_voter_although_another_is_recorded_on_its_machine` fails without the fix. On real nodes the sequence now survives the two lost disks, also with exchanged addresses.
+**Test.** `a_recruit_replaces_a_lost_voter_although_another_is_recorded_on_its_machine` fails without the fix. On real nodes the sequence now survives the two lost disks if the machines have kept their addresses.
 
-**Cost.** If the recruit has a new address and both voters are silent, it may replace Y's. Y is then sent the log again when it returns.
+**Cost.** None known.
+
+**What stays.** If X has taken Y's address too, or the recruit has a new address, the two voters look the same, and the recruit may replace Y's. X's lost voter then keeps a seat until Y returns or is removed,
+and two more lost disks end the cluster, as they did before this fix. That is the known issue `recruit_takes_the_seat_of_a_voter_that_is_down.py`. Two ideas were not tried: to replace the voter whose
+log was longer, which only the same leader knows, and to replace both, which leaves four voters.
