@@ -6,6 +6,7 @@ Status: current
 
 - Seed 263885735 of the simulator. A faulty node recomputed a block wrongly, and was left out of that commit. Its next block was right, and it was listed for it
   while it held it only as a difference from the wrong one. No failure was recorded, so [971](971-a-wrong-base-stopped-every-later-replay.md) marked nothing.
+  Seed 131002616 had shown the same state on an earlier build, with a right iteration 32 on the wrong, recomputed 28 to 31.
 - A failure was cleared 50 ms after the nodes had heard of it. The next replay reused the wrong base, and stopped again.
 - A node started while its writes failed, so it could not rewrite the chain, and the next replay stopped too.
 
