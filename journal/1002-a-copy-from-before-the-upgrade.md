@@ -2,6 +2,8 @@
 
 Status: current
 
+[1023](1023-an-upgraded-log-is-not-a-restored-one.md) has since given such a log a mark of its own, because this fix lost commits beside a later copy.
+
 **How it showed.** On the golden folder of 0.2.0. Three voters are upgraded. B stops, and A and C confirm a token. A is put back from its backup of 0.2.0, and C starts on a mistaken `--dir`.
 A and B elected a leader, and the token was gone. [872](872-a-log-knows-that-it-was-copied.md) had named this case, and tried no fix.
 

@@ -10,7 +10,7 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from cluster.test_voters import complaint
+from cluster.test_voters import complaint, copy_folder, put_back
 from formats import contents
 
 ARCHIVES = sorted(contents.FOLDER.glob("*.tar.xz"))
@@ -85,5 +85,28 @@ def test_a_folder_from_before_the_upgrade_waits_beside_an_empty_one(archive, tmp
 
         mislaid.wipe()
         own.rename(mislaid.dir)
+        mislaid.start()
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_folder_from_before_the_upgrade_does_not_go_on_with_a_later_copy(archive, tmp_path):
+    for name in "cluster", "backup":
+        with tarfile.open(archive) as file:
+            file.extractall(tmp_path / name, filter="tar")
+    with contents.local_cluster(tmp_path / "cluster" / "cluster") as cluster:
+        old, lagging, mislaid = cluster.nodes
+        copy_folder(old, tmp_path / "old")
+        # It now holds what it would if it had been down since before the upgrade.
+        put_back(lagging, tmp_path / "backup" / "cluster" / "nodes" / "1")
+        cluster.create_token("kept")
+        mislaid.kill()
+        put_back(old, tmp_path / "old")
+        own = mislaid.dir.rename(tmp_path / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: old.health() == 200 or "declare-lost" in complaint(old))
+
+        put_back(mislaid, own)
         mislaid.start()
         assert "kept" in [token["name"] for token in cluster.tokens()]
