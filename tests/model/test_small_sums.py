@@ -551,3 +551,21 @@ def test_the_tail_of_a_large_source_that_is_off_does_not_stop_a_front(case):
         return stratus.reference(model, {"q": [0, 1e-12]}, [(1, one_station())], 45)
 
     assert run(Sum()).equals(run(Sum(2**-24)))
+
+
+NEAR_THE_GROUND = {
+    "a decay": lambda height: math.exp(-height / 8),
+    "a profile": lambda height: math.exp(-((height / 20) ** 2)),
+    "a band": lambda height: 0 <= height < 500,
+}
+
+
+@pytest.mark.parametrize("case", NEAR_THE_GROUND)
+def test_a_sink_does_not_hide_a_small_count_that_is_weighted_by_height(case):
+    weight = NEAR_THE_GROUND[case]
+    model = beside_a_sink(lambda obs: 1e-12 * obs.count * weight(obs.base), Sum())
+    batch = one_station(count=3, base=0.5)
+    # The client samples the extremes of each field, so those are in rows that emit nothing.
+    batch["x"][1501], batch["count"][1501], batch["base"][1501] = 2, 9, 9999
+    with pytest.raises(ModelError, match="`q` are too small"):
+        stratus.reference(model, {"q": np.zeros(3)}, [(1, batch)], 10)

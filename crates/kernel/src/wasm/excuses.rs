@@ -240,6 +240,10 @@ impl Observation<'_> {
         if flagged.is_large(gauge) {
             return Ok(false);
         }
+        // Far floats could make a source large, or zero, that is small with the row's own.
+        if self.stays_small(gauge, &[(Fields::Flagged, flagged)])? {
+            return Ok(true);
+        }
         let mut far = Vec::new();
         for fields in [Fields::Far(1.0), Fields::Far(-1.0)] {
             far.push((fields, self.source(gauge, fields)?));
