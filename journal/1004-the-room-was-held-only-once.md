@@ -2,6 +2,8 @@
 
 Status: current
 
+[1025](1025-the-log-took-the-room-of-its-next-start.md) has since changed the order in which the space is taken.
+
 **How it showed.** An attack on [609](609-room-for-the-log.md), with three real nodes on full file systems (tmpfs). They survived one restart. Another program then took the space that had become free,
 and after a second restart no voter could write its log. No commit could be read, and nothing could be deleted.
 
