@@ -133,3 +133,13 @@ def test_a_nodes_file_that_was_moved_to_another_disk_is_made_private(tmp_path):
     link.symlink_to(moved)
     with stratus.LocalCluster(2, tmp_path / "cluster", threads=1):
         assert moved.stat().st_mode & 0o077 == 0
+
+
+def test_a_link_in_a_nodes_folder_does_not_close_a_file_that_is_not_the_nodes(tmp_path):
+    shared = tmp_path / "passwd"
+    shared.touch()
+    shared.chmod(0o644)
+    with stratus.LocalCluster(2, tmp_path / "cluster", threads=1) as cluster:
+        (cluster.nodes[0].dir / "notes").symlink_to(shared)
+    with stratus.LocalCluster(2, tmp_path / "cluster", threads=1):
+        assert shared.stat().st_mode & 0o777 == 0o644

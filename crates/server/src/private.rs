@@ -1,6 +1,6 @@
 //! Keeps a node's files from the other accounts on its machine.
 
-use std::fs::{self, Permissions};
+use std::fs::{self, DirEntry, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
@@ -22,7 +22,7 @@ pub fn create_only_private_files() {
 pub fn close_folder(dir: &Path) {
     let close_all = || -> io::Result<()> {
         close(dir)?;
-        let mut files = fs::read_dir(dir)?.flatten().filter(|it| it.path().is_file());
+        let mut files = fs::read_dir(dir)?.flatten().filter(is_nodes_file);
         files.try_for_each(|file| close(&file.path()))
     };
     match close_all() {
@@ -31,6 +31,12 @@ pub fn close_folder(dir: &Path) {
         }
         _ => {}
     }
+}
+
+/// Only the link to the node's data is followed. Any other may lead to a file that others need.
+fn is_nodes_file(entry: &DirEntry) -> bool {
+    entry.file_type().is_ok_and(|it| it.is_file())
+        || entry.file_name() == "records" && entry.path().is_file()
 }
 
 fn close(path: &Path) -> io::Result<()> {
