@@ -20,5 +20,5 @@ In an attack on [935](935-unsealed-records-beyond-a-fallen-limit.md), a run beyo
 **Tests.** `test_short_runs_of_many_forks_add_nothing_to_a_user_whose_limit_has_fallen`, `test_over_a_fallen_limit_an_endless_run_waits_and_the_forecast_does_not`,
 `test_a_user_over_a_fallen_limit_can_run_until_her_batches_expire`, and three in the ledger's `quotas.rs`. Two tests that required the allowance now require that nothing is added.
 
-**Cost.** A user who is over the limit because a machine is down cannot start a run until it is back, or until she has made room. The charge for a run is higher at its start.
+**Cost.** A user who is over the limit cannot start a run until she has made room. Since [1089](1089-a-killed-machine-refused-a-run.md), a machine that is down does not lower the limit. The charge for a run is higher at its start.
 If the records until her batches expire were not reserved, because they were too many or she was already at the limit, she must make room in another way, or ask for a higher limit.

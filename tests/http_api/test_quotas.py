@@ -298,6 +298,20 @@ def test_nodes_that_join_do_not_take_a_user_past_the_limit_with_more_blocks():
         assert used(ada, "disk_bytes") <= limit
 
 
+def test_a_user_within_the_default_limit_runs_while_a_machine_is_down():
+    with stratus.LocalCluster(3, threads=1, disk="400MB") as cluster:
+        ada = Client(cluster.nodes[0].url, cluster.create_token("ada", "write"))
+        path = ada.simulation("small", retention=0)
+        limit = ada.ok("GET", "/v1/users/ada/limits")["limits"]["disk_bytes"]["limit"]
+        shape = [1000, int(0.8 * limit) // (11 * CELL_BYTES) // 1000]
+        ada.ok("PUT", "/v1/simulations/empty", definition(shape=shape, retention=0))
+        cluster.nodes[-1].kill()
+        while all(node["status"] != "down" for node in cluster.status()["nodes"]):
+            time.sleep(0.1)
+        ada.run(path, 100)
+        assert ada.ok("GET", "/v1/users/ada/limits")["limits"]["disk_bytes"]["limit"] == limit
+
+
 def test_a_user_who_fills_the_pool_does_not_stop_anothers_run(user):
     ada, bob, cells = user(), user(disk_bytes=1 << 40), 1 << 22
     path = ada.simulation("long", retention=0, shape=[1, 1])

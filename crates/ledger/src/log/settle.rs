@@ -18,12 +18,23 @@ impl Ledger {
                 self.reserve_records(id);
                 owners.extend(self.update_fork_base(id));
             }
-            let is_active = self.simulations.get(&id).is_some_and(|sim| self.has_work(sim));
-            self.simulations.mark_settled(id, self.index, is_active);
+            self.mark_settled(id);
+        }
+        // A later simulation's expiry may have made room, and an idle cluster logs no further entry.
+        for &id in &unsettled {
+            if self.simulations.get(&id).is_some_and(|sim| self.awaits_quota(sim)) {
+                self.reserve_records(id);
+                self.mark_settled(id);
+            }
         }
         self.runs.mark_settled();
         // This comes last, because a new fork may keep a commit that its parent has just released.
         owners.into_iter().for_each(|id| self.drop_unused_checkpoints(id));
+    }
+
+    fn mark_settled(&mut self, id: SimId) {
+        let is_active = self.simulations.get(&id).is_some_and(|sim| self.has_work(sim));
+        self.simulations.mark_settled(id, self.index, is_active);
     }
 
     /// The simulations that are active, or that the entry being applied has changed so far.

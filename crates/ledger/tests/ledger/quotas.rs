@@ -3,7 +3,7 @@
 use stratus_grid::{Block, Digest};
 use stratus_ledger::{
     Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, LsmConfig,
-    NewFile, Proposal, Resource, Role, Summary, Token,
+    NewFile, NodeHealth, Proposal, Resource, Role, Summary, Token,
 };
 use stratus_planner::{Assignment, Plan, PlanDelta};
 
@@ -298,4 +298,57 @@ fn a_command_of_a_token_is_refused_once_the_token_is_revoked() {
     entry.commands = vec![run(60), Command::Revoke("ada".into()).into(), run(70)];
     assert!(matches!(it.cluster.append(&entry)[..], [Ok(_), Ok(_), Err(Error::Revoked)]));
     assert_eq!(it.simulation().until, 50);
+}
+
+fn kill_a_node(it: &mut Forecast) {
+    let node = it.acked_by()[2].node;
+    it.cluster.apply_decision(Decision::Health(node, NodeHealth::Down));
+}
+
+#[test]
+fn a_machine_that_is_down_lowers_no_default_limit() {
+    let mut it = adas_without_retention();
+    let limit = it.cluster.ledger().limit("ada", Resource::DiskBytes);
+    let large = NewFile { bytes: limit / 10 * 3, ..it.file() };
+    fork(&mut it, "large", 50, Some(large)).unwrap();
+    kill_a_node(&mut it);
+    it.cluster.command(Command::Run { sim: it.sim, until: 60 }).unwrap();
+    assert_eq!(it.cluster.ledger().limit("ada", Resource::DiskBytes), limit);
+}
+
+#[test]
+fn a_pool_that_is_short_only_of_a_machine_that_is_down_refuses_only_for_now() {
+    let mut it = adas_without_retention();
+    let usable = 4 * it.cluster.ledger().limit("ada", Resource::DiskBytes);
+    limit_disk(&mut it, u64::MAX);
+    let large = NewFile { bytes: usable / 5, ..it.file() };
+    fork(&mut it, "large", 50, Some(large)).unwrap();
+    kill_a_node(&mut it);
+    let run = Command::Run { sim: it.sim, until: 60 };
+    let refusal = it.cluster.command(run.clone());
+    assert!(matches!(&refusal, Err(Error::Unavailable(it)) if it.contains("shared limit")));
+    it.cluster.join(2, 2, 2);
+    it.cluster.command(run).unwrap();
+}
+
+#[test]
+fn a_waiting_run_takes_the_room_that_a_newer_simulation_frees_in_the_last_entry() {
+    let mut it = adas_without_retention();
+    let waiting = it.sim;
+    let Ok(Applied::Simulation(newer)) = fork(&mut it, "newer", 50, None) else { panic!() };
+    it.sim = newer;
+    it.cluster.command(Command::SetRetention { sim: newer, retention: 1000 }).unwrap();
+    send_long_ids(&mut it, 3);
+    it.cluster.command(Command::Run { sim: newer, until: 200 }).unwrap();
+    while commit_and_seal(&mut it) {}
+    it.cluster.command(Command::Run { sim: waiting, until: u64::MAX }).unwrap();
+    it.sim = waiting;
+    limit_disk(&mut it, 0);
+    while commit_and_seal(&mut it) {}
+    // Only the expiry of the batches frees this much.
+    let limit = used(&it, Resource::DiskBytes) - 5_000_000;
+    limit_disk(&mut it, limit);
+    it.cluster.command(Command::SetRetention { sim: newer, retention: 0 }).unwrap();
+    assert!(used(&it, Resource::DiskBytes) < limit - 100_000);
+    assert!(commit_and_seal(&mut it));
 }
