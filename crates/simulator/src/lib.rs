@@ -27,6 +27,7 @@ mod late_requests;
 pub mod model;
 mod nemesis;
 mod network;
+mod old_chains;
 mod processor;
 mod restore;
 mod run;
