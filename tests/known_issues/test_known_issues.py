@@ -1,4 +1,4 @@
-"""Each open bug has a script that shows it, and a line in the README."""
+"""Each open bug has a script or a scenario that shows it, and a line in the README."""
 
 import contextlib
 import os
@@ -59,7 +59,26 @@ def test_the_bug_is_gone(script, tmp_path):
     assert status == 0, output
 
 
+def known_issues():
+    return (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+
+
 def test_the_readme_lists_exactly_the_bugs_that_have_a_script():
-    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    listed = re.findall(r"\(tests/known_issues/scripts/(\w+\.py)\)", section)
+    listed = re.findall(r"\(tests/known_issues/scripts/(\w+\.py)\)", known_issues())
     assert sorted(listed) == [script.name for script in SCRIPTS]
+
+
+def test_the_readme_lists_exactly_the_scenarios_that_are_expected_to_fail():
+    failing = [
+        str(file.relative_to(ROOT))
+        for file in (ROOT / "crates/simulator/tests").rglob("*.rs")
+        for _ in range(file.read_text().count("#[should_panic"))
+    ]
+    assert sorted(re.findall(r"\[scenario\]\((.+?)\)", known_issues())) == sorted(failing)
+
+
+def test_every_known_issue_links_to_what_shows_it():
+    link = r"\(tests/known_issues/scripts/\w+\.py\)|\[scenario\]\("
+    issues = known_issues().split("\n- ")[1:]
+    assert issues
+    assert [issue for issue in issues if not re.search(link, issue)] == []
