@@ -1,6 +1,6 @@
 # 915. A running node finds the records that its start missed
 
-Status: current
+Status: current; extended by 1041, 1046 and 1047
 
 An attack on [912](912-a-start-keeps-the-pages-that-it-could-not-read.md) found three faults.
 

@@ -47,6 +47,7 @@ pub(crate) fn messages(input: &[u8]) {
         threads: 1,
         memory_bytes: 1 << 30,
         disk_bytes: 1 << 30,
+        has_bad_pages: false,
         epoch: None,
         last_crash: None,
         checker: |model| stratus_kernel::check(model).map(|()| 0),

@@ -211,6 +211,7 @@ impl World {
             threads: processor.threads,
             memory_bytes: self.pace.memory_bytes,
             disk_bytes: self.pace.disk_bytes,
+            has_bad_pages: store.has_bad_pages(),
             // Small enough that a few batches are sealed and merged, in several files of several pages.
             lsm: LsmConfig {
                 seal_batches: 5,

@@ -153,6 +153,10 @@ impl Space {
         self.doubtful.clear();
     }
 
+    pub fn doubtful_pages(&self) -> u64 {
+        self.doubtful.iter().map(|extent| extent.pages).sum()
+    }
+
     pub fn set_aside_pages(&self) -> u64 {
         self.set_aside.iter().chain(&self.doubtful).map(|extent| extent.pages).sum()
     }

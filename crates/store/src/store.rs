@@ -265,16 +265,17 @@ impl Store {
         Some(found)
     }
 
-    /// Calls `lay_out` with more and more of the pages that were kept out of use. The doubtful ones
-    /// come last, and are kept if even they are too few.
-    fn make_room(&self, lay_out: impl Fn() -> Result<Layout, Error>) -> Result<Layout, Error> {
+    /// Frees the pages that were kept out of use, but for the doubtful ones. Those may hold the last
+    /// copy of a record.
+    fn make_room(&self) -> Result<(), Error> {
         let _no_scan = self.read_the_rest()?;
         lock(&self.index).space.take_back_set_aside();
-        lay_out().or_else(|_| {
-            let doubtful = lock(&self.index).space.doubtful();
-            lock(&self.index).space.free_doubtful(Vec::new());
-            lay_out().inspect_err(|_| lock(&self.index).space.set_aside_doubtful(&doubtful))
-        })
+        Ok(())
+    }
+
+    /// Whether a scan has met pages that it could not read, so that records may be hidden.
+    pub fn has_bad_pages(&self) -> bool {
+        !lock(&self.deferred).bad_pages.is_empty()
     }
 
     /// A random id, drawn when the disk was first used. A copy of the disk has the same id.
@@ -307,7 +308,7 @@ impl Store {
             Layout::new(records, first, space, limit_pages)
                 .inspect_err(|_| space.shrink_towards(end))
         };
-        let layout = lay_out().or_else(|_| self.make_room(lay_out))?;
+        let layout = lay_out().or_else(|_| self.make_room().and_then(|()| lay_out()))?;
         let placed = records.iter().zip(&layout.places);
         let prompt = placed.filter(|(record, _)| !(self.is_deferred)(&record.label));
         let prompt = Vec::from_iter(prompt.map(|(_, place)| &place.extents));
@@ -420,7 +421,8 @@ impl Store {
         let limit_pages = self.limit_pages().unwrap_or(0);
         let index = lock(&self.index);
         let used_pages = index.space.used_pages() - index.space.set_aside_pages();
-        let available_pages = limit_pages.max(index.space.end()) - used_pages;
+        let available_pages =
+            limit_pages.max(index.space.end()) - used_pages - index.space.doubtful_pages();
         Usage {
             used_bytes: (used_pages - FIRST_RECORD_PAGE) * PAGE_BYTES as u64,
             available_bytes: available_pages * PAGE_BYTES as u64,

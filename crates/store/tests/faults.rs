@@ -435,6 +435,18 @@ fn a_file_that_cannot_grow_keeps_a_hidden_record_while_it_has_free_pages() {
 }
 
 #[test]
+fn a_disk_with_no_other_room_refuses_a_write_and_keeps_a_hidden_record() {
+    let (disk, hidden) = (SimulatedDisk::new(1), record(1, 100));
+    open(&disk).0.write(&[hidden.clone(), record(2, 100)]).unwrap();
+    let store = open_with_a_bad_page(&disk, disk.pages().unwrap() * PAGE);
+    assert!(store.write(&[record(3, 100)]).is_err());
+    assert_eq!(store.usage().available_bytes, 0);
+    disk.fail(None);
+    assert_eq!(store.scrub(0).found.len(), 1);
+    assert!(holds(&store, &hidden));
+}
+
+#[test]
 fn a_hidden_record_does_not_come_back_in_place_of_its_replacement() {
     let disk = SimulatedDisk::new(1);
     open(&disk).0.write(&[record(1, 100), record(2, 100)]).unwrap();

@@ -135,5 +135,6 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
             unneeded.push(name);
         }
     }
+    unneeded.retain(|&name| !catalog.may_be_hidden_base(cx, &ledger, name));
     unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
 }

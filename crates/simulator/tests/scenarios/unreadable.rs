@@ -294,3 +294,74 @@ fn a_hidden_commit_has_not_expired_until_its_lease_has_lapsed() {
         assert!(matches!(read, Err(Error::Expired(_))), "{read:?}");
     });
 }
+
+/// Restarts every node, while those that have the record `name` cannot read it.
+fn start_with_a_hidden_record(world: &mut World, name: Name) {
+    for host in world.hosts() {
+        let pages = world.pages_of(host, name);
+        world.kill(host);
+        let bad_pages = pages.first().zip(pages.last());
+        world.fail_disk(host, bad_pages.map(|(&first, &last)| Failure::BadPages(first, last + 1)));
+    }
+    world.hosts().into_iter().for_each(|host| world.start(host));
+    world.until("all are back", |it| it.hosts().iter().all(|&host| it.is_ready(host)));
+}
+
+/// Leases more commits than have room for a third copy, and lets them expire. The last is 46.
+fn outgrow_the_room_for_third_copies(seed: u64, machines: usize) -> Scene {
+    let mut scene = Scene::with_disk(seed, machines, 1 << 20, |_| {});
+    let sim = scene.sim;
+    scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+    for iteration in (1..=40).chain([46]) {
+        scene.world.run(sim, iteration).unwrap();
+        let lease = Request::TakeLease { sim, iteration: None, reader: None, user: None };
+        scene.world.call(lease).unwrap();
+    }
+    scene.world.run(sim, 50).unwrap();
+    scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+    assert!(scene.world.ledger().lasting_leases_end(scene.simulation()) <= 46);
+    scene
+}
+
+#[test]
+fn a_leased_commit_with_no_third_copy_outlasts_a_start_that_cannot_read_a_link_of_its_chain() {
+    each_seed(|seed| {
+        for iteration in [46, 45, 44] {
+            let mut scene = outgrow_the_room_for_third_copies(seed, 2 + seed as usize % 2);
+            let (sim, state) = (scene.sim, scene.simulation().state(46));
+            let block = scene.world.ledger().checkpoints[&state].plan().assignments[0].block;
+            let name = Name::Block(BlockId { sim, block, iteration });
+            // Pages that are released before the scan of the rest are written over at once.
+            scene.world.set_verification_time(5 * SECOND);
+            start_with_a_hidden_record(&mut scene.world, name);
+            scene.world.run(sim, 99).unwrap();
+            // The chain may begin after the earlier iterations.
+            assert!(iteration < 46 || !scene.world.ledger().is_readable(state));
+            scene.world.heal();
+            scene.world.until("it is found", |world| world.ledger().is_readable(state));
+            scene.world.read(sim, 46).unwrap();
+            scene.world.recover();
+        }
+    });
+}
+
+#[test]
+fn full_disks_do_not_write_over_a_block_that_their_starts_could_not_read() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 3, |_| {});
+        let (sim, state, hosts) = (scene.sim, scene.simulation().state(0), scene.world.hosts());
+        scene.world.until("it is copied", |it| it.ledger().lacking_copies() == 0);
+        let block = scene.world.ledger().checkpoints[&state].plan().assignments[0].block;
+        hosts.iter().for_each(|&host| scene.world.set_disk_full(host, true));
+        let name = Name::Block(BlockId { sim, block, iteration: 0 });
+        start_with_a_hidden_record(&mut scene.world, name);
+        let rows = scene.rows(1).into();
+        let batch = Request::Observe { sim, id: "a".into(), rows, sender: None, rivals: None };
+        scene.world.call_and_forget(hosts[0], batch, 5 * SECOND);
+        scene.world.pass(10 * SECOND);
+        scene.world.heal();
+        scene.world.until("it is found", |world| world.ledger().is_readable(state));
+        scene.world.run(sim, 3).unwrap();
+        scene.world.recover();
+    });
+}
