@@ -756,17 +756,21 @@ def test_reads_of_an_old_commit_on_full_disks_are_computed_within_the_memory(tmp
 
 
 def test_a_start_rewrites_recomputed_commits_within_the_memory():
-    # Each of these is recomputed, and coded against commits that nobody keeps.
-    paths = [f"/v1/simulations/forecast/iterations/{it}" for it in range(3, 50, 3)]
+    # Each of these is recomputed from a tag on the commit before, and so is coded against that.
+    iterations = range(3, 50, 3)
+    paths = [f"/v1/simulations/forecast/iterations/{it}" for it in iterations]
 
     def pin_all():
         assert all(send(cluster, "POST", f"{path}/pin")[0] == 200 for path in paths)
 
     with sized([128] * 3) as cluster:
-        cluster.simulation("forecast", turbulent, noise(2200, 2200), retention=100).run(52)
-        for path in paths:
+        sim = cluster.simulation("forecast", turbulent, noise(2200, 2200), retention=100)
+        sim.run(52)
+        for iteration, path in zip(iterations, paths, strict=True):
+            sim.tag("base", iteration - 1)
             pin_all()
             assert send(cluster, "GET", f"{path}/cells?low=0,0&high=2200,2200")[0] == 200
+            sim.untag("base")
         pin_all()
         for node in cluster.nodes:
             node.kill()
