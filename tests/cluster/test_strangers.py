@@ -27,7 +27,7 @@ from stratus.client.proof import Verifier
 
 
 @contextlib.contextmanager
-def listening(port, node=None, *, lies=False, closes=False):
+def listening(port, node=None, *, lies=False, closes=False, own_status=200):
     """A program that records what it hears, and passes it on to `node` if there is one."""
     heard = []
 
@@ -36,7 +36,7 @@ def listening(port, node=None, *, lies=False, closes=False):
 
         def do_GET(self):
             heard.append(f"{self.path} {self.headers}")
-            status, body, url = 200, b"{}", urlsplit(self.path)
+            status, body, url = own_status, b"{}", urlsplit(self.path)
             if node is not None:
                 query = dict(parse_qsl(url.query))
                 query |= {"dialled": urlsplit(node.url).netloc} if lies else {}
@@ -84,6 +84,13 @@ def test_whoever_has_a_stopped_nodes_port_gets_no_token(wounded, index, relays, 
             with pytest.raises(stratus.AccessError):
                 stratus.connect(url, wounded.token)
     assert wounded.token not in str(heard)
+
+
+def test_a_node_that_knows_no_proofs_is_said_to_need_an_upgrade():
+    with listening(0, own_status=401) as (url, heard):
+        with pytest.raises(stratus.AccessError, match="upgrade"):
+            stratus.connect(url, "a-secret")
+        assert "a-secret" not in str(heard)
 
 
 def test_no_proof_is_given_for_the_ipv6_twin_of_a_nodes_address(wounded):

@@ -199,6 +199,8 @@ class Attempt:
             if answer.status != 200:
                 is_ours = answer.status == 401 and bool(cluster) and cluster == verifier.cluster
                 message = f"{self.url} says: {answer.complaint['message']}"
+                if answer.status == 401 and not cluster:
+                    message += ". It gave no proof: if it is a node of 0.2.0, upgrade the cluster"
                 raise RejectedError(message, by_own_cluster=is_ours)
             is_indirect, self._account = verifier.check(self.url, nonce, ends, answer.body)
             if is_indirect and response.will_close:
