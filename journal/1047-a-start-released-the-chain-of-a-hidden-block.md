@@ -14,6 +14,7 @@ the longest chain, while it lacks that commit's block and fewer than three other
 We did not rewrite all such commits whole. There is no room for that, and full disks end every lease.
 
 **Test.** `a_leased_commit_with_no_third_copy_outlasts_a_start_that_cannot_read_a_link_of_its_chain`. Without the fix the commit is lost on three seeds of six, which are those with three machines.
+The planted bug is `chain-of-a-hidden-block-released`. The test of 1041 now passes through this fix alone, so `on_two_machines_a_commit_that_only_a_lease_keeps_needs_no_earlier_record` shows that one.
 
 **Cost.** Such a node keeps those records until the lease ends. The random simulations draw no bad sectors, so they reach neither this fix nor 1046.
 

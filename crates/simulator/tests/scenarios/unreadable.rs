@@ -365,3 +365,16 @@ fn full_disks_do_not_write_over_a_block_that_their_starts_could_not_read() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn on_two_machines_a_commit_that_only_a_lease_keeps_needs_no_earlier_record() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 2, |_| {});
+        let sim = scene.sim;
+        let Name::Block(id) = lease_the_sixth_commit(&mut scene) else { unreachable!() };
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        scene.world.pass(5 * SECOND);
+        start_with_a_hidden_record(&mut scene.world, Name::Block(BlockId { iteration: 5, ..id }));
+        scene.world.read(sim, 6).unwrap();
+    });
+}
