@@ -1,6 +1,6 @@
 # 1105. The tail of a large source stopped sound runs, and a code hid a small one
 
-Status: current
+Status: current, and extended by [1133](1133-a-small-count-weighted-by-height.md)
 
 ## How it showed
 

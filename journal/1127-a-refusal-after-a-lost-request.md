@@ -1,6 +1,6 @@
 # 1127. A batch was refused while a lost request could still record it
 
-Status: current
+Status: current, and extended by [1134](1134-a-recorded-batch-and-a-revoked-token.md)
 
 ## How it showed
 

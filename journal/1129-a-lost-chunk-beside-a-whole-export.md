@@ -1,6 +1,6 @@
 # 1129. A field with a lost chunk was restored beside a whole export
 
-Status: current
+Status: current, and extended by [1135](1135-lost-chunks-behind-a-function-or-a-copy.md)
 
 ## How it showed
 

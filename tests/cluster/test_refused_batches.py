@@ -166,3 +166,49 @@ def test_a_small_node_acknowledges_a_batch_in_doubt_once_it_is_recorded(uneven, 
     arrive.set()
     eventually(lambda: list(simulation.batches()), 60)
     assert [simulation.observe(TABLE, id="a")] == list(simulation.batches())
+
+
+def test_a_batch_is_not_refused_for_room_after_another_thread_gave_it_up(uneven, name, monkeypatch):
+    simulation, send = opened(uneven, name, uneven.nodes[:1]), Attempt.send
+    uneven.set_limits(name, disk_bytes=1)
+    held = []
+
+    def after_another_call(self, method, path, *arguments, **options):
+        if "/batches/" in path:
+            monkeypatch.setattr(Attempt, "send", send)
+            held.append(give_up(monkeypatch, simulation, uneven.nodes[0], FEW))
+        return send(self, method, path, *arguments, **options)
+
+    monkeypatch.setattr(Attempt, "send", after_another_call)
+    with pytest.raises(stratus.Error) as refusal:
+        simulation.observe(FEW, id="a")
+    uneven.set_limits(name, disk_bytes=1 << 30)
+    held[0].set()
+    eventually(lambda: list(simulation.batches()), 60)
+    assert refusal.type is stratus.UnavailableError
+
+
+@pytest.mark.parametrize("is_proved", [True, False])
+def test_a_recorded_batch_is_not_refused_for_a_token_that_was_revoked_since(
+    uneven, name, monkeypatch, is_proved
+):
+    simulation = opened(uneven, name, uneven.nodes[:1])
+    if not is_proved:
+        simulation._transport.pool.verifier = None
+    revoker = stratus.connect(uneven.nodes[0].url, uneven.token, discover=False)
+    exchange = Attempt._exchange
+
+    def lose_the_reply(self, connection, method, path, *arguments):
+        answer = exchange(self, connection, method, path, *arguments)
+        if "/batches/" in path and answer.status == 200:
+            revoker.revoke_token(name)
+            raise ConnectionResetError
+        return answer
+
+    monkeypatch.setattr(Attempt, "_exchange", lose_the_reply)
+    with pytest.raises(stratus.UnavailableError, match=r"may have taken effect.*revoked"):
+        simulation.observe(FEW, id="a")
+    assert len(list(uneven.open(name).batches())) == 1
+    # A loop that repeats the call must end.
+    with pytest.raises(stratus.AccessError):
+        simulation.observe(FEW, id="a")

@@ -14,8 +14,9 @@ import numpy as np
 
 from stratus.client import coordinates, exports
 from stratus.client.bounded_map import bounded_map
+from stratus.client.checked_exports import CheckedExports
 from stratus.client.rechunk import unchunked
-from stratus.client.sources import local_path, paths_behind, paths_given, remotes_given
+from stratus.client.sources import local_path, paths_behind
 from stratus.client.spool import Box, corner, spooled
 from stratus.decoding import PACKING, coding_of, decoded, is_labelled, without_stale_range
 from stratus.errors import ConflictError, InvalidError
@@ -61,6 +62,8 @@ class Initial:
         self._cutting = threading.Lock()
         #: Whether a box was found to have other cells alone than in the slabs.
         self.has_cut_boxes = False
+        self._exports = CheckedExports(list(model.state))
+        self._exports.check(source)
         opened = _opened(source, model)
         if not isinstance(opened, Mapping) and not callable(opened):
             raise InvalidError(
@@ -70,6 +73,8 @@ class Initial:
         self._model = model
         self._dtype = np.dtype([(name, "<" + kind) for name, kind in model.state.items()])
         self._function = None if isinstance(opened, Mapping) else opened
+        is_whole_path = isinstance(source, str | os.PathLike) and self._exports.is_whole(source)
+        self._doubted = set() if is_whole_path else self._exports.doubted(opened)
         given = opened
         if isinstance(opened, Mapping) and not is_shared:
             given = {
@@ -165,9 +170,10 @@ class Initial:
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
         extent = tuple(side.stop - side.start for side in box)
-        fields, shape, window = self._fields, self.shape, box
+        fields, shape, window, doubted = self._fields, self.shape, box, self._doubted
         if self._function:
-            fields = self._prepared(self._function(*box))
+            self._exports.check(given := self._function(*box))
+            fields, doubted = self._prepared(given), self._exports.doubted(given)
             _check_shapes(fields, extent)
             fields, shape = self._fitted(fields, box), extent
             window = tuple(slice(0, length) for length in extent)
@@ -175,6 +181,8 @@ class Initial:
         for name, field in fields.items():
             values = _read(name, field, shape, window, self._dtype[name])
             _check_values(name, values, self._dtype[name])
+            if name in doubted:
+                exports.check_read(name, values)
             cells[name] = values
         for path, version in self._versions.items():
             if exports.version(path) != version:
@@ -374,9 +382,9 @@ def _check_packing(name: str, field: Any, declared: Mapping[str, Any], dtype: np
         is_the_models = declared.get(key, neutral) != neutral and stated.get(key) == declared[key]
         if not is_the_models:
             continue
-        # Packed values are integers, and take less room. Arithmetic may widen a commit's cells.
+        # Only floats are packed, and into integers. A commit's cells may be cast to another type.
         stored = np.dtype(stated.get("dtype", field.dtype))
-        if stored.kind == "f" or np.can_cast(dtype, stored):
+        if stored.kind == "f" or dtype.kind != "f":
             raise InvalidError(
                 f"Initial `{name}` is {stored} with the model's `{key}`, so it may not be packed. "
                 "If it is from Stratus, give the whole Dataset or its path. Otherwise give plain "
@@ -432,17 +440,7 @@ def _check_values(name: str, values: np.ndarray, dtype: np.dtype) -> None:
 def _opened(source: Any, model: "Model") -> Any:
     """The source, opened if it is a path. A state that Stratus gave is taken bit for bit."""
     is_path = isinstance(source, str | os.PathLike)
-    found = list(filter(exports.is_export, paths_given(source, list(model.state))))
-    for path in found:
-        exports.check(path, list(model.state))
-    for remote in remotes_given(source, list(model.state)):
-        exports.check_remote(remote, list(model.state))
-    if isinstance(source, Mapping):
-        # A field in memory may be from another export, or from before this one was mended.
-        for name in filter(source.__contains__, model.state):
-            alone = {name: source[name]}
-            if not remotes_given(alone, [name]) and paths_given(alone, [name]).isdisjoint(found):
-                exports.check_loaded(name, source[name])
+    is_export = is_path and exports.is_export(local_path(source))
     opened: Any = _open(source, list(model.state)) if is_path else source
     if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
         return opened
@@ -458,7 +456,7 @@ def _opened(source: Any, model: "Model") -> Any:
         coding, is_unchanged = coding_of(field), field.dtype == model.state[name]
         for key in coding:
             is_declared = key in declared and np.array_equal(coding[key], declared[key])
-            if (found and is_path) or (is_declared and is_unchanged):
+            if is_export or (is_declared and is_unchanged):
                 del field.attrs[key]
     return opened
 
