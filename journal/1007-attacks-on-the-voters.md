@@ -8,7 +8,7 @@ Each was staged on real nodes, by somebody who wrote none of these fixes. Three 
 |---|---|---|
 | [601](601-a-draining-machine-is-still-enrolled.md) | two of five get SIGTERM, and all are killed after 0.3 s to 4.5 s. They restart with as many empty disks as are promised | Seven of nine went on with every commit. At 2.4 s and 2.6 s one node had given up its seat and not left, so four voters with two empty disks waited for `declare-lost`. That is the cost in 601, and a known issue |
 | [603](603-the-membership-records-machines.md) | all three voters drain at once onto second nodes of their machines, one of which cannot write a log. A machine is destroyed after 0.3 s to 12 s | No machine was listed with two votes, and no commit was lost |
-| [604](604-the-label-of-a-folder.md) | three voters restart. One has lost only its log, and has exchanged addresses with the one that has the newest commits and starts last | Nothing was lost, but they wait for `declare-lost`: a label counts only at its voter's own address. That is the known issue of exchanged addresses. To count the label elsewhere was not tried |
+| [604](604-the-label-of-a-folder.md) | three voters restart. One has lost only its log, and has exchanged addresses with the one that has the newest commits and starts last | Nothing was lost, but they wait for `declare-lost`: a label counts only at its voter's own address. To count it elsewhere loses commits: [1010](1010-a-label-at-another-address.md) |
 | [605](605-a-damaged-log-is-never-an-older-one.md) | each of the three flags of redb's header is flipped in two of the three logs that have the last entry | The entry was kept |
 | [606](606-a-voter-that-cannot-write-is-passed-over.md) | the voter restarts every 5 s | **Broke**: [1005](1005-a-restart-renewed-the-wait-for-a-voter.md) |
 | [607](607-a-drain-ends-without-a-leader.md) | the draining leader or follower is paused for 30 s, or all the others are | It ended with status 0, or with status 3 after 22 s |

@@ -2,6 +2,8 @@
 
 Status: current
 
+[1009](1009-a-recruit-took-the-wrong-seat.md) mends what stayed.
+
 **How it showed.** The sequence of [1000](1000-a-new-disk-ended-another-machine.md) was run again after that fix. X had taken the label of Y, which was down, and then lost its disk. X was sent the log, but got no vote while Y stayed down.
 So the loss was never repaired, and two more lost disks ended the cluster.
 
@@ -15,5 +17,5 @@ This changes only steps that used to wait.
 **Cost.** None known.
 
 **What stays.** If X has taken Y's address too, or the recruit has a new address, the two voters look the same, and the recruit may replace Y's. X's lost voter then keeps a seat until Y returns or is removed,
-and two more lost disks end the cluster, as they did before this fix. That is the known issue `recruit_takes_the_seat_of_a_voter_that_is_down.py`. Two ideas were not tried: to replace the voter whose
+and two more lost disks end the cluster, as they did before this fix. That was a known issue. Two ideas were not tried: to replace the voter whose
 log was longer, which only the same leader knows, and to replace both, which leaves four voters.

@@ -500,3 +500,30 @@ def test_a_voter_that_cannot_write_its_log_fails_its_health_check():
         assert "its disk is failing" in complaint(node)
         (node.dir / "raft.redb.draft").rmdir()
         cluster.wait()
+
+
+@pytest.mark.parametrize("first", [3, 4])
+def test_a_recruit_replaces_the_lost_voter_and_not_one_that_is_down(first):
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 5)
+        x, y = cluster.nodes[first], cluster.nodes[7 - first]
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        simulation.run(3)
+        x.kill()
+        y.kill()
+        eventually(lambda: sum(it["status"] == "down" for it in cluster.status()["nodes"]) == 2)
+        x.machine, y.machine, x.port, y.port = y.machine, x.machine, y.port, x.port
+        for iteration in 4, 5:
+            eventually(lambda: len(voting(cluster)) == 3)
+            x.start()
+            eventually(lambda: x in voting(cluster))
+            simulation.run(iteration)
+            if iteration == 4:
+                x.wipe()
+        state = simulation.read(5).load()
+        for node in cluster.nodes[:2]:
+            node.wipe()
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        assert_same_bits(cluster.open("cycle").read(5).load(), state)

@@ -107,6 +107,15 @@ pub fn sent(node: usize, request: &[u8]) {
     }
 }
 
+/// Notes that two nodes have exchanged disks. Each voter id goes with its disk.
+pub fn exchanged(first: usize, second: usize) {
+    RECORD.with_borrow_mut(|record| {
+        for holder in record.holders.values_mut().filter(|it| [first, second].contains(it)) {
+            *holder = if *holder == first { second } else { first };
+        }
+    });
+}
+
 /// Checks that a new leader has all that earlier terms applied, and is its term's only leader.
 pub fn leading(term: u64, chain: &Chain) {
     let (earlier, rival) = RECORD.with_borrow_mut(|record| {
