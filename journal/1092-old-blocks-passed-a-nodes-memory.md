@@ -8,4 +8,9 @@ If a node joined first, the run was paused instead, and stayed so after her limi
 **Cause.** The plan was made while her batches arrived and there was room for its blocks. The ledger then opened the iteration on her old blocks, but the leader had admitted the memory of the plan's.
 And a paused run was planned again only when the nodes changed.
 
-**Fix.** None yet. It is a known issue.
+**Fix.** The leader plans again if the plan's blocks no longer fit the quota, so it admits memory for the blocks that will run. It also plans a paused run again when there is room for more blocks.
+Exempt simulations are planned as before. If two runs take the same last room in one entry, the ledger can still open that entry's iterations on other blocks than were admitted. That was not staged.
+
+**Test.** `test_a_run_that_may_not_divide_its_blocks_waits_within_memory_until_it_may`.
+
+**Cost.** Such a run is paused until its owner has room. The status names only the memory that it lacks.

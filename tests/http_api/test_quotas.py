@@ -298,6 +298,22 @@ def test_nodes_that_join_do_not_take_a_user_past_the_limit_with_more_blocks():
         assert used(ada, "disk_bytes") <= limit
 
 
+def test_a_run_that_may_not_divide_its_blocks_waits_within_memory_until_it_may():
+    with stratus.LocalCluster(5, threads=1, disk="4GB", memory="128MiB") as cluster:
+        admin = Client(cluster.nodes[0].url, cluster.token)
+        ada = admin.grant("ada", "write")
+        path = ada.simulation("crowded", retention=0, shape=[600, 1000])
+        for number in range(10):
+            while ada.send("POST", f"{path}/batches/{number}", arrow(table(200_000))).status != 200:
+                pass
+        cluster.set_limits("ada", disk_bytes=used(ada, "disk_bytes") + 3000)
+        ada.ok("POST", f"{path}/run", {"until": 2})
+        while "it is paused" not in str(admin.ok("GET", "/v1/status")["simulations"]):
+            assert ada.ok("GET", path)["committed"] == 0
+        cluster.set_limits("ada", disk_bytes=None)
+        ada.run(path, 2)
+
+
 def test_a_user_within_the_default_limit_runs_while_a_machine_is_down():
     with stratus.LocalCluster(3, threads=1, disk="400MB") as cluster:
         ada = Client(cluster.nodes[0].url, cluster.create_token("ada", "write"))
