@@ -71,3 +71,8 @@ fn the_seed_that_released_a_listed_copy_passes() {
 fn the_seed_that_coded_a_block_against_a_wrong_one_passes() {
     assert_eq!(simulate(263_885_735, false).err(), None);
 }
+
+#[test]
+fn the_seed_that_read_from_a_cut_off_holder_passes() {
+    assert_eq!(simulate(631_034_744, false).err(), None);
+}

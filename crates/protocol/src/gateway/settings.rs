@@ -31,6 +31,9 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A read fails after this long without progress. It is long enough for the leader to declare a
 /// holder down.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read that needs a partitioned holder asks for a replay after this long. It is long enough to
+/// find that the direct link has failed, and to have another node forward the request.
+pub const WAIT_FOR_FORWARDING: Duration = Duration::from_secs(5);
 /// A read also waits while an iteration has taken less than this many times what it took at first.
 /// A replay shares the nodes with other runs, and has several iterations open.
 pub const RECOMPUTATION_SLOWDOWN: u32 = 8;

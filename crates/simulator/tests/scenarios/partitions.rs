@@ -384,3 +384,55 @@ fn many_handovers_do_not_delay_one_that_work_waits_for() {
         commit_more(&mut scene, voter);
     });
 }
+
+/// Commit 4 is kept only by a lease, and no node can call the holders of one of its blocks. Returns
+/// the leader, once the ledger shows that they are cut off.
+fn cut_off_a_leased_block(scene: &mut Scene) -> HostId {
+    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    scene.world.call(Request::SetRetention { sim, retention: 100 }).unwrap();
+    scene.world.run(sim, 4).unwrap();
+    let lease = Request::TakeLease { sim, iteration: Some(4), reader: None, user: None };
+    scene.world.call(lease.clone()).unwrap();
+    scene.world.run(sim, 6).unwrap();
+    // With a third copy of its commit, the head need not go back and compute 4 on its way.
+    scene.world.call(Request::Tag { sim, tag: "head".into(), iteration: 6 }).unwrap();
+    let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
+    let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
+    let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
+    let hosts = Vec::from_iter(pair.iter().map(|&it| scene.host_of(it)));
+    scene.world.lose(Loss::Calls, &scene.world.hosts(), &hosts);
+    commit_more(scene, leader);
+    scene.world.call_once(leader, read_of_4(scene, true), SECOND);
+    scene.world.until("they are blamed", |it| {
+        pair.iter().all(|&node| it.ledger().member(node).health == PARTITIONED)
+    });
+    scene.world.call_once(leader, lease, 5 * SECOND).unwrap().unwrap();
+    let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
+    assert!(commit.all_holders().any(|holders| holders == pair));
+    leader
+}
+
+fn read_of_4(scene: &Scene, if_stored: bool) -> Request {
+    let (sim, region) = (scene.sim, scene.simulation().definition.grid.whole());
+    Request::Read { sim, iteration: 4, region, field: None, if_stored }
+}
+
+#[test]
+fn a_leased_commit_whose_holders_cannot_be_called_is_computed_again_for_a_reader() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let leader = cut_off_a_leased_block(&mut scene);
+        scene.world.call_once(leader, read_of_4(&scene, false), 60 * SECOND).unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_read_that_starts_no_replay_is_told_that_cut_off_holders_make_one_necessary() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let leader = cut_off_a_leased_block(&mut scene);
+        let reply = scene.world.call_once(leader, read_of_4(&scene, true), 60 * SECOND);
+        assert!(matches!(reply, Some(Err(Error::Conflict(_)))), "{reply:?}");
+        assert!(!scene.simulation().leases[&4].wants_replay);
+    });
+}
