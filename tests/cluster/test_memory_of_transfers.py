@@ -181,3 +181,42 @@ def test_a_large_window_of_an_old_commit_on_full_disks_is_computed_in_pieces(tmp
         status, body = send(cluster, "GET", path)
         assert (status, body == expected) == (200, True), body[:200]
         assert max(map(peak_rss_mib, cluster.nodes)) <= 128
+
+
+@pytest.mark.parametrize("field", ["", "&field=t"])
+def test_a_small_gateway_holds_a_large_window_once(field):
+    model = stratus.Model({"a": "f4", "t": "f8"}, cross_check=False)
+
+    @model.aggregate
+    def _(cell, total):
+        cell.t += 1
+
+    depth = 6 if field else 4
+    cells = np.empty((depth, 803, 811), [("a", "f4"), ("t", "f8")])
+    cells["a"], cells["t"] = noise(*cells.shape)["t"], np.arange(cells.size).reshape(cells.shape)
+    window = cells[:, 1:, 2:]["t"] if field else cells[:, 1:, 2:]
+    sizes_mib = [4096] * 3
+    with sized(sizes_mib) as cluster:
+        cluster.simulation("forecast", model, {"a": cells["a"], "t": cells["t"]})
+        sizes_mib.append(128)
+        small, path = cluster.add_node(), "/v1/simulations/forecast/iterations/0/cells"
+        before_mib = peak_rss_mib(small)
+        answer = send(cluster, "GET", f"{path}?low=0,1,2{field}", node=3)
+        assert answer == (200, window.tobytes())
+        assert peak_rss_mib(small) - before_mib < 1.7 * (window.nbytes >> 20)
+
+
+def test_a_window_larger_than_the_headroom_waits_until_a_run_leaves_room():
+    values, path = noise(1880, 4400), "/v1/simulations/idle/iterations/0/cells"
+    with ThreadPoolExecutor(2) as threads, sized([128] * 2) as cluster:
+        cluster.simulation("idle", turbulent, values)
+        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0)
+        sim.run(10**6, wait=False)
+        sim.wait(2)
+        # However the blocks are divided, one of the two nodes has half of them.
+        reads = [threads.submit(send, cluster, "GET", path, node=node) for node in range(2)]
+        assert send(cluster, "GET", f"{path}?high=1,4400") == (200, values["t"][0].tobytes())
+        sim.wait(sim.committed + 20)
+        assert not all(read.done() for read in reads)
+        sim.cancel()
+        assert all(read.result() == (200, values["t"].tobytes()) for read in reads)
