@@ -1,17 +1,17 @@
 //! The allocator. Blocks are made on one thread and freed on another, at gigabytes a second.
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, c_char, c_int};
 use std::fs::File;
 use std::io::{self, Read};
 use std::ptr::null_mut;
 use std::sync::Arc;
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::time::Duration;
 
 use stratus_node::MemoryPool;
-use tikv_jemalloc_sys::mallctl;
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_TCACHE_NONE, mallctl, mallocx, rallocx, sdallocx};
 
 use tikv_jemallocator::Jemalloc;
 
@@ -37,6 +37,13 @@ const MAX_MONITOR_PERIOD: Duration = Duration::from_secs(1);
 const MIN_COUNTED_BYTES: usize = 64 << 10;
 const MIN_ALLOWANCE_BYTES: i64 = 4 << 20;
 
+/// Each thread keeps the objects of up to 32 KiB that it has freed, and no other thread can release
+/// them. That comes to about 10 MiB, so a node with less memory than the first figure keeps only
+/// objects of up to the second.
+const MIN_CACHING_LIMIT_BYTES: u64 = 1 << 30;
+const MAX_CACHED_BYTES: usize = 128;
+
+static IS_SMALL_NODE: AtomicBool = AtomicBool::new(false);
 /// The resident memory above which free pages are released.
 static THRESHOLD_BYTES: AtomicI64 = AtomicI64::new(i64::MAX);
 /// What may be allocated before the resident memory could pass the threshold.
@@ -49,7 +56,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         make_room(layout.size());
         // SAFETY: see above.
-        unsafe { Jemalloc.alloc(layout) }
+        unsafe { allocate(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -59,7 +66,7 @@ unsafe impl GlobalAlloc for Allocator {
             if layout.size() > MAX_WRITTEN_ZEROS {
                 return Jemalloc.alloc_zeroed(layout);
             }
-            let start = Jemalloc.alloc(layout);
+            let start = allocate(layout);
             if !start.is_null() {
                 start.write_bytes(0, layout.size());
             }
@@ -70,13 +77,43 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn realloc(&self, start: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         make_room(bytes);
         // SAFETY: see above.
-        unsafe { Jemalloc.realloc(start, layout, bytes) }
+        unsafe {
+            match uncached_flags(bytes, layout.align()) {
+                Some(flags) => rallocx(start.cast(), bytes, flags).cast(),
+                None => Jemalloc.realloc(start, layout, bytes),
+            }
+        }
     }
 
     unsafe fn dealloc(&self, start: *mut u8, layout: Layout) {
         // SAFETY: see above.
-        unsafe { Jemalloc.dealloc(start, layout) }
+        unsafe {
+            match uncached_flags(layout.size(), layout.align()) {
+                Some(flags) => sdallocx(start.cast(), layout.size(), flags),
+                None => Jemalloc.dealloc(start, layout),
+            }
+        }
     }
+}
+
+/// # Safety
+///
+/// As for [`GlobalAlloc::alloc`].
+unsafe fn allocate(layout: Layout) -> *mut u8 {
+    // SAFETY: the size is not zero, and the flags have the alignment.
+    unsafe {
+        match uncached_flags(layout.size(), layout.align()) {
+            Some(flags) => mallocx(layout.size(), flags).cast(),
+            None => Jemalloc.alloc(layout),
+        }
+    }
+}
+
+/// The flags for an object that must bypass the thread's cache. An object may be made with the cache
+/// and freed without it, or the reverse.
+fn uncached_flags(bytes: usize, align: usize) -> Option<c_int> {
+    let is_uncached = bytes > MAX_CACHED_BYTES && IS_SMALL_NODE.load(Relaxed);
+    is_uncached.then(|| MALLOCX_TCACHE_NONE | MALLOCX_ALIGN(align))
 }
 
 /// Releases free pages first, if `bytes` more could take the node close to its limit. On busy cores
@@ -120,6 +157,7 @@ pub fn keep_large_runs() {
 /// Starts a thread that tells `pool` the resident memory, and releases the allocator's free pages
 /// when the node is close to its limit. It ends at once on a system without `/proc`.
 pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
+    fit_thread_caches(pool.limit_bytes());
     let margin = (pool.limit_bytes() / RELEASE_MARGIN_DIVISOR).max(MIN_RELEASE_MARGIN_BYTES);
     let threshold = pool.limit_bytes().saturating_sub(margin).max(pool.capacity_bytes());
     THRESHOLD_BYTES.store(i64::try_from(threshold).unwrap_or(i64::MAX), Relaxed);
@@ -148,6 +186,10 @@ pub fn monitor(pool: Arc<MemoryPool>) -> io::Result<()> {
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
+fn fit_thread_caches(limit_bytes: u64) {
+    IS_SMALL_NODE.store(limit_bytes < MIN_CACHING_LIMIT_BYTES, Relaxed);
+}
+
 /// The resident memory, with the program's own code. It allocates nothing that [`make_room`] counts.
 fn resident_bytes() -> Option<u64> {
     let mut status = String::with_capacity(4096);
@@ -167,7 +209,9 @@ fn release_free_pages() {
 #[cfg(test)]
 #[cfg(target_os = "linux")]
 mod tests {
+    use std::collections::BTreeSet;
     use std::hint::black_box;
+    use std::sync::{Barrier, Mutex};
 
     /// The page faults of this thread so far.
     fn faults() -> usize {
@@ -187,5 +231,25 @@ mod tests {
         };
         let (first, second) = (iterate(), iterate());
         assert!(second < first / 4, "{first} faults, then {second}");
+    }
+
+    #[test]
+    fn on_a_small_node_what_one_thread_frees_serves_the_others() {
+        const THREADS: usize = 32;
+        const OBJECTS: usize = 8;
+        super::fit_thread_caches(128 << 20);
+        let (addresses, end) = (Mutex::new(BTreeSet::new()), Barrier::new(THREADS));
+        let work = || {
+            let mut addresses = addresses.lock().unwrap();
+            let objects = black_box([(); OBJECTS].map(|()| vec![1u8; 14 << 10]));
+            addresses.extend(objects.iter().map(|object| object.as_ptr().addr()));
+            drop(objects);
+            drop(addresses);
+            // A thread that ends gives up its cache.
+            end.wait();
+        };
+        std::thread::scope(|scope| (0..THREADS).for_each(|_| drop(scope.spawn(work))));
+        let used = addresses.into_inner().unwrap().len();
+        assert!(used < THREADS * OBJECTS * 3 / 4, "{used} places were used");
     }
 }
