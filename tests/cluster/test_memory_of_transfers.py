@@ -220,3 +220,14 @@ def test_a_window_larger_than_the_headroom_waits_until_a_run_leaves_room():
         assert not all(read.done() for read in reads)
         sim.cancel()
         assert all(read.result() == (200, values["t"].tobytes()) for read in reads)
+
+
+def test_a_small_node_scans_a_large_disk_with_few_buffers():
+    with sized([128] * 2) as cluster:
+        for number in range(6):
+            cluster.simulation(f"idle-{number}", turbulent, noise(3800, 3800))
+        node = cluster.nodes[1]
+        node.kill()
+        node.start()
+        cluster.wait()
+        assert peak_rss_mib(node) <= 64

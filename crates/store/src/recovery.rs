@@ -14,6 +14,8 @@ use crate::{Disk, Entry, Error, PAGE_BYTES};
 
 /// The size of one read. At twice the longest fragment, each fragment is whole in some read.
 const WINDOW_PAGES: u64 = 2 * fragment::MAX_PAGES;
+/// The memory that each thread reads into.
+pub const THREAD_BUFFER_BYTES: u64 = WINDOW_PAGES * PAGE_BYTES as u64;
 /// Each thread reads at least this many pages.
 const MIN_THREAD_PAGES: u64 = 4 * WINDOW_PAGES;
 /// This many unreadable pages in a row, or in one read, are not bad sectors, but a part of the disk that is away,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::disk::Buffer;
 use crate::fragment::{Fragment, Place, Stamp};
 use crate::generations::Generations;
-use crate::recovery::recover;
+use crate::recovery::{THREAD_BUFFER_BYTES, recover};
 use crate::scan_map::{FIRST_RECORD_PAGE, ScanMap};
 use crate::space::{Extent, Space};
 use crate::superblock::Superblock;
@@ -118,7 +118,7 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
-        Store::open_with(Box::new(disk), cluster, budget_bytes, None)
+        Store::open_with(Box::new(disk), cluster, budget_bytes, None, u64::MAX)
     }
 
     /// As [`Store::open`], but neither reads nor lists the records whose labels satisfy
@@ -130,7 +130,19 @@ impl Store {
         budget_bytes: u64,
         is_deferred: LabelTest,
     ) -> Result<(Store, Vec<Entry>), Error> {
-        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred))
+        Store::open_within(disk, cluster, budget_bytes, is_deferred, u64::MAX)
+    }
+
+    /// As [`Store::open_deferring`], with as many threads as have their buffers in `buffer_bytes`,
+    /// and at least one.
+    pub fn open_within(
+        disk: impl Disk,
+        cluster: u64,
+        budget_bytes: u64,
+        is_deferred: LabelTest,
+        buffer_bytes: u64,
+    ) -> Result<(Store, Vec<Entry>), Error> {
+        Store::open_with(Box::new(disk), cluster, budget_bytes, Some(is_deferred), buffer_bytes)
     }
 
     fn open_with(
@@ -138,6 +150,7 @@ impl Store {
         cluster: u64,
         budget_bytes: u64,
         deferring: Option<LabelTest>,
+        buffer_bytes: u64,
     ) -> Result<(Store, Vec<Entry>), Error> {
         let superblock = Superblock::establish(&*disk, cluster)?;
         let opening = disk.random()?;
@@ -152,7 +165,8 @@ impl Store {
         };
         let is_deferred = deferring.unwrap_or(|_| false);
         let reads = AtomicU64::new(0);
-        let recovered = recover(&*disk, superblock.secret, &extents, MAX_OPENING_THREADS, &reads)?;
+        let threads = (buffer_bytes / THREAD_BUFFER_BYTES).clamp(1, MAX_OPENING_THREADS);
+        let recovered = recover(&*disk, superblock.secret, &extents, threads, &reads)?;
         let (entries, places): (Vec<_>, BTreeMap<_, _>) = (recovered.records.into_iter())
             .filter(|(_, (entry, _))| !is_deferred(&entry.label))
             .map(|(name, (entry, place))| (entry, (name, place)))
