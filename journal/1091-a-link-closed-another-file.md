@@ -1,6 +1,6 @@
 # 1091. A link in a node's folder made any file of its account private
 
-Status: current
+Status: current, and extended by [1160](1160-a-linked-log-stayed-readable.md)
 
 **How it showed.** In an attack on 1086, a link in a node's folder led to a file that others read. The next start changed its mode to 0600. For a node that runs as root, that could be `/etc/passwd`.
 

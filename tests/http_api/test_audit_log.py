@@ -125,10 +125,11 @@ def test_a_nodes_files_are_private_even_if_they_were_not_before(tmp_path):
         os.umask(umask)
 
 
-def test_a_nodes_file_that_was_moved_to_another_disk_is_made_private(tmp_path):
+@pytest.mark.parametrize("name", ["records", "raft.redb", "epochs"])
+def test_a_nodes_file_that_was_moved_to_another_disk_is_made_private(tmp_path, name):
     with stratus.LocalCluster(2, tmp_path / "cluster", threads=1) as cluster:
-        link = cluster.nodes[0].dir / "records"
-    moved = link.rename(tmp_path / "records")
+        link = cluster.nodes[0].dir / name
+    moved = link.rename(tmp_path / name)
     moved.chmod(0o644)
     link.symlink_to(moved)
     with stratus.LocalCluster(2, tmp_path / "cluster", threads=1):

@@ -11,6 +11,9 @@ use rustix::fs::Mode;
 const OTHERS: u32 = 0o077;
 /// It marks a folder that accounts share, such as `/tmp`.
 const STICKY: u32 = 0o1000;
+/// The files that a node writes have one of these names, or begin with one of these prefixes.
+const OWN_NAMES: [&str; 4] = ["records", "epochs", "seeds", "crash"];
+const OWN_PREFIXES: [&str; 3] = ["raft.", "cluster-", "address-"];
 
 /// Makes every file and folder that this process creates from now on private.
 pub fn create_only_private_files() {
@@ -33,10 +36,13 @@ pub fn close_folder(dir: &Path) {
     }
 }
 
-/// Only the link to the node's data is followed. Any other may lead to a file that others need.
+/// A link is followed only if it has the name of a file that a node writes. Any other may lead to a
+/// file that others need.
 fn is_nodes_file(entry: &DirEntry) -> bool {
-    entry.file_type().is_ok_and(|it| it.is_file())
-        || entry.file_name() == "records" && entry.path().is_file()
+    let name = entry.file_name().to_string_lossy().into_owned();
+    let has_own_name = OWN_NAMES.contains(&name.as_str())
+        || OWN_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+    entry.file_type().is_ok_and(|it| it.is_file()) || has_own_name && entry.path().is_file()
 }
 
 fn close(path: &Path) -> io::Result<()> {
