@@ -12,7 +12,7 @@ If the other two copies were damaged first, the tag was lost. Without the bad pa
 
 **Fix** (`release_unwanted`). Those records are wanted as any others are, so their bases stay too.
 
-**Test.** `test_a_node_that_met_a_bad_page_can_decode_the_copies_that_it_counts_for` cannot read the tag without the fix. The random simulations draw no bad sectors, so no seed changes.
+**Test.** `test_a_node_that_met_a_bad_page_can_decode_the_copies_that_it_counts_for` fails without the fix, since the node ends at the read of the tag. The random simulations draw no bad sectors, so no seed changes.
 
 **Cost.** Such a node keeps up to 49 more records of a block. A tag's record in the middle of such a chain is rewritten whole only when the lease has ended.
 
@@ -37,6 +37,12 @@ By reading, a leased commit with a third copy is lost in the same way if that co
 Tags were mended by rewriting them whole. For these commits that was tried, and it filled the disks and ended every lease ([1107](1107-a-rewritten-chain-filled-the-disks.md)).
 The fix that is left is to keep the sound rest of a chain, and to fetch the one link from the other holder. **It has not been tried.** The script is `leased_commit_is_lost_to_flipped_bits_in_two_other_records.py`.
 
+## An open bug: a replaced record is kept
+
+In the simulator, a node starts on a bad page after a tag has been rewritten whole. Two minutes after the error has ended, it still has the tag's former difference, for which nothing is reserved. Without the bad page it does not.
+By reading, scrubbing finds the released record among the doubtful pages, and it stays as a withdrawn one for as long as its block is kept. That costs only space, so it was left.
+The scenario is `a_released_record_that_scrubbing_finds_beside_its_replacement_is_released_again`.
+
 ## Second reading of changed tests
 
 | test | is it as strict? |
@@ -44,7 +50,7 @@ The fix that is left is to keep the sound rest of a chain, and to fetch the one 
 | those of 976 and 1142 ([1108](1108-attacks-on-1040-to-1042-and-1142.md)) | yes. The steps and assertions are the same, and one more checks that a chain was planted. That of 1142 still catches its bug on only some seeds |
 | that of 987 | yes. The commits, the sizes and the limit are the same, and the tags only bring the chains back |
 | `a_file_system_that_is_one_page_short_still_gives_nearly_all_the_room` | yes. The bound is a page tighter, and holds for both files |
-| the script that `wide_cone_of_an_old_commit_fails_on_full_disks.py` replaced | it shows a narrower bug. The old case has a regression test with a larger window, which also checks the bits and the memory |
+| the script that `wide_cone_of_an_old_commit_fails_on_full_disks.py` replaced | it shows a narrower bug. The old case has a regression test with a larger window, which also checks the bits and the memory, and the old script exits with 0 |
 | `post_batch` | yes. It sends the same bytes, and retries on the same answers |
 | the match of the README's known issues | stricter. The old assertion stands beside two new ones. Scenarios are matched by file and number, and not by name |
 

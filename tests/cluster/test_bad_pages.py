@@ -7,6 +7,7 @@ import numpy as np
 import stratus
 from cluster.cases import eventually
 from cluster.test_leased_chains import counting, pin
+from cluster.test_memory import send
 from known_issues.scripts._records import flip, payloads_of
 
 # Fails the reads of the first page that holds a record, for as long as a file exists.
@@ -85,5 +86,7 @@ def test_a_node_that_met_a_bad_page_can_decode_the_copies_that_it_counts_for(tmp
         eventually(is_repaired)
 
         damage([first, last], 20)
-        assert np.array_equal(sim.read("kept").n, initial + 20)
+        path = "/v1/simulations/forecast/iterations/20/cells?low=0,0&high=300,300"
+        eventually(lambda: not node.running or send(cluster, "GET", path)[0] == 200)
         assert node.running
+        assert np.array_equal(sim.read("kept").n, initial + 20)

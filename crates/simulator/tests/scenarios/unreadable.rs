@@ -378,3 +378,23 @@ fn on_two_machines_a_commit_that_only_a_lease_keeps_needs_no_earlier_record() {
         scene.world.read(sim, 6).unwrap();
     });
 }
+
+/// A known issue. See the README.
+#[test]
+#[should_panic(expected = "unreserved")]
+fn a_released_record_that_scrubbing_finds_beside_its_replacement_is_released_again() {
+    let mut scene = Scene::new(0, 3, |it| it.retention = 100);
+    let (sim, host) = (scene.sim, scene.follower());
+    scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+    scene.world.run(sim, 20).unwrap();
+    scene.world.call(Request::Tag { sim, tag: "kept".into(), iteration: 20 }).unwrap();
+    scene.world.pass(10 * SECOND);
+    scene.world.kill(host);
+    scene.world.fail_disk(host, Some(Failure::BadPages(3, 4)));
+    scene.world.start(host);
+    scene.world.until("it is back", |world| world.is_ready(host));
+    scene.world.pass(5 * SECOND);
+    scene.world.heal();
+    scene.world.pass(120 * SECOND);
+    scene.world.recover();
+}
