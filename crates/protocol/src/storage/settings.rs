@@ -50,6 +50,10 @@ pub const MAX_UPLOAD_PROBE_BYTES: usize = 1 << 20;
 pub const MIN_PROBE_PAUSE: Duration = Duration::from_millis(500);
 /// The longest pause between probes. It is shorter than the time that a run waits for full disks.
 pub const MAX_PROBE_PAUSE: Duration = Duration::from_secs(4);
+/// A parcel is loaded whole if it takes at most the node's memory divided by the first figure, or
+/// the second figure.
+pub const WHOLE_PARCEL_DIVISOR: u64 = 8;
+pub const MIN_WHOLE_PARCEL_BYTES: u64 = 16 << 20;
 
 // Used by `parcel.rs`.
 
