@@ -29,4 +29,18 @@ On 16 nodes every median of the fixed code is within the range of 0.2.0. An earl
 On 1,000 nodes the processor time is about 10% higher. The times of those cycles cannot be compared, because the host kept the processors of
 0.2.0's runs waiting about twice as long.
 
+The 16 nodes were timed again in the same way on bdc8e03f, after all but one of the fixes to the nodes ([1011](1011-a-learner-with-the-newest-log.md)).
+
+| | 0.2.0 | fixed |
+|---|---|---|
+| calm: a cycle, s | 3.88 (3.53 to 3.89) | 4.00 (3.54 to 4.04) |
+| processor time, s | 91 (84 to 91) | 94 (86 to 97) |
+| a node's peak memory, MB | 334 (333 to 340) | 334 (326 to 342) |
+| forecast day: the slowest cycle, s | 4.64 (4.56 to 4.73) | 5.21 (4.85 to 5.81) |
+| processor time, s | 90 (89 to 92) | 95 (93 to 99) |
+| a node's peak memory, MB | 443 (435 to 457) | 440 (422 to 472) |
+
+A calm cycle is about 3% slower, which is less than the spread. A forecast day's is about 12% slower, and the ranges do not overlap. In the slowest run of the fixed code
+the host kept the processors waiting four times as long as in any other. The disks hold 4 to 6% more. The storm states its quantum, so the cost of a plain `Sum()` is not in these figures.
+
 Nothing was measured on separate machines. Costs in availability are in each bug's entry, and [854](854-the-limits-of-0-2-0.md) lists the new refusals and waits.

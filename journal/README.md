@@ -257,6 +257,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [881](881-what-commits-after-a-declaration.md) What the survivor of a pair commits after a declaration
 - [882](882-a-sound-folder-whose-log-is-ahead.md) A sound folder of 0.2.0 is refused if its snapshot is an epoch ahead
 - [883](883-attacks-on-the-last-fixes.md) Attacks on 877, 878, 897, 898 and 985
+- [1000](1000-a-new-disk-ended-another-machine.md) A new disk ended the membership of another machine
+- [1001](1001-a-copy-that-is-written-in-place.md) A copy that is written into the existing files is noticed
+- [1002](1002-a-copy-from-before-the-upgrade.md) A folder from before the upgrade lost commits beside an empty one
+- [1003](1003-a-marker-gives-way-to-silence.md) A retired voter's marker no longer stalls a restore of 0.2.0
+- [1004](1004-the-room-was-held-only-once.md) The room for a voter's next start was held only once
+- [1005](1005-a-restart-renewed-the-wait-for-a-voter.md) A voter that could not write its log kept its seat by restarting
+- [1006](1006-the-voters-limits-tried-again.md) The limits of the voters, tried again
+- [1007](1007-attacks-on-the-voters.md) Attacks on the fixes of the voters that nobody had staged
+- [1008](1008-a-recruit-waited-for-a-relabelled-voter.md) A recruit waited for a voter that had lost its label
+- [1009](1009-a-recruit-took-the-wrong-seat.md) A recruit took the seat of a voter that was only down
+- [1010](1010-a-label-at-another-address.md) A label at another address does not show that a log is lost
+- [1011](1011-a-learner-with-the-newest-log.md) A learner with the newest log prevented every election
 
 ### Leaders, links and turns
 
@@ -288,6 +300,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [897](897-overstays-are-in-the-ledger.md) The count of overstays is in the ledger
 - [898](898-an-old-refusal-was-replayed-as-a-success.md) An old refusal was replayed as a success
 - [899](899-attacks-on-copies-handovers-and-suspects.md) Attacks on slow holders, handovers and suspect blocks
+- [1020](1020-the-ageing-run-timed-the-verification.md) The ageing run timed the verification of the tables
+- [1021](1021-waits-beside-a-slow-run-still-double.md) Waits beside a slow run still double
+- [1022](1022-attacks-on-the-fixes-of-stalls.md) Attacks on the fixes of stalls
+- [1023](1023-an-upgraded-log-is-not-a-restored-one.md) A folder of 0.2.0 went on with a later copy
+- [1024](1024-attacks-on-the-newest-fixes-of-the-voters.md) Attacks on the newest fixes of the voters
+- [1025](1025-the-log-took-the-room-of-its-next-start.md) The log took the room of its next start
+- [1026](1026-a-reader-waited-for-a-cut-off-holder.md) A reader waited for a holder that nobody could call
 
 ### Copies and disks
 
@@ -333,6 +352,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [915](915-a-running-node-finds-the-records-that-its-start-missed.md) A running node finds the records that its start missed
 - [916](916-new-anchors-do-not-starve-a-third-copy.md) New anchors do not starve a leased commit's third copy
 - [917](917-a-second-reading-of-910-to-914.md) A second reading of 910 to 914
+- [1040](1040-a-spare-copy-was-released-while-a-promise-could-list-it.md) A spare copy was released while a promise could still list it
+- [1041](1041-a-leased-commit-was-lost-to-a-start-that-could-not-read-it.md) A leased commit was lost to a start that could not read it
+- [1042](1042-a-right-block-was-coded-against-a-wrong-one.md) A right block was coded against a wrong one
+- [1043](1043-categories-of-intervals-had-no-default-id.md) Categories of intervals had no default id
+- [1044](1044-attacks-on-915-916-975-976-and-987.md) Attacks on 915, 916, 975, 976 and 987
+- [1045](1045-the-tests-of-660-to-677-fail-without-their-fixes.md) The tests of 660 to 677 fail without their fixes
+- [1046](1046-a-full-disk-wrote-over-a-hidden-block.md) A full disk wrote over a hidden block
+- [1047](1047-a-start-released-the-chain-of-a-hidden-block.md) A start released the chain of a hidden block
+- [1048](1048-a-node-kept-differences-without-their-base.md) A node kept differences without their base
 
 ### Memory
 
@@ -366,6 +394,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [717](717-reads-without-disks-over-http.md) No client could reach the fix for reads on full disks
 - [718](718-a-grant-that-had-ended.md) Paused gateways used grants that had ended
 - [719](719-files-for-small-nodes.md) `ingest` could not send a file of wide rows to a cluster with a small node
+- [1060](1060-uploads-that-outlast-their-grants.md) Uploads that stopped halfway added up at a holder
+- [1061](1061-batches-of-unknown-size-beside-a-run.md) The early 429 missed batches of unknown size, and struck beside idle rows
+- [1062](1062-cones-at-a-small-gateway.md) A small gateway received cones that only the large nodes could hold
+- [1063](1063-large-reads-on-full-disks-in-pieces.md) A large window of an old commit answered 503 on full disks
+- [1064](1064-attacks-on-the-last-memory-fixes.md) Attacks on 715 to 719 and 997, and one more copy of a large parcel's rows
+- [1065](1065-a-small-leader-passes-its-memory.md) A leader of 128 MiB passes its memory by a few percent
 
 ### Security and limits
 
@@ -406,6 +440,19 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [936](936-two-gaps-of-the-disk-quota.md) Two gaps of the disk quota stay open
 - [937](937-two-sentences-of-security-md.md) Two sentences of SECURITY.md allow more than in 0.2.0
 - [938](938-second-reading-of-the-security-fixes.md) Fixes 925 to 931 and their tests, checked by someone who did not write them
+- [1080](1080-blocks-within-the-quota.md) New blocks took a user past the disk quota
+- [1081](1081-no-records-over-a-fallen-limit.md) A user over a fallen disk quota added records
+- [1082](1082-a-stall-is-for-readers.md) Every token saw whether a forecast was stalled
+- [1083](1083-a-proof-needs-the-token.md) The proof was a route that needed no token, and outlasted a revocation
+- [1084](1084-the-dashboard-under-another-name.md) Under another name for loopback, the dashboard sent the token itself
+- [1085](1085-a-retention-took-the-pools-room.md) One request took the room that the pool keeps for other users' runs
+- [1086](1086-a-linked-file-stayed-readable.md) A node's file behind a link stayed readable
+- [1087](1087-attacks-on-the-thirteen-fixes.md) Who attacked each of the thirteen security fixes
+- [1088](1088-attacks-on-the-quota-and-the-proof.md) Attacks on the fixes 1080 to 1086
+- [1089](1089-a-killed-machine-refused-a-run.md) A killed machine made an ordinary user's run fail with 507
+- [1090](1090-a-waiting-run-missed-new-room.md) A run that waited for its quota missed the room that was made for it
+- [1091](1091-a-link-closed-another-file.md) A link in a node's folder made any file of its account private
+- [1092](1092-old-blocks-passed-a-nodes-memory.md) A run on its old blocks passed a node's memory, or stayed paused
 
 ### The compiler
 
@@ -448,6 +495,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [947](947-attacks-on-the-probes.md) Rows that emit nothing hide a small source beside a sink
 - [948](948-joins-need-a-sequence.md) NumPy's joins took any iterable
 - [949](949-two-more-finds-of-the-fuzzer.md) `np.heaviside` with a narrow integer, and no quantiles of booleans
+- [1100](1100-axes-indices-and-methods-that-python-rejects.md) Axes, indices and methods that Python rejects gave an answer
+- [1101](1101-more-names-of-arrays-of-no-dimensions.md) More names of an array of no dimensions, and names that are never read
+- [1102](1102-sources-that-few-rows-switch-on.md) A sink hid a small source that few rows switch on
+- [1103](1103-tests-of-type-and-masked-constants.md) `isinstance` of an array of no dimensions, and the sum of a masked constant
+- [1104](1104-the-compilers-fixes-attacked.md) Each fix of a wrong answer in the compiler and the sums, attacked
+- [1105](1105-the-tail-of-a-source-stopped-sound-runs.md) The tail of a large source stopped sound runs, and a code hid a small one
+- [1106](1106-an-array-that-waits-in-a-generator.md) `+=` missed an array of no dimensions that waited in a generator
+- [1107](1107-a-rewritten-chain-filled-the-disks.md) A rewritten chain filled the disks, and ended every lease
+- [1108](1108-attacks-on-1040-to-1042-and-1142.md) Attacks on 1040 to 1042 and on 1142
 
 ### Clients, exports and launchers
 
@@ -513,6 +569,23 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [967](967-two-ledgers-under-one-format-number.md) Two encodings of the ledger had one format number
 - [968](968-a-refused-batch-was-recorded.md) A batch that was refused as too large was recorded
 - [969](969-a-loaded-export-from-a-store-with-no-url.md) A loaded export from a store with no URL was not checked
+- [1120](1120-a-load-is-what-was-hashed.md) A biased coin passed for a function of its box
+- [1121](1121-a-half-sent-file-beside-a-small-node.md) A half-sent file could not be finished beside a small node
+- [1122](1122-a-refusal-beside-another-attempt.md) The client refused a batch that was in, or went in later
+- [1123](1123-default-ids-and-the-types-of-pandas.md) One file had two default ids
+- [1124](1124-a-lost-chunk-of-integers.md) A damaged export that xarray had read and closed was restored with zeros
+- [1125](1125-an-array-unpacked-by-the-models-attributes.md) A commit's array was unpacked by the model's attributes
+- [1126](1126-attacks-on-the-clients-fixes.md) Attacks on the client's fixes that had none on record
+- [1127](1127-a-refusal-after-a-lost-request.md) A batch was refused while a lost request could still record it
+- [1128](1128-categories-that-arrow-cannot-cast.md) A table with binned values had no default id
+- [1129](1129-a-lost-chunk-beside-a-whole-export.md) A field with a lost chunk was restored beside a whole export
+- [1130](1130-a-widened-array-unpacked-by-the-models-attributes.md) A commit's array of another type was unpacked by the model's attributes
+- [1131](1131-attacks-on-the-clients-last-fixes.md) Attacks on the client's last fixes, and a second reading of two tests
+- [1132](1132-attacks-on-1105-1106-and-1127-to-1130.md) Attacks on the last fixes of the client and the compiler
+- [1133](1133-a-small-count-weighted-by-height.md) A small source that a count switches on was lost if it had a profile
+- [1134](1134-a-recorded-batch-and-a-revoked-token.md) A recorded batch was refused for a revoked token
+- [1135](1135-lost-chunks-behind-a-function-or-a-copy.md) A lost chunk was restored through a function, a copy or a deleted export
+- [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md) A commit's narrowed integers were unpacked by the model's attributes
 
 ### Checks and costs
 
@@ -550,3 +623,15 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [995](995-the-keys-of-an-index.md) The default id missed the integer keys of an index
 - [996](996-attacks-on-the-client-and-the-upgrade.md) Attacks on the client's fixes, and on the upgrade
 - [997](997-a-refused-batch-took-memory.md) A batch that got 429 took a node past its memory
+- [1140](1140-changed-and-loosened-checks-read-again.md) The changed and the loosened checks, read again
+- [1141](1141-what-is-weaker-than-in-0-2-0.md) What is weaker than in 0.2.0
+- [1142](1142-a-node-that-joined-during-a-replay-kept-a-wrong-base.md) A node that joined during a replay kept a wrong base
+- [1143](1143-a-new-leader-passed-its-memory.md) A new leader passed its memory
+- [1144](1144-the-fifth-check-from-outside.md) The fifth check from outside
+- [1145](1145-a-read-held-its-window-twice.md) A read held its window twice, whatever the runs held
+- [1146](1146-the-threads-caches-of-a-small-node.md) The threads' caches took a third of a small node's headroom
+- [1147](1147-the-scan-at-a-start-took-64-mib.md) The scan at a start took 64 MiB on any node
+- [1148](1148-what-a-busy-leader-holds.md) A busy leader takes more than admission left for it
+- [1149](1149-large-parcels-in-use-added-up.md) Large parcels that were in use added up at a small holder
+- [1160](1160-a-linked-log-stayed-readable.md) A node's log behind a link stayed readable
+- [1161](1161-a-range-between-two-booleans.md) A range between two of NumPy's booleans gave an answer

@@ -1069,6 +1069,8 @@ for source, saying in {
     "round(FLOORS[n] > 0)": "TypeError",
     "np.quantile(FLOORS > x, 0.5)": "TypeError",
     "np.clip(x, 0)": "TypeError",
+    "np.arange(np.float64(x) > 0, True).sum()": "booleans differ",
+    "np.arange(False, FLOORS[n] > 0, 0.5).sum()": "booleans differ",
     "(DIRECTIONS * x).cumsum(True).sum()": "`axis`",
     "np.max(DIRECTIONS * x, (True,)).sum()": "`axis`",
     "np.concatenate([DIRECTIONS, DIRECTIONS * x], False).sum()": "`axis`",
@@ -1109,7 +1111,7 @@ CALLS = """
     np.min(M * x, 1, initial=1); np.sum(COVER[:n], initial=300); np.mean(SINGLES * x, dtype=float)
     np.eye(2, 3) * x; np.eye(3, k=n - 1); np.diag(M * x, 1); np.diag(M, n - 2); np.diag(V, n - 1)
     np.trace(M * x, 1); np.interp(x * 200, V * 100 + 90, V, period=360); (V * x).clip(1)
-    np.inner(x, M); np.arange(x if n < 9 else None, 9)
+    np.inner(x, M); np.arange(x if n < 9 else None, 9); np.arange(x > 0, True)
     np.digitize(x * 300, PRESSURES); np.digitize([850, x], PRESSURES, right=True)
     np.unique(V // 2 * n, return_counts=True); np.nan_to_num(np.log(V * n), neginf=-9, posinf=9)
     [1, 2, 1, n].index(1, 1); (n, 2, n, 1).index(n, -2, 3); DEFAULTS._replace(rate=x)

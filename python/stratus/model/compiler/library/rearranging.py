@@ -102,6 +102,8 @@ def arange(start, /, stop=None, step=1, dtype=None):
     # Two calls, since a float `stop` on another path must not make this range one of floats.
     if stop is None:
         return _range(0, start, step, dtype)
+    if np.asarray(start).dtype.kind == "b" and np.asarray(stop).dtype.kind == "b":
+        _ = stop - start  # NumPy subtracts them, which its own booleans refuse.
     return _range(start, stop, step, dtype)
 
 
