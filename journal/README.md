@@ -635,3 +635,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1149](1149-large-parcels-in-use-added-up.md) Large parcels that were in use added up at a small holder
 - [1160](1160-a-linked-log-stayed-readable.md) A node's log behind a link stayed readable
 - [1161](1161-a-range-between-two-booleans.md) A range between two of NumPy's booleans gave an answer
+- [1162](1162-the-checks-after-the-last-fixes.md) The checks after the last fixes
