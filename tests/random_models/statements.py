@@ -220,7 +220,10 @@ ORDINARY = [
     _rare("math of float32", "out_ = math.sqrt(SINGLES[$N])"),
     _rare("unsigned table", "out_ = (int(LAND[0]) - int(LAND[$N])) / 16"),
     _rare("narrow table", "out_ = float(LAND[$N] * LAND[3]) / 16"),
-    _rare("round to digits", "out_ = round(2.675 + $N, 2)"),
+    _rare(
+        "round to digits",
+        "n_ = int($N)\nout_ = round(2.675 + n_, 2) + round(np.float64(2.675) + n_, 2) / 4",
+    ),
     _rare("minimum of NaN", "out_ = 1.0 * math.isnan(min(math.nan, $F))"),
     _rare("median of NaN", "out_ = 1.0 * math.isnan(np.median(np.array([math.nan, 0.5, 1.0])))"),
     _rare(
