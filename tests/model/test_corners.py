@@ -1069,6 +1069,8 @@ for source, saying in {
     "round(FLOORS[n] > 0)": "TypeError",
     "np.quantile(FLOORS > x, 0.5)": "TypeError",
     "np.clip(x, 0)": "TypeError",
+    "np.fmod(1.5, None) + x": "not None",
+    "np.arctan2(WEIGHTS, None).sum()": "not None",
     "np.arange(np.float64(x) > 0, True).sum()": "booleans differ",
     "np.arange(False, FLOORS[n] > 0, 0.5).sum()": "booleans differ",
     "(DIRECTIONS * x).cumsum(True).sum()": "`axis`",

@@ -84,7 +84,8 @@ def fold(flow: Flow, function: Callable[..., Any], /, *arguments: Any, **keyword
             named = {name: _protected(flow, value) for name, value in keywords.items()}
             given = [_protected(flow, value) for value in arguments]
             result = function(*given, **named)
-    except TypeError:
+    except (AttributeError, TypeError):
+        # NumPy's functions look for a method of their name on an argument that is no number.
         return NotImplemented
     except (ArithmeticError, LookupError, ValueError) as error:
         flow.fail(f"{type(error).__name__}: {error}")
