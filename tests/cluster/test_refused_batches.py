@@ -212,3 +212,56 @@ def test_a_recorded_batch_is_not_refused_for_a_token_that_was_revoked_since(
     # A loop that repeats the call must end.
     with pytest.raises(stratus.AccessError):
         simulation.observe(FEW, id="a")
+
+
+def test_a_batch_is_not_refused_for_a_failure_that_is_cleared_before_it_arrives(
+    uneven, name, monkeypatch
+):
+    model = stratus.Model(state={"t": "f4"}, observation={"t": "f4"})
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.t = 1 / cell.t
+
+    client = stratus.connect(uneven.nodes[0].url, uneven.token, discover=False)
+    simulation = client.simulation(name, model, {"t": 0}, shape=(2, 2, 2))
+    simulation._check = simulation._small_sums = None
+    with pytest.raises(stratus.ModelError):
+        simulation.run(1)
+    simulation.cancel()
+    deliver = hold_first_batch(monkeypatch)
+    with pytest.raises(stratus.Error) as refusal:
+        simulation.observe(FEW, id="a")
+    # A loop that repeats the call must end.
+    with pytest.raises(stratus.ModelError):
+        simulation.observe(FEW, id="a")
+    simulation.clear_failure()
+    assert deliver().status == 200
+    assert refusal.type is stratus.UnavailableError
+
+
+def test_a_refusal_beside_another_threads_call_is_true_when_it_is_given(uneven, name, monkeypatch):
+    simulation, exchange = opened(uneven, name, uneven.nodes[:1]), Attempt._exchange
+    outcomes = []
+
+    def beside_another_call():
+        uneven.set_limits(name, disk_bytes=1)
+        try:
+            outcomes.append(simulation.observe(FEW, id="a"))
+        except stratus.CapacityError:
+            outcomes.append(list(simulation.batches()))
+        uneven.set_limits(name, disk_bytes=1 << 30)
+
+    def held(self, connection, method, path, *arguments):
+        if "/batches/" not in path:
+            return exchange(self, connection, method, path, *arguments)
+        monkeypatch.setattr(Attempt, "_exchange", exchange)
+        beside_another_call()
+        answer = exchange(self, connection, method, path, *arguments)
+        beside_another_call()
+        return answer
+
+    monkeypatch.setattr(simulation._transport.latencies, "hedge_after_s", lambda *_: 600)
+    monkeypatch.setattr(Attempt, "_exchange", held)
+    ack = simulation.observe(FEW, id="a")
+    assert outcomes == [[], ack]
