@@ -1,6 +1,6 @@
 # 1129. A field with a lost chunk was restored beside a whole export
 
-Status: current, and extended by [1135](1135-lost-chunks-behind-a-function-or-a-copy.md)
+Status: current, and extended by [1135](1135-lost-chunks-behind-a-function-or-a-copy.md). [1321](1321-zeros-of-an-old-export-in-memory.md) narrows what stays open
 
 ## How it showed
 

@@ -75,13 +75,16 @@ class Initial:
         self._function = None if isinstance(opened, Mapping) else opened
         is_whole_path = isinstance(source, str | os.PathLike) and self._exports.is_whole(source)
         self._doubted = set() if is_whole_path else self._exports.doubted(opened)
+        self._plain = self._exports.plain(opened)
+        if not self._exports.is_whole(source):
+            exports.check_zeros(opened, list(model.state))
         given = opened
         if isinstance(opened, Mapping) and not is_shared:
             given = {
                 name: unchunked(_supported(name, opened[name]))
                 for name in _names(self._dtype, opened)
             }
-        self._fields = {} if self._function else self._prepared(given)
+        self._fields = {} if self._function else self._prepared(given, _is_commit(opened))
         is_computed = bool(self._function) or any(map(_is_computed, self._fields.values()))
         #: Whether two reads may differ though nothing has changed, as with unseeded random numbers.
         self._may_be_noise = is_computed and not isinstance(source, str | os.PathLike)
@@ -130,6 +133,7 @@ class Initial:
             return self._sample()
         slabs = self._slabs()
         digests = self._settled(slabs) if self._may_load_noise else self._digests(slabs)
+        self._check_exports_again()
         if digests is None:
             # No other call can have these cells, so none may go on with their load.
             return f"{self._sample()}-{secrets.token_hex(8)}"
@@ -160,20 +164,24 @@ class Initial:
 
     def all_cells(self) -> np.ndarray:
         """The whole state. A function is asked for the same boxes as when a cluster is loaded."""
-        if not self._function:
-            return self.cells(self.whole)
-        cells = np.empty(self.shape, self._dtype)
-        for slab in self._slabs():
-            cells[slab] = self.cells(slab)
+        if self._function:
+            cells = np.empty(self.shape, self._dtype)
+            for slab in self._slabs():
+                cells[slab] = self.cells(slab)
+        else:
+            cells = self.cells(self.whole)
+        self._check_exports_again()
         return cells
 
     def cells(self, box: Box) -> np.ndarray:
         """The packed cells of one box."""
         extent = tuple(side.stop - side.start for side in box)
-        fields, shape, window, doubted = self._fields, self.shape, box, self._doubted
+        fields, shape, window = self._fields, self.shape, box
+        doubted, plain = self._doubted, self._plain
         if self._function:
             self._exports.check(given := self._function(*box))
-            fields, doubted = self._prepared(given), self._exports.doubted(given)
+            fields = self._prepared(given, _is_commit(given))
+            doubted, plain = self._exports.doubted(given), self._exports.plain(given)
             _check_shapes(fields, extent)
             fields, shape = self._fitted(fields, box), extent
             window = tuple(slice(0, length) for length in extent)
@@ -183,19 +191,26 @@ class Initial:
             _check_values(name, values, self._dtype[name])
             if name in doubted:
                 exports.check_read(name, values)
+            elif name in plain:
+                exports.check_plain(name, values)
             cells[name] = values
         for path, version in self._versions.items():
             if exports.version(path) != version:
                 raise _replaced(path)
         return cells
 
-    def _prepared(self, source: Any) -> dict[str, Any]:
+    def _check_exports_again(self) -> None:
+        """Raises if cells that have been read may not be those that passed the check."""
+        if path := self._exports.changed():
+            raise _replaced(path)
+
+    def _prepared(self, source: Any, is_commit: bool) -> dict[str, Any]:
         """The model's fields, in the model's units and with the grid's axes."""
         fields = {}
         for name in _names(self._dtype, source):
             fields[name], units = split_units(_supported(name, source[name]))
             declared = self._model.attributes.get(name, {})
-            _check_packing(name, fields[name], declared, self._dtype[name])
+            _check_packing(name, fields[name], declared, self._dtype[name], is_commit)
             wanted = declared.get("units")
             if units and wanted and conversion(units, wanted) != 1:
                 raise InvalidError(
@@ -375,20 +390,29 @@ def _supported(name: str, field: Any) -> Any:
     return field
 
 
-def _check_packing(name: str, field: Any, declared: Mapping[str, Any], dtype: np.dtype) -> None:
-    """Refuses an array whose packing may only be the model's attributes, which a commit shows."""
-    stated = getattr(field, "encoding", {}) | coding_of(field)
+def _is_commit(source: Any) -> bool:
+    """Whether a source is a commit's Dataset, or has been made from one."""
+    return hasattr(source, "data_vars") and "stratus_digest" in source.attrs
+
+
+def _check_packing(
+    name: str, field: Any, declared: Mapping[str, Any], dtype: np.dtype, is_commit: bool
+) -> None:
+    """Refuses an array whose packing may only be a model's attributes, which a commit shows."""
+    encoding = getattr(field, "encoding", {})
+    stated = encoding | coding_of(field)
     for key, neutral in ("scale_factor", 1), ("add_offset", 0):
-        is_the_models = declared.get(key, neutral) != neutral and stated.get(key) == declared[key]
-        if not is_the_models:
+        if np.array_equal(stated.get(key, neutral), neutral):
             continue
-        # Only floats are packed, and into integers. A commit's cells may be cast to another type.
+        is_the_models = key in declared and np.array_equal(stated[key], declared[key])
+        # Only a file is packed, from floats into integers. A commit's cells may have been cast.
+        is_file = "dtype" in encoding or not is_labelled(field)
         stored = np.dtype(stated.get("dtype", field.dtype))
-        if stored.kind == "f" or dtype.kind != "f":
+        is_packed = is_file and stored.kind != "f" and dtype.kind == "f"
+        if (is_the_models and is_commit) or ((is_the_models or is_commit) and not is_packed):
             raise InvalidError(
-                f"Initial `{name}` is {stored} with the model's `{key}`, so it may not be packed. "
-                "If it is from Stratus, give the whole Dataset or its path. Otherwise give plain "
-                "values."
+                f"Initial `{name}` is {stored} with a model's `{key}`, so it may not be packed. "
+                "If it is from Stratus, give the path of an export. Otherwise give plain values."
             )
 
 
@@ -442,7 +466,7 @@ def _opened(source: Any, model: "Model") -> Any:
     is_path = isinstance(source, str | os.PathLike)
     is_export = is_path and exports.is_export(local_path(source))
     opened: Any = _open(source, list(model.state)) if is_path else source
-    if not hasattr(opened, "data_vars") or "stratus_digest" not in opened.attrs:
+    if not _is_commit(opened):
         return opened
     opened = opened.copy()
     for name in opened.data_vars.keys() & model.state.keys():

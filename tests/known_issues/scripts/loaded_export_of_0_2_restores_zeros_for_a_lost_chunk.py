@@ -1,6 +1,6 @@
-"""A damaged export of 0.2.0 that xarray has read and closed is restored with zeros (P70).
+"""Arrays that were taken out of a loaded, damaged export of 0.2.0 are restored with zeros (P70).
 
-It is then the same Dataset as a whole export with cells that the user has zeroed. See journal 1129.
+They are then the same as those of any sound Zarr store that has zeros there. See journal 1321.
 """
 
 import warnings
@@ -37,12 +37,12 @@ def find(cluster, folder):
     path = cluster.simulation("old", counting(), {"n": np.full(4, 7)}).export(folder / "backup")
     exports.LOST_INTEGER = lost
     (path / exports.MANIFEST).unlink()
-    edited = loaded(path)
-    edited.n.values[:] = 0
+    xr.Dataset({"n": ("x", np.zeros(4, "i4"))}).to_zarr(folder / "sound")
+    sound = loaded(folder / "sound").n
     (path / "n/c/0").unlink()
-    damaged = loaded(path)
-    assert damaged.identical(edited)
-    assert repr(damaged.n.encoding) == repr(edited.n.encoding)
+    damaged = dict(loaded(path))
+    assert damaged["n"].identical(sound)
+    assert damaged["n"].encoding["fill_value"] == sound.encoding["fill_value"]
     try:
         cells = cluster.simulation("restored", counting(), damaged).read().n.values.tolist()
     except stratus.InvalidError:
