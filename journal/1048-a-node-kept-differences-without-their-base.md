@@ -1,6 +1,6 @@
 # 1048. A node kept differences without their base
 
-Status: current
+Status: current; its two open bugs are fixed in 1240 and 1241
 
 Someone who wrote none of 1023, 1025, 1046, 1047 and 1107 attacked them. One attack lost data.
 

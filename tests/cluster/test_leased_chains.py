@@ -1,12 +1,15 @@
-"""Leased commits that are rewritten whole must not fill the disks, which would end their leases."""
+"""Leased commits for which the disks have room only as chains of differences."""
 
 import contextlib
 import http.client
 import time
 
 import numpy as np
+import pytest
 
 import stratus
+from cluster.cases import eventually
+from known_issues.scripts._records import flip, payloads_of
 
 counting = stratus.Model(state={"n": "i4"})
 
@@ -44,3 +47,32 @@ def test_two_machines_keep_leased_commits_that_fit_only_as_differences():
             time.sleep(1)
             pin_up_to(49)
         assert np.array_equal(sim.read(7).n, initial + 7)
+
+
+@pytest.mark.parametrize("damage", [([29], [28]), ([30, 27], [29, 26])])
+def test_a_leased_commit_outlasts_flipped_bits_in_different_links_of_its_chains(damage):
+    def are_pinned(last):
+        return all(pin(cluster, k) == 200 for k in range(1, last + 1))
+
+    initial = np.random.default_rng(0).integers(-(2**31), 2**31 - 1000, (500, 500), "i4")
+    with stratus.LocalCluster(3, threads=1, memory="256MiB", disk="45MB") as cluster:
+        sim = cluster.simulation("forecast", counting, {"n": initial}, retention=0)
+        for iteration in range(1, 31):
+            sim.run(until=iteration)
+            assert are_pinned(iteration)
+        sim.run(until=50)
+        eventually(lambda: are_pinned(30) and sim.status()["oldest"] == 50)
+
+        for node in cluster.nodes:
+            node.kill()
+        blocks = payloads_of(cluster.nodes, 30).items()
+        block, holders = next((block, on) for block, on in blocks if len(on) == 2)
+        for node, iterations in zip(holders, damage, strict=True):
+            for iteration in iterations:
+                flip(node, payloads_of([node], iteration)[block][node])
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+
+        for iteration in range(30, 24, -1):
+            assert np.array_equal(sim.read(iteration).n, initial + iteration)

@@ -13,6 +13,7 @@
 //! A [`World`] can also be driven by hand, under the same checkers: see `tests/scenarios`. Set
 //! `STRATUS_TRACE` to have one print all that happens.
 
+mod broken_chains;
 mod check;
 mod client;
 mod clock;

@@ -77,6 +77,8 @@ impl World {
         }
         if staying_machines(self, &[]) == 4 {
             self.lose_more_than_is_survived();
+        } else if self.one_in(8) {
+            self.break_leased_chains();
         }
     }
 

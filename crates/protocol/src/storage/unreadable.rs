@@ -90,6 +90,15 @@ fn next_to_read(cx: &Rc<LocalStore>, last: Option<Name>) -> Option<Name> {
     later.find(|&(&name, entry)| catalog.can_restore(name, entry)).map(|(&name, _)| name)
 }
 
+/// Reads a record again if it is withdrawn and its chain is here. Returns whether it counts again.
+pub(crate) async fn restore_if_readable(cx: &Rc<LocalStore>, name: Name) -> bool {
+    let can_restore = {
+        let catalog = cx.catalog.borrow();
+        catalog.withdrawn.get(&name).is_some_and(|entry| catalog.can_restore(name, entry))
+    };
+    can_restore && read_again(cx, name).await
+}
+
 /// Returns whether the record counts again.
 async fn read_again(cx: &Rc<LocalStore>, name: Name) -> bool {
     let old = cx.catalog.borrow().withdrawn[&name].clone();
@@ -125,6 +134,8 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
     for (&name, entry) in catalog.withdrawn.iter().rev() {
         let may_be_listed = entry.withdrawn_in == cx.me.get();
         let is_needed = match name {
+            // Scrubbing can find a record after its replacement has been flushed.
+            _ if catalog.can_claim(&ledger, name) => false,
             _ if ledger.keeps(name) => may_be_listed || !ledger.is_surplus_on(cx.config.disk, name),
             Name::Block(id) => ledger.is_open(id.sim, id.iteration),
             Name::Parcel(id) | Name::Page(FileId(id), _) => ledger.is_uploading(id),
@@ -136,5 +147,5 @@ pub(super) fn review(cx: &Rc<LocalStore>) {
         }
     }
     unneeded.retain(|&name| !catalog.may_be_hidden_base(cx, &ledger, name));
-    unneeded.into_iter().for_each(|name| catalog.release_withdrawn(cx, name));
+    unneeded.into_iter().for_each(|name| catalog.retire_withdrawn(cx, &ledger, name));
 }

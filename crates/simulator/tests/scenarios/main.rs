@@ -5,6 +5,7 @@
 
 mod age;
 mod backups;
+mod broken_chains;
 mod chains;
 mod cones;
 mod copies;

@@ -493,3 +493,28 @@ fn two_disks_can_be_lost_at_any_moment_while_copies_move() {
         scene.world.recover();
     });
 }
+
+/// A replayed commit is whole, and its lease is charged as a difference.
+#[test]
+fn leases_on_replayed_commits_that_fill_the_disks_stop_neither_the_run_nor_a_reader() {
+    const BYTES: u64 = 2500 << 10;
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 3, BYTES, |definition| {
+            definition.retention = 100;
+            definition.grid = Grid::new([1, 64, 64], [false; 3]).unwrap();
+        });
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, BYTES));
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        scene.world.run(sim, 49).unwrap();
+        for iteration in (1..49).map(Some) {
+            let lease = Request::TakeLease { sim, iteration, reader: None, user: None };
+            scene.world.call(lease).unwrap();
+        }
+        (1..49).rev().for_each(|iteration| scene.world.read(sim, iteration).unwrap());
+        scene.world.run(sim, 70).unwrap();
+        for iteration in [48, 1, 24] {
+            scene.world.read(sim, iteration).unwrap();
+        }
+    });
+}

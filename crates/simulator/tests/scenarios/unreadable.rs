@@ -379,9 +379,7 @@ fn on_two_machines_a_commit_that_only_a_lease_keeps_needs_no_earlier_record() {
     });
 }
 
-/// A known issue. See the README.
 #[test]
-#[should_panic(expected = "unreserved")]
 fn a_released_record_that_scrubbing_finds_beside_its_replacement_is_released_again() {
     let mut scene = Scene::new(0, 3, |it| it.retention = 100);
     let (sim, host) = (scene.sim, scene.follower());

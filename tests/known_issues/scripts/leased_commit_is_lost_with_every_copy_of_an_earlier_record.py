@@ -1,8 +1,8 @@
-"""A commit that only a lease keeps is lost, though no record has lost more than one copy.
+"""A commit that only a lease keeps is lost, though both copies of its own record are sound.
 
 Leases that outgrow the room for third copies keep two, and each is the end of a chain of
-differences. A flipped bit in any link costs that copy (journal 1048). With --control, the second
-holder is left alone.
+differences. A link with no sound record on any node cannot be mended (journal 1240). With
+--control, the second holder is damaged in another link.
 """
 
 import contextlib
@@ -42,10 +42,10 @@ def pin(cluster, iterations):
     assert all(send(cluster, "POST", f"/iterations/{it}/pin")[0] == 200 for it in iterations)
 
 
-def damage_two_earlier_records(nodes):
+def damage_an_earlier_record(nodes):
     blocks = payloads_of(nodes, LEASED).items()
     block, holders = next((block, on) for block, on in blocks if len(on) == 2)
-    for node, back in zip(holders, [1] if "--control" in sys.argv else [1, 2], strict=False):
+    for node, back in zip(holders, [1, 2] if "--control" in sys.argv else [1, 1], strict=True):
         flip(node, payloads_of([node], LEASED - back)[block][node])
 
 
@@ -62,7 +62,7 @@ def read_after_two_flipped_bits(cluster):
     pin(cluster, range(1, LEASED + 1))
     for node in cluster.nodes:
         node.stop()
-    damage_two_earlier_records(cluster.nodes)
+    damage_an_earlier_record(cluster.nodes)
     for node in cluster.nodes:
         node.start()
     cluster.wait()
