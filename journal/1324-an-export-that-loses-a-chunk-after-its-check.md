@@ -1,6 +1,6 @@
 # 1324. An export that lost a chunk after its check was restored
 
-Status: current
+Status: current, and extended by [1328](1328-an-export-copied-over-during-its-restore.md)
 
 **How it showed.** We attacked [1135](1135-lost-chunks-behind-a-function-or-a-copy.md). A chunk of integers was deleted between the check of an export and the hashing of its cells. The simulation started with -2147461723 there (P70).
 

@@ -20,8 +20,10 @@ class CheckedExports:
         self._fields = fields
         #: For each path, and each store's name, whether it holds an export.
         self._found: dict[Path | str, bool] = {}
-        #: For each local export that is still to be read, its version and files when checked.
-        self._checked: dict[Path, tuple[tuple[int, int] | None, set[str]]] = {}
+        #: For each local export that is still to be read, its files' versions when it was checked.
+        self._versions: dict[Path, dict[str, tuple[int, int] | None]] = {}
+        #: Each other export, with the digest that it had.
+        self._remotes: list[tuple[Any, str]] = []
         self._lock = threading.Lock()
 
     def check(self, source: Any) -> None:
@@ -30,21 +32,27 @@ class CheckedExports:
             for path in paths_given(source, self._fields) - self._found.keys():
                 if is_export := exports.is_export(path):
                     if path in paths_behind(source, self._fields):
-                        self._checked[path] = exports.version(path), switching.files(path)
+                        files = switching.files(path)
+                        self._versions[path] = {it: exports.version(path / it) for it in files}
                     exports.check(path, self._fields)
                 self._found[path] = is_export
             for remote in remotes_given(source, self._fields):
                 if str(remote) not in self._found:
-                    self._found[str(remote)] = exports.check_remote(remote, self._fields)
+                    if digest := exports.check_remote(remote, self._fields):
+                        self._remotes.append((remote, digest))
+                    self._found[str(remote)] = bool(digest)
         for name in self.doubted(source):
             exports.check_loaded(name, source[name])
 
-    def changed(self) -> Path | None:
-        """A local export that has been replaced since it was checked, or has lost a file."""
+    def changed(self) -> object:
+        """An export that has changed since it was checked, if any. A remote one is read again."""
         with self._lock:
-            for path, (version, files) in self._checked.items():
-                if exports.version(path) != version or not all((path / f).exists() for f in files):
+            for path, versions in self._versions.items():
+                if any(exports.version(path / name) != was for name, was in versions.items()):
                     return path
+            for remote, digest in self._remotes:
+                if exports.check_remote(remote, self._fields) != digest:
+                    return remote
         return None
 
     def is_whole(self, source: Any) -> bool:

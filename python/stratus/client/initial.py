@@ -201,8 +201,8 @@ class Initial:
 
     def _check_exports_again(self) -> None:
         """Raises if cells that have been read may not be those that passed the check."""
-        if path := self._exports.changed():
-            raise _replaced(path)
+        if (export := self._exports.changed()) is not None:
+            raise _replaced(export)
 
     def _prepared(self, source: Any, is_commit: bool) -> dict[str, Any]:
         """The model's fields, in the model's units and with the grid's axes."""
