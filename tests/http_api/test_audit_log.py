@@ -136,11 +136,12 @@ def test_a_nodes_file_that_was_moved_to_another_disk_is_made_private(tmp_path, n
         assert moved.stat().st_mode & 0o077 == 0
 
 
-def test_a_link_in_a_nodes_folder_does_not_close_a_file_that_is_not_the_nodes(tmp_path):
+@pytest.mark.parametrize("name", ["notes", "cluster-ca.pem", "raft.log"])
+def test_a_link_in_a_nodes_folder_does_not_close_a_file_that_is_not_the_nodes(tmp_path, name):
     shared = tmp_path / "passwd"
     shared.touch()
     shared.chmod(0o644)
     with stratus.LocalCluster(2, tmp_path / "cluster", threads=1) as cluster:
-        (cluster.nodes[0].dir / "notes").symlink_to(shared)
+        (cluster.nodes[0].dir / name).symlink_to(shared)
     with stratus.LocalCluster(2, tmp_path / "cluster", threads=1):
         assert shared.stat().st_mode & 0o777 == 0o644

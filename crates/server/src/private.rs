@@ -11,9 +11,17 @@ use rustix::fs::Mode;
 const OTHERS: u32 = 0o077;
 /// It marks a folder that accounts share, such as `/tmp`.
 const STICKY: u32 = 0o1000;
-/// The files that a node writes have one of these names, or begin with one of these prefixes.
-const OWN_NAMES: [&str; 4] = ["records", "epochs", "seeds", "crash"];
-const OWN_PREFIXES: [&str; 3] = ["raft.", "cluster-", "address-"];
+/// The files in which a node keeps something. Those named for its cluster and its address are empty.
+const OWN_NAMES: [&str; 8] = [
+    "records",
+    "epochs",
+    "seeds",
+    "crash",
+    "raft.redb",
+    "raft.redb.aside",
+    "raft.label",
+    "raft.stamp",
+];
 
 /// Makes every file and folder that this process creates from now on private.
 pub fn create_only_private_files() {
@@ -39,9 +47,7 @@ pub fn close_folder(dir: &Path) {
 /// A link is followed only if it has the name of a file that a node writes. Any other may lead to a
 /// file that others need.
 fn is_nodes_file(entry: &DirEntry) -> bool {
-    let name = entry.file_name().to_string_lossy().into_owned();
-    let has_own_name = OWN_NAMES.contains(&name.as_str())
-        || OWN_PREFIXES.iter().any(|prefix| name.starts_with(prefix));
+    let has_own_name = OWN_NAMES.iter().any(|&name| entry.file_name() == name);
     entry.file_type().is_ok_and(|it| it.is_file()) || has_own_name && entry.path().is_file()
 }
 
