@@ -1,7 +1,10 @@
 // Asks the node that served this page. The token lasts as long as the tab, and is never in a URL.
 
-const TOKEN = "stratus-token";
+const TOKEN = "stratus-login";
 const REQUEST_TIMEOUT_MS = 20_000;
+
+// The page of 0.2.0 kept the pasted token itself, which must not go to a stopped node's port.
+sessionStorage.removeItem("stratus-token");
 
 export class Refusal extends Error {
   constructor({ kind, message }) {
