@@ -42,7 +42,7 @@ class Fuzzer:
         self.modules = seeds.hostile_modules([*seeds.DEEDS, seeds.ENDLESS])
         self.hostile = Counter()
         self.key = int.from_bytes(hashlib.sha256(clients[0].token.encode()).digest()[:8])
-        self.signature = Verifier(clients[0].token, [], None)._sign("challenge-a")
+        self.signature = Verifier(clients[0].token, [], None)._sign("challenge-a-127.0.0.1:1")
         coordinates = {"x": {"dimensions": ["x"], "values": [*range(SHAPE[1])], "dtype": "i4"}}
         metadata = {"dimensions": ["y", "x"], "coordinates": coordinates, "deadline_s": 9}
         self.definition = definition(periodic=[False, True], retention=2, metadata=metadata)

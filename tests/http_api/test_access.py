@@ -4,6 +4,7 @@ import re
 import time
 from dataclasses import replace
 from pathlib import Path
+from urllib.parse import quote
 
 import pytest
 
@@ -109,6 +110,13 @@ def test_a_proof_needs_a_valid_token_and_not_only_its_key(admin):
     admin.ok("DELETE", "/v1/tokens/prover")
     assert admin.send("GET", "/v1/simulations").status == 200
     assert ask(path).error == ask(challenge("stratus_made-up")).error == UNAUTHENTICATED
+
+
+def test_an_overheard_challenge_cannot_ask_which_addresses_are_members(cluster, admin):
+    stranger, path = replace(admin, token=None), challenge(cluster.token)
+    for address in "127.0.0.1:2", *(node.url.removeprefix("http://") for node in cluster.nodes):
+        altered = path.replace(quote("127.0.0.1:1"), quote(address))
+        assert stranger.send("GET", altered).error == UNAUTHENTICATED
 
 
 def test_a_proof_does_not_show_the_nodes_folder(cluster, admin):

@@ -38,7 +38,7 @@ async function provedAccount(hash, key) {
   const hmac = { name: "HMAC", hash: "SHA-256" };
   const signer = await crypto.subtle.importKey("raw", hash, hmac, false, ["sign"]);
   const sign = async (text) => base64(await crypto.subtle.sign(hmac, signer, bytesOf(text)));
-  const signature = await sign(`challenge-${nonce}`);
+  const signature = await sign(`challenge-${nonce}-${dialled}`);
   const query = new URLSearchParams({ key, nonce, dialled, signature });
   const signal = AbortSignal.timeout(PROOF_TIMEOUT_MS);
   const answer = await fetch(`v1/whoami?${query}`, { signal, cache: "no-store" });

@@ -76,7 +76,7 @@ class Verifier:
         """A new nonce, and the path that asks the node at the address `dialled` to sign it."""
         nonce = secrets.token_hex(16)
         query = {"key": self._key, "nonce": nonce, "dialled": dialled}
-        query["signature"] = self._sign(f"challenge-{nonce}")
+        query["signature"] = self._sign(f"challenge-{nonce}-{dialled}")
         return nonce, f"/v1/whoami?{urlencode(query)}"
 
     def _sign(self, text: str) -> str:

@@ -38,7 +38,7 @@ struct Challenge {
     nonce: String,
     /// The address that the client is connected to.
     dialled: SocketAddr,
-    /// The signature of `challenge-NONCE`, which has no space and so is no proof.
+    /// The signature of `challenge-NONCE-DIALLED`, which has no space and so is no proof.
     signature: String,
 }
 
@@ -79,7 +79,7 @@ async fn answer(
     }
     let signer = hmac::Key::new(hmac::HMAC_SHA256, &find_hash(server, key).await?);
     let signature = BASE64_URL_SAFE_NO_PAD.decode(signature).unwrap_or_default();
-    hmac::verify(&signer, format!("challenge-{nonce}").as_bytes(), &signature)
+    hmac::verify(&signer, format!("challenge-{nonce}-{dialled}").as_bytes(), &signature)
         .map_err(|_| unknown_token())?;
     let Identity { address, folder, .. } = &server.identity;
     if dialled != *address && is_a_members_plain_address(server, dialled).await? {
