@@ -23,11 +23,11 @@ import stratus
 from cluster.cases import Case, eventually, nudging
 from http_api.client import Client
 from stratus.client.connections import Attempt
-from stratus.client.proof import Verifier
+from stratus.client.proof import CLUSTER_HEADER, Verifier
 
 
 @contextlib.contextmanager
-def listening(port, node=None, *, lies=False, closes=False, own_status=200):
+def listening(port, node=None, *, lies=False, closes=False, own_status=200, cluster_id=None):
     """A program that records what it hears, and passes it on to `node` if there is one."""
     heard = []
 
@@ -46,6 +46,8 @@ def listening(port, node=None, *, lies=False, closes=False, own_status=200):
                     status, body = answer.status, answer.read()
             self.send_response(status)
             self.send_header("Content-Length", str(len(body)))
+            if cluster_id is not None:
+                self.send_header(CLUSTER_HEADER, cluster_id)
             self.end_headers()
             self.wfile.write(body)
 
@@ -84,6 +86,24 @@ def test_whoever_has_a_stopped_nodes_port_gets_no_token(wounded, index, relays, 
             with pytest.raises(stratus.AccessError):
                 stratus.connect(url, wounded.token)
     assert wounded.token not in str(heard)
+
+
+def test_strangers_who_refuse_the_token_in_the_clusters_name_are_passed_over():
+    with stratus.LocalCluster(5, threads=1) as cluster, contextlib.ExitStack() as stack:
+        secret = cluster.create_token("ada", "read")
+        client = stratus.connect([node.url for node in cluster.nodes], secret)
+        refusal = Client(cluster.nodes[0].url, None).send("GET", "/v1/whoami?a")
+        forgery, strangers = {"own_status": 401, "cluster_id": refusal.headers[CLUSTER_HEADER]}, []
+        for node in cluster.nodes[3:]:
+            node.kill()
+            strangers.append(stack.enter_context(listening(node.http_port, **forgery))[1])
+        for node in cluster.nodes[:3]:
+            client._transport.endpoints.avoid(node.url)
+        assert client.simulations() == []
+        assert all(strangers)
+        cluster.revoke_token("ada")
+        with pytest.raises(stratus.AccessError):
+            client.simulations()
 
 
 def test_a_node_that_knows_no_proofs_is_said_to_need_an_upgrade():
