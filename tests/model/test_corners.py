@@ -1012,6 +1012,54 @@ def asks_for_the_class_of_an_array_of_no_dimensions(x, n):
     return np.asarray(x).__class__ is np.ndarray
 
 
+RATES, COUNT = (np.array(1.5), np.array(2.5), np.array(3.5)), np.array(3)
+
+
+@agrees
+def scales_sequences_by_arrays_of_no_dimensions(x, n):
+    wind = [1.0, x]
+    wind *= COUNT
+    turned = np.where(x > 0, 1, -1) * (x, 2.0)
+    return np.sum(wind) + len(wind) + np.sum(turned) + len([x] * np.int64(n))
+
+
+@stopped("an array on some paths")
+def multiplies_a_list_by_what_is_an_array_on_one_path(x, n):
+    return len([x] * (COUNT if n else np.int64(2)))
+
+
+@agrees
+def asks_through_map_whether_a_number_is_an_array(x, n):
+    return sum(map(isinstance, [np.array(x), abs(np.array(x > 0))], [np.ndarray] * 2))
+
+
+@agrees
+def asks_whether_the_size_of_a_boolean_array_is_an_array(x, n):
+    return 2 * isinstance(abs(np.array(x > 0)), np.ndarray)
+
+
+@stopped("another name")
+def adds_to_a_converted_constant_array_of_no_dimensions(x, n):
+    first = second = COUNT.astype(float)
+    second += x
+    return first
+
+
+for source, saying in {
+    "isinstance(RATES[n % 3], float)": "an array on some paths",
+    "isinstance(RATES[:2][n % 2], float)": "an array on some paths",
+    "hasattr(RATE, '__len__')": "`isinstance`",
+    "getattr(np.array(x), '__len__', None) is None": "`isinstance`",
+    "RATE.__class__ is np.ndarray": "`isinstance`",
+    "round(RATE)": "TypeError",
+    "math.trunc(RATE)": "TypeError",
+    "{RATE: x}[0.5]": "TypeError",
+}.items():
+    function = eval(compile(f"lambda x, n: x + ({source})", __file__, "eval"))
+    function.__name__ = source
+    stopped(saying)(function)
+
+
 @stopped("readonly")
 def adds_to_a_constant_array_of_no_dimensions(x, n):
     rate = RATE
@@ -1073,6 +1121,8 @@ for source, saying in {
     "np.arctan2(WEIGHTS, None).sum()": "not None",
     "np.arange(np.float64(x) > 0, True).sum()": "booleans differ",
     "np.arange(False, FLOORS[n] > 0, 0.5).sum()": "booleans differ",
+    "np.arange(n, dtype=bool).sum()": "TypeError",
+    "(DIRECTIONS * x)[..., 0, ...].sum()": "only one",
     "(DIRECTIONS * x).cumsum(True).sum()": "`axis`",
     "np.max(DIRECTIONS * x, (True,)).sum()": "`axis`",
     "np.concatenate([DIRECTIONS, DIRECTIONS * x], False).sum()": "`axis`",
@@ -1100,6 +1150,7 @@ for source, saying in {
 
 M, V = np.array([[5.0, 1.0, 2.0], [3.0, -4.0, 0.5]]), np.arange(4.0)
 DEFAULTS = collections.namedtuple("Settings", "rate limit")(1.0, 2.0)
+OCTETS, EXTREMES = np.array([5, 2, 200, 9], "u1"), np.array([-32768, 300, -7, 1200], "i2")
 CALLS = """
     np.linalg.norm(M * x, axis=1); np.linalg.norm(V * x, 1); np.linalg.norm(V * x, np.inf)
     np.linalg.norm(M * x, 3, 0); np.linalg.norm(M * x, 1); np.linalg.norm(M * x, "fro")
@@ -1114,6 +1165,10 @@ CALLS = """
     np.eye(2, 3) * x; np.eye(3, k=n - 1); np.diag(M * x, 1); np.diag(M, n - 2); np.diag(V, n - 1)
     np.trace(M * x, 1); np.interp(x * 200, V * 100 + 90, V, period=360); (V * x).clip(1)
     np.inner(x, M); np.arange(x if n < 9 else None, 9); np.arange(x > 0, True)
+    np.arange(OCTETS[n], 3); np.arange(EXTREMES[0], EXTREMES[n], 9000)
+    np.arange(0, 2**60 + n, 2**59) // 2**59
+    np.arange(FLOORS[n] > 0, 4, np.True_); np.arange(0.1, x, 0.1, dtype="f4")
+    np.arange(0, x * 1e-300, 1e300); np.percentile(EXTREMES[: n + 1], 30)
     np.digitize(x * 300, PRESSURES); np.digitize([850, x], PRESSURES, right=True)
     np.unique(V // 2 * n, return_counts=True); np.nan_to_num(np.log(V * n), neginf=-9, posinf=9)
     [1, 2, 1, n].index(1, 1); (n, 2, n, 1).index(n, -2, 3); DEFAULTS._replace(rate=x)

@@ -13,6 +13,8 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from stratus.model.compiler import merging
 from stratus.model.compiler.assembly import allocation_of
 from stratus.model.compiler.errors import UserCodeError
@@ -220,7 +222,7 @@ class Aliases:
                 seen.add((id(value), path))
                 if isinstance(value, Scalar) and not path:
                     found.add(value)
-                elif self.is_constant_array(value) and not path:
+                elif not path and (self.is_constant_array(value) or _has_no_dimensions(value)):
                     found.add(_CONSTANT)
                 waiting += self._steps_back(value, path, before)
         return found
@@ -242,6 +244,11 @@ class Aliases:
         keeper, path = self._keepers[number]
         kept = (it for it in self._kept if _root(it.keeper) == _root(keeper))
         return [(it.value, path) for it in kept if before is None or it.at.clock < before]
+
+
+def _has_no_dimensions(value: Any) -> bool:
+    """An item of a constant tuple or list is still the array itself."""
+    return isinstance(value, np.ndarray) and value.ndim == 0
 
 
 def _root(keeper: Any) -> Any:

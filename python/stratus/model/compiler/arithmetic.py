@@ -327,7 +327,10 @@ def unary(flow: Flow, function: Callable[[Any], Any], value: Any) -> Any:
         raise UserCodeError(UNKNOWN_BOOLEAN)
     if type.dtype == "b1":
         if type.origin is Origin.NUMPY and function in (operator.invert, operator.abs):
-            return typed(~truth(flow, value), type) if function is operator.invert else value
+            if function is operator.invert:
+                return typed(~truth(flow, value), type)
+            # `value` itself may stand for an array of no dimensions, and the result does not.
+            return value if flow.as_in_0_2 else typed(truth(flow, value), type)
         if type.origin is Origin.NUMPY:
             raise UserCodeError(UNKNOWN_BOOLEAN)
         type = NumberType("i8", type.origin)

@@ -400,6 +400,8 @@ def _is_basic(index: Any) -> bool:
 def _select(flow: Flow, of: Array, index: Any) -> Array:
     """The view that integers, slices, `None` and `...` select."""
     parts = list(index) if isinstance(index, tuple) else [index]
+    if sum(part is ... for part in parts) > 1:
+        raise UserCodeError("an index can have only one `...`.")
     spare = of.ndim - sum(part is not None and part is not ... for part in parts)
     if spare < 0:
         raise UserCodeError(f"this array has {of.ndim} dimensions, and is given more indices.")

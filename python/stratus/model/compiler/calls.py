@@ -80,7 +80,7 @@ def call(
         return flow.cases(function, lambda it: call(flow, it, arguments, keywords))
     if isinstance(function, Method):
         result = call(flow, function.function, (function.subject, *arguments), keywords)
-        return _converted(flow, function.subject, result) if _converts(function) else result
+        return _converted(flow, function.subject, result) if _converts(flow, function) else result
     if isinstance(function, types.MethodType) and not _is_random(function):
         return call(flow, function.__func__, (function.__self__, *arguments), keywords)
     if isinstance(function, functools.partial):
@@ -107,7 +107,7 @@ def call(
     if isinstance(function, functools._lru_cache_wrapper):
         flow.aliases.note_kept(function, result, flow.moment())
         return _read_only(flow, result)
-    is_users = _calls_for_the_user(flow.frame)
+    is_users = calls_for_the_user(flow.frame)
     if is_users and is_numpys and function.__name__ in _KEEP_DTYPES and "dtype" not in keywords:
         result = arrays.made_from_lists(flow, result, arguments[: _KEEP_DTYPES[function.__name__]])
     if is_users and isinstance(result, Scalar) and any(function is it for it in _MAKE_ARRAYS):
@@ -118,14 +118,14 @@ def call(
     return result
 
 
-def _calls_for_the_user(frame: Frame) -> bool:
+def calls_for_the_user(frame: Frame) -> bool:
     """`map` and `reduce` pass on the result of the user's choice of function."""
     passes_on = frame.code in (builtins.mapped.__code__, builtins.reduce.__code__)
     return passes_on or not registry.is_library(frame.code, frame.globals)
 
 
-def _converts(method: Method) -> bool:
-    return isinstance(method.subject, Scalar) and _name(method.function).endswith("astype")
+def _converts(flow: "ModelFlow", method: Method) -> bool:
+    return flow.may_be_array(method.subject) and _name(method.function).endswith("astype")
 
 
 def _converted(flow: "ModelFlow", subject: Scalar, result: Any) -> Any:

@@ -64,7 +64,7 @@ def _is_data(value: Any, containers: tuple[type, ...] = ()) -> bool:
 
 def _protected(flow: Flow, value: Any) -> Any:
     """A function that is given a table as `out=` must not change the user's own."""
-    is_masked = isinstance(value, MaskedTable)
+    value, is_masked = flow.as_in_python(value), isinstance(value, MaskedTable)
     if isinstance(value, np.ndarray):
         value = value.view(np.ndarray if is_masked else type(value))
         value.flags.writeable = False

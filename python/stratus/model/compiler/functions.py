@@ -156,7 +156,7 @@ def _mapped(count: int, on_numbers: Callable[..., Any]) -> Callable[..., Any]:
 
 def _fail_for_an_array(flow: Flow, value: Any) -> None:
     """An array of no dimensions passes for a number, but has no `__round__` or `__trunc__`."""
-    if isinstance(value, Scalar) and value in flow.no_dimensions:
+    if flow.is_array(value):
         flow.fail("TypeError: only NumPy's functions round an array. Use `float` first")
     if isinstance(value, Scalar):
         flow.refuse_for_an_array(value, "only NumPy's functions round an array. Use `float` first.")

@@ -101,12 +101,13 @@ def _pick(flow: Flow, items: Sequence[Any], index: Value) -> Any:
     if is_table and kinds and len(rows) > MAX_SELECTED_CONSTANTS:
         layout = struct.Struct("<" + "".join("d" if kind == F64 else "q" for kind in kinds))
         table = flow.table(b"".join(layout.pack(*row) for row in rows))
-        return _load(type, table.offset(index * layout.size))
-    leaves = [flow.value(*pair) for pair in zip(rows[0], kinds, strict=True)]
-    for number, row in enumerate(rows[1:], 1):
-        chosen, triples = index.equals(number), zip(row, leaves, kinds, strict=True)
-        leaves = [flow.select(chosen, *triple) for triple in triples]
-    item = merging.build(type, iter(leaves))
+        item = _load(type, table.offset(index * layout.size))
+    else:
+        leaves = [flow.value(*pair) for pair in zip(rows[0], kinds, strict=True)]
+        for number, row in enumerate(rows[1:], 1):
+            chosen, triples = index.equals(number), zip(row, leaves, kinds, strict=True)
+            leaves = [flow.select(chosen, *triple) for triple in triples]
+        item = merging.build(type, iter(leaves))
     flow.aliases.note_sources(item, items)
     return item
 

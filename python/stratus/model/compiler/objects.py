@@ -162,6 +162,8 @@ def overrides(value: Any, name: str) -> bool:
 def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING) -> Any:
     if isinstance(value, Choice):
         return flow.cases(value, lambda option: attribute(flow, option, name, default))
+    if flow.may_be_array(value) and _tells_an_array(value, name, default):
+        flow.refuse_for_an_array(value, "this may be an array. Use `isinstance`.")
     if isinstance(value, View):
         found = value.get(flow, name) if name in value.names() else _MISSING
     elif is_constant(value):
@@ -177,6 +179,12 @@ def attribute(flow: "ModelFlow", value: Any, name: str, default: Any = _MISSING)
     if found is _MISSING and default is _MISSING:
         flow.refuse(_explain_missing(flow, value, name), value)
     return default if found is _MISSING else found
+
+
+def _tells_an_array(number: Any, name: str, default: Any) -> bool:
+    """Whether an attribute, or the lack of it, tells a number from an array of no dimensions."""
+    differs = hasattr(np.ndarray, name) != hasattr(python_type(number), name)
+    return name == "__class__" or (differs and default is not _MISSING)
 
 
 def _check_method_of_number(flow: "ModelFlow", number: Any, name: str) -> None:
@@ -229,7 +237,7 @@ def _get_from_dict(flow: "ModelFlow", mapping: Any, key: Any, default: Any = Non
     """A constant key needs no search."""
     if is_constant(key):
         try:
-            found = mapping.get(key, default)
+            found = mapping.get(flow.as_in_python(key), default)
         except TypeError as error:
             flow.fail(f"TypeError: {error}")
         return from_outside(flow, found, "an item")
@@ -258,8 +266,6 @@ def _of_symbolic(flow: "ModelFlow", value: Any, name: str) -> Any:
         if name in like_an_array:
             return like_an_array[name]
     if name == "__class__":
-        if isinstance(value, Scalar):
-            flow.refuse_for_an_array(value, "this may be an array. Use `isinstance`.")
         return python_type(value)
     found = _class_attribute(value, name)
     if name == "_replace" and found is not _MISSING and not overrides(value, name):

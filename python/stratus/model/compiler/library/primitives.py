@@ -67,8 +67,8 @@ def _hashed_parts(value: Any) -> tuple[Any, ...]:
 
 
 def _has_no_hash(flow: Any, value: Any) -> bool:
-    if isinstance(value, Scalar):
-        if value in flow.no_dimensions:
+    if flow.may_be_array(value):
+        if flow.is_array(value):
             return True
         flow.refuse_for_an_array(value, "a key cannot hold an array. Use `float` or `int` first.")
         return False
@@ -126,16 +126,16 @@ as_in_0_2 = primitive(lambda flow: flow.as_in_0_2)
 
 
 @intrinsic(isinstance, fold=False)
-def is_instance(flow: Flow, value: Any, classes: Any, /) -> bool:
+def is_instance(flow: Any, value: Any, classes: Any, /) -> bool:
     if not is_constant(classes):
         raise UserCodeError("`isinstance` needs constant classes.")
     type = number_type(value)
     answer = issubclass(python_type(value), classes)
-    if type and flow.is_users_line() and issubclass(np.ndarray, classes) != answer:
+    if type and flow.calls_for_the_user() and issubclass(np.ndarray, classes) != answer:
         # NumPy has one `True`, so its identity does not show that it came from an array.
         if flow.is_array(value) and not isinstance(value, np.bool_):
             return not answer
-        if isinstance(value, Scalar) or flow.is_array(value):
+        if flow.may_be_array(value):
             flow.refuse_for_an_array(value, "this is an array on some paths. Use `float` first.")
     if type and not is_constant(value):
         possible: list[Any] = [int] * (type.may_be_integer or type.may_be_empty)

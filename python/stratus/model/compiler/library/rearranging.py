@@ -98,21 +98,55 @@ def arange(start, /, stop=None, step=1, dtype=None):
     if as_in_0_2():
         if stop is None:
             start, stop = 0, start
-        return _range(start, stop, step, dtype)
+        return _range_of_0_2(start, stop, step, dtype)
     # Two calls, since a float `stop` on another path must not make this range one of floats.
     if stop is None:
         return _range(0, start, step, dtype)
-    if np.asarray(start).dtype.kind == "b" and np.asarray(stop).dtype.kind == "b":
-        _ = stop - start  # NumPy subtracts them, which its own booleans refuse.
     return _range(start, stop, step, dtype)
 
 
 def _range(start, stop, step, dtype):
+    """NumPy finds the count and the second item in the types of the arguments, where they may wrap
+    round. It finds the other items from the first two, in the type of the result."""
+    _check_dtype_of_range(start, stop, step, dtype)
+    wide = float if np.asarray(start + stop + step).dtype.kind == "f" else int
+    if not math.isfinite(step):
+        raise ValueError("the step is not finite")
+    if _is_wide(start) and _is_wide(stop) and _is_wide(step):
+        start, stop, step = wide(start), wide(stop), wide(step)
+    count = _count_of_range(stop - start, step)
+    kind = wide if dtype is None else np.dtype(dtype).type
+    if count > 2 and kind is np.bool_:
+        raise TypeError("a range of booleans has at most two items")
+    made = np.zeros(count, kind)
+    for index in range(count):
+        if index < 2:
+            made[index] = start + step if index else start
+        elif kind is not np.bool_:
+            made[index] = made[0] + kind(np.int64(index)) * (made[1] - made[0])
+    return made
+
+
+def _is_wide(number):
+    return np.asarray(number).dtype.itemsize == 8
+
+
+def _count_of_range(span, step):
+    ratio = span / step
+    has_underflowed = ratio == 0 and span != 0 and (span > 0) == (step > 0)
+    return 1 if has_underflowed else max(math.ceil(ratio), 0)
+
+
+def _check_dtype_of_range(start, stop, step, dtype):
     if (
         dtype is not None
         and np.asarray(start + stop + step).dtype.kind == "f" != np.dtype(dtype).kind
     ):
         refuse("make the range of floats first, and then use `.astype(int)`.")
+
+
+def _range_of_0_2(start, stop, step, dtype):
+    _check_dtype_of_range(start, stop, step, dtype)
     if np.asarray(start + stop + step).dtype.kind == "f":
         if not math.isfinite(step):
             raise ValueError("the step is not finite")
