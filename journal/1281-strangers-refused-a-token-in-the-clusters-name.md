@@ -12,4 +12,5 @@ Over HTTPS the certificate proves a refusal, so nothing changes.
 **Test.** `test_strangers_who_refuse_the_token_in_the_clusters_name_are_passed_over`. It fails without the fix.
 
 **Cost.** On loopback, a call with a revoked token tries every node before it fails. If half of the nodes or more then hang, it fails only at its timeout.
-Whoever has the ports of most of a client's addresses can still end a call that the others are slow to answer. That is a denial of service, and shows no secret.
+Whoever has the ports of most of a client's addresses can still end a call that the others are slow to answer. That is a known issue, and shows no secret.
+The client cannot tell it from a revoked token beside a node that hangs, which would otherwise get no `AccessError`.

@@ -174,8 +174,8 @@ def test_a_tab_that_was_signed_in_to_0_2_sends_its_token_no_more(cluster, page, 
     page.goto(cluster.url)
     page.evaluate("secret => sessionStorage.setItem('stratus-token', secret)", cluster.token)
     page.reload()
-    expect(page.locator("#login")).to_be_visible()
     assert page.evaluate("sessionStorage.length") == 0
+    expect(page.locator("#login")).to_be_visible()
 
 
 def test_a_storm_with_a_paused_node_names_the_node(cluster, forecast, weather, page, expect):

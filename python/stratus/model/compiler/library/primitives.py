@@ -15,7 +15,6 @@ from stratus.model.compiler.values import (
     HeapList,
     Instance,
     Origin,
-    Scalar,
     describe,
     is_constant,
     number_type,
