@@ -70,6 +70,10 @@ impl Network {
         self.tickets.range((id, Op(0))..=(id, Op(u64::MAX))).count()
     }
 
+    pub fn has_call(&self, from: ProcessId, to: HostId) -> bool {
+        self.calls.values().any(|call| (call.from, call.to) == (from, to))
+    }
+
     pub fn heal(&mut self) {
         self.cuts.clear();
     }

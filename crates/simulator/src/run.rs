@@ -35,6 +35,15 @@ pub struct Violation {
     pub message: String,
 }
 
+/// What is done for a cluster once its faults have ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Operator {
+    /// Enlarges full disks, and removes destroyed machines if too few others are left.
+    Strict,
+    /// Also ends the waits that are known issues.
+    Helpful,
+}
+
 /// Runs one seed, printing every event and effect if `tracing`.
 pub fn simulate(seed: u64, tracing: bool) -> Result<Report, Violation> {
     let mut world = World::new(seed);
@@ -96,23 +105,35 @@ impl World {
     /// Heals every fault. Then requires that no data is lost, that work continues even with one
     /// broken node, and that nothing is left after everything is deleted.
     pub fn recover(&mut self) {
+        self.recover_with(Operator::Helpful);
+    }
+
+    /// Like [`World::recover`], but nobody gives seeds, declares a loss, or removes the former node
+    /// of a host that still runs. Each of those stands in for a known issue, on which this fails.
+    pub fn recover_unaided(&mut self) {
+        self.recover_with(Operator::Strict);
+    }
+
+    fn recover_with(&mut self, operator: Operator) {
         self.trace(format_args!("healing"));
         (self.clients.active, self.clients.has_operator) = (false, true);
         self.every(Duration::from_secs(1), World::notice_paused_runs);
         self.heal();
-        self.consensus.are_losses_declared = true;
+        self.consensus.are_losses_declared = operator == Operator::Helpful;
         while staying_machines(self, &[]) < 2 {
             self.add_host(self.hosts.len() + 20);
         }
         self.until("every node is ready or has left", |world| {
-            world.hosts().into_iter().for_each(|host| world.reintroduce(host));
+            if operator == Operator::Helpful {
+                world.hosts().into_iter().for_each(|host| world.reintroduce(host));
+            }
             world.hosts().into_iter().all(|host| world.is_ready(host))
         });
         self.until("the last requests have ended", |world| world.clients.are_idle());
         // Two machines cannot make a third copy, which batches and drains wait for.
         // A voter's drain also waits while five machines are enrolled and fewer are left to vote.
         let is_draining = self.hosts().into_iter().any(|host| self[host].leaving);
-        self.remove_destroyed_machines(if is_draining { 5 } else { 3 });
+        self.remove_destroyed_machines(if is_draining { 5 } else { 3 }, operator);
         self.until("every drain has ended", |world| {
             world.hosts().into_iter().all(|host| world.is_ready(host) && !world.is_draining(host))
         });
@@ -120,7 +141,7 @@ impl World {
         self.exercise_all();
         self.await_repair();
         self.check_disk_accounts();
-        self.remove_destroyed_machines(5);
+        self.remove_destroyed_machines(5, operator);
         self.until("lost voters are replaced", |world| world.has_all_its_voters());
         self.consensus.are_losses_declared = false;
         self.hear_from_every_node();
@@ -180,20 +201,26 @@ impl World {
     /// so only the operator knows that its old node will never return. That node needs no removal
     /// while its machine has a host. The same holds for a node that was down when another disk
     /// moved to its machine, and so is listed under the label that this disk has left.
-    fn is_destroyed(&self, member: &Member) -> bool {
+    fn is_destroyed(&self, member: &Member, operator: Operator) -> bool {
         let host = &self[crate::HostId::of(member)];
         let has_new_disk = host.disk_id().is_some_and(|disk| disk != member.disk);
         let has_its_label = |machine: usize| format!("m{machine}") == member.machine;
         let is_elsewhere = host.address != member.address || !has_its_label(host.machine);
         let stays = |&it: &crate::HostId| has_its_label(self[it].machine) && !self[it].leaving;
-        host.retired || has_new_disk && is_elsewhere && !self.hosts().iter().any(stays)
+        let is_abandoned = has_new_disk && is_elsewhere && !self.hosts().iter().any(stays);
+        host.retired || is_abandoned && operator == Operator::Helpful
     }
 
     /// Removes destroyed machines, as an operator would, if fewer than `needed` machines are left.
     /// Until then the cluster does not accept fewer voters or copies.
-    fn remove_destroyed_machines(&mut self, needed: usize) {
+    fn remove_destroyed_machines(&mut self, needed: usize, operator: Operator) {
         let destroyed = |world: &World| {
-            world.ledger().members.iter().find(|it| world.is_destroyed(it)).map(|it| it.id)
+            world
+                .ledger()
+                .members
+                .iter()
+                .find(|it| world.is_destroyed(it, operator))
+                .map(|it| it.id)
         };
         while let Some(node) = destroyed(self).filter(|_| staying_machines(self, &[]) < needed) {
             self.until("it is missed", |world| {

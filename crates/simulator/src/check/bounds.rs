@@ -64,14 +64,15 @@ impl World {
             + ledger.runs.len();
         Promise::Bounds.require(listed == 0, format_args!("{}", self.describe_ledger()));
         let down = ledger.members.iter().filter(|it| it.health == NodeHealth::Down).count();
-        let absent = down + ledger.members.expelled().count();
+        let expelled = Vec::from_iter(ledger.members.expelled().map(|it| self.host_at(it.address)));
         for process in self.hosts.iter().filter_map(|host| host.process.as_ref()) {
             let (id, stored_bytes) = (process.id, process.store.usage().used_bytes);
             let (calls, held) = (self.network.calls_from(id), process.node.values_held());
             let how =
                 format_args!("{id} still has {stored_bytes} B on disk, {calls} calls, {held:?}");
             let is_empty = stored_bytes == 0 && held.iter().all(|&(_, count)| count == 0);
-            let summons = if self.leader() == Some(id.host) { absent } else { 0 };
+            let called = expelled.iter().filter(|&&to| self.network.has_call(id, to)).count();
+            let summons = if self.leader() == Some(id.host) { down + called } else { 0 };
             Promise::Bounds.require(is_empty && calls <= MAX_IDLE_CALLS + summons, how);
         }
     }

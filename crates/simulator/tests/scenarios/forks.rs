@@ -161,3 +161,30 @@ fn an_abandoned_fork_keeps_no_anchor_for_as_long_as_its_commit_is_read() {
         scene.world.read(sim, 7).unwrap();
     });
 }
+
+#[test]
+fn a_fourth_copy_of_a_forks_first_commit_is_given_up() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 6, |_| {});
+        let fork = scene.fork(0);
+        let child = make(&mut scene, fork).unwrap();
+        scene.world.await_repair();
+        let base = scene.world.ledger().simulations[&child].base;
+        let holders =
+            |world: &World| Vec::from_iter(world.ledger().checkpoints[&base].all_holders());
+        let mut held = holders(&scene.world).into_iter().flatten();
+        let node = held.find(|&it| Some(scene.host_of(it)) != scene.world.leader()).unwrap();
+        let host = scene.host_of(node);
+        // It lists its copies again while those that replace them are being written.
+        let others = scene.world.hosts().into_iter().filter(|&other| other != host);
+        others.for_each(|other| scene.world.set_disk_hung(other, true));
+        scene.world.set_paused(host, true);
+        scene.world.until("it is down", |world| !world.ledger().member(node).is_alive());
+        scene.world.pass(SECOND);
+        scene.world.set_paused(host, false);
+        scene.world.until("it is back", |world| world.ledger().member(node).is_alive());
+        scene.world.heal();
+        scene.world.until("four hold a block", |it| holders(it).iter().any(|it| it.len() > 3));
+        scene.world.check_disk_accounts();
+    });
+}

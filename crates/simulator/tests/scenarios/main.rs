@@ -30,6 +30,7 @@ mod stopping;
 mod stragglers;
 mod takeovers;
 mod traffic;
+mod unaided;
 mod unreadable;
 mod voters;
 mod wrong_bits;

@@ -182,6 +182,21 @@ fn a_drain_that_is_cut_short_leaves_five_voters() {
 }
 
 #[test]
+fn a_machine_that_is_destroyed_while_it_drains_counts_until_it_is_removed() {
+    each_seed(|seed| {
+        let (mut scene, host) = five_with_a_slow_drain(seed);
+        let node = scene.member(host).id;
+        scene.world.drain(host);
+        scene.world.until("it drains", |it| it.ledger().member(node).draining);
+        scene.world.destroy(host);
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.configured_voters(), 5);
+        scene.world.recover_unaided();
+        assert_eq!(scene.world.configured_voters(), 3);
+    });
+}
+
+#[test]
 fn a_machine_stays_enrolled_when_another_member_takes_its_address_and_its_label() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
