@@ -1,6 +1,6 @@
 # 1102. A sink hid a small source that few rows switch on
 
-Status: current
+Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 1105. The tail of a large source stopped sound runs, and a code hid a small one
 
-Status: current, and extended by [1133](1133-a-small-count-weighted-by-height.md)
+Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
 ## How it showed
 

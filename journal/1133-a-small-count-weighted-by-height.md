@@ -1,6 +1,6 @@
 # 1133. A small source that a count switches on was lost if it had a profile
 
-Status: current
+Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # 944. The probes of small sums stopped sound models
 
-Status: current
+Status: current, and extended by [1302](1302-every-observation-that-emits-is-probed.md)
 
 ## How it showed
 

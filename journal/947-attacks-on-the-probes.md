@@ -1,6 +1,6 @@
 # 947. Rows that emit nothing hide a small source beside a sink
 
-Status: current
+Status: replaced by [1302](1302-every-observation-that-emits-is-probed.md)
 
 A reader who did not write journal 944 attacked two of its parts, in the reference, which runs the nodes' kernel.
 

@@ -250,6 +250,52 @@ def test_nodes_take_a_sound_model_that_is_hard_to_probe(cluster, name, case):
     assert np.array_equal(simulation.run(5)["q"], wanted["q"])
 
 
+def _in_many_blocks(cluster, name, source, q, batch):
+    """Spreads a case's three cells over a long grid. Another handle sends the batch."""
+    model, initial = small_sums.stations(source), {"q": np.repeat(q, 2000) * 1.0, "density": 0.9}
+    batch = batch | {"x": 2000 * batch["x"] + np.arange(3000) % 2000}
+    cluster.simulation(name, model, initial)
+    other = cluster.open(name)
+    other.observe(batch)
+    return other, model, initial, batch
+
+
+@pytest.mark.parametrize("case", small_sums.LOST_IN_FEW_ROWS)
+def test_nodes_find_a_small_source_in_whichever_block_has_it(cluster, name, case):
+    simulation, *_ = _in_many_blocks(cluster, name, *small_sums.LOST_IN_FEW_ROWS[case])
+    with pytest.raises(stratus.ModelError, match=r"in iteration 1, .*too small"):
+        simulation.run(3)
+
+
+@pytest.mark.parametrize("case", small_sums.SOUND_IN_FEW_ROWS)
+def test_nodes_take_sound_values_in_whichever_block_has_them(cluster, name, case):
+    simulation, model, initial, batch = _in_many_blocks(
+        cluster, name, *small_sums.SOUND_IN_FEW_ROWS[case]
+    )
+    states = [stratus.reference(model, initial, [(1, batch)], it) for it in (5, 30)]
+    assert_same_bits(simulation.run(30), states[1])
+    assert len(simulation.blocks()) > 1
+    # A pulse has been large by now, so its old commit is computed again with no findings.
+    assert_same_bits(simulation.read(5), states[0])
+
+
+def test_blocks_that_had_findings_are_rebuilt_without_them():
+    floor = small_sums.SOUND_IN_FEW_ROWS["dry air in a plume"]
+    with stratus.LocalCluster(nodes=6) as cluster:
+        simulation, model, initial, batch = _in_many_blocks(cluster, "floor", *floor)
+        simulation.run(3)
+        voters = {node["id"] for node in cluster.status()["nodes"] if node["voter"]}
+        pairs = [{it["node"], it["replica"]} for it in simulation.blocks() if it["low"][0] < 2000]
+        holders = min(pairs, key=lambda pair: len(pair & voters))
+        victims = [node for node in cluster.nodes if node.id in holders]
+        for node in victims:
+            node.kill()
+        if 2 * len(holders & voters) > len(voters):
+            victims[0].start()
+        assert_same_bits(simulation.run(5), stratus.reference(model, initial, [(1, batch)], 5))
+        assert not any("do not match the commit" in node.log.read_text() for node in cluster.nodes)
+
+
 def test_small_values_stay_legal_after_large_ones_and_in_a_fork(cluster, name):
     model = small_sums.model_of(small_sums.steady, lifetime=1)
     simulation = cluster.simulation(name, model, small_sums.INITIAL)

@@ -569,3 +569,132 @@ def test_a_sink_does_not_hide_a_small_count_that_is_weighted_by_height(case):
     batch["x"][1501], batch["count"][1501], batch["base"][1501] = 2, 9, 9999
     with pytest.raises(ModelError, match="`q` are too small"):
         stratus.reference(model, {"q": np.zeros(3)}, [(1, batch)], 10)
+
+
+def stations(source, fold=None):
+    """A model whose trigger emits `source(obs, cell, iteration)`, unless that is `None`."""
+    fields = {"rate": "f8", "base": "f8", "count": "i8"}
+    model = Model({"q": "f8", "density": "f8"}, fields, {"q": fold or Sum()}, lifetime=None)
+
+    @model.trigger
+    def trigger(obs, state, emit):
+        if (value := source(obs, state[int(obs.x)], state.iteration)) is not None:
+            emit(int(obs.x), q=value)
+
+    @model.aggregate
+    def aggregate(cell, total):
+        cell.q += total.q
+
+    return model
+
+
+def few_stations(others, *rows):
+    """3,000 rows at cell 0, but for some at cells 1, 2 and so on that nodes do not sample."""
+    given = {"x": 0.0, "rate": 0.0, "base": 0.0, "count": 0} | others
+    batch = {name: np.full(3000, value) for name, value in given.items()}
+    for cell, row in enumerate(rows, 1):
+        for name, value in (row | {"x": cell}).items():
+            batch[name][1499 + cell] = value
+    return batch
+
+
+def coded(obs, cell, now):
+    return (obs.rate if obs.count == 72469 else 0.0) - 0.1 * cell.q
+
+
+def in_a_band(obs, cell, now):
+    return 1e-12 * obs.count * (0 <= obs.base < 500) - 0.1 * cell.q
+
+
+def times_a_density(obs, cell, now):
+    return obs.rate * cell.density - 0.1 * cell.q
+
+
+def counted(obs, cell, now):
+    return 1e-12 * obs.count * cell.density - 0.1 * cell.q
+
+
+def over_a_density(obs, cell, now):
+    return obs.rate / cell.density - 0.1 * cell.q
+
+
+def nudging_or_a_source(obs, cell, now):
+    return (obs.base - cell.q) / 10 if obs.base > 0 else obs.rate
+
+
+def far_tail(obs, cell, now):
+    return obs.count * math.exp(-((obs.base / 20) ** 2)) - 0.1 * cell.q
+
+
+def stack(obs, cell, now):
+    return obs.rate * math.exp(-(((now - 50) / 10) ** 2)) if obs.count == 72469 else None
+
+
+def rain(obs, cell, now):
+    return -obs.rate * cell.q if obs.rate > obs.base else None
+
+
+def cubic(obs, cell, now):
+    return obs.rate * cell.q**3
+
+
+_CODE, _CONVERGED = {"count": 72469, "rate": 1e-12}, 290 + 1e-7
+
+#: For each case: the source, the first values of `q`, and the batch.
+LOST_IN_FEW_ROWS = {
+    "a large code": (coded, [0, 0, 0], few_stations({}, _CODE)),
+    "a large code and a front": (coded, [0, 0, 1e-10], few_stations({}, _CODE, {})),
+    "a floor at every station": (coded, [1e-12] * 3, few_stations({}, _CODE)),
+    "1e-8 beside that floor": (coded, [1e-12] * 3, few_stations({}, _CODE | {"rate": 1e-8})),
+    "a band": (in_a_band, [0, 0, 0], few_stations({"base": 2e3}, {"count": 3, "base": 9})),
+    "times a field": (times_a_density, [0, 0, 1e-12], few_stations({}, {"rate": 1e-9}, {})),
+    "over a field, in every row": (over_a_density, [0, 0, 0], few_stations({"rate": 1e-12})),
+    "over a field, beside a floor": (over_a_density, [1e-12] * 3, few_stations({}, {"rate": 1e-9})),
+    "a count times a field": (counted, [0, 0, 0], few_stations({}, {"count": 3})),
+    "one misfit among sources": (
+        nudging_or_a_source,
+        [0, _CONVERGED, 0],
+        few_stations({"rate": 1e-8}, {"base": 290}),
+    ),
+    "one misfit and one source": (
+        nudging_or_a_source,
+        [0, _CONVERGED, 0],
+        few_stations({}, {"base": 290}, {"rate": 1e-14}),
+    ),
+}
+
+SOUND_IN_FEW_ROWS = {
+    "a misfit": (nudging_or_a_source, [0, _CONVERGED, 0], few_stations({}, {"base": 290})),
+    "a threshold of rain": (rain, [1e-12] * 3, few_stations({"base": 5.0}, {"rate": 6})),
+    "a slight rate": (rain, [1e-12] * 3, few_stations({}, {"rate": 0.1}, {"rate": 1e-9})),
+    "dry air in a plume": (rain, [1e-12, 1, 0], few_stations({"rate": 0.1}, {"rate": 1e-12})),
+    "a puff far from the rain": (
+        rain,
+        [0, 1, 0],
+        few_stations({"rate": 0.1, "base": -1.0}, {"rate": 1e-12}),
+    ),
+    "a source that is off": (far_tail, [0, 1e-12, 0], few_stations({"base": 100.0}, {})),
+    "a weak stack and a strong one": (
+        stack,
+        [0, 0, 0],
+        few_stations({}, _CODE | {"rate": 1}, _CODE | {"rate": 1e-9}),
+    ),
+    "a cube at a front": (cubic, [0, 1e-4, 0], few_stations({"rate": 0.1}, {})),
+}
+
+
+@pytest.mark.parametrize("case", LOST_IN_FEW_ROWS)
+def test_a_small_source_is_found_in_whichever_rows_have_it(case):
+    source, q, batch = LOST_IN_FEW_ROWS[case]
+    with pytest.raises(ModelError, match="`q` are too small"):
+        stratus.reference(stations(source), {"q": q, "density": 0.9}, [(1, batch)], 1)
+
+
+@pytest.mark.parametrize("case", SOUND_IN_FEW_ROWS)
+def test_values_that_are_small_only_for_now_are_legal_in_whichever_rows_have_them(case):
+    source, q, batch = SOUND_IN_FEW_ROWS[case]
+    found, wanted = (
+        stratus.reference(stations(source, fold), {"q": q, "density": 0.9}, [(1, batch)], 30)
+        for fold in (Sum(), Sum(2**-24))
+    )
+    assert found.equals(wanted)

@@ -61,8 +61,14 @@ fn cold_cell_ns(model: &Model, kernel: &dyn Kernel) -> Result<f64, Box<dyn std::
     for iteration in 1..8 {
         let before = processor_time();
         let steps = state.iter().zip(&observations).map(|(old, observations)| {
-            let input =
-                Input { grid, region: old.region(), iteration, state: &state, observations };
+            let input = Input {
+                grid,
+                region: old.region(),
+                iteration,
+                state: &state,
+                observations,
+                in_doubt: &[],
+            };
             Ok(kernel.step(&input, &[])?.cells)
         });
         state = steps.collect::<Result<_, stratus_kernel::Failure>>()?;
@@ -95,7 +101,7 @@ fn fastest_step_ns(
     let observations = &[scatter(model, grid, near, count, &mut random)];
 
     let (input, started) =
-        (Input { grid, region, iteration: 1, state, observations }, Instant::now());
+        (Input { grid, region, iteration: 1, state, observations, in_doubt: &[] }, Instant::now());
     let mut fastest = f64::INFINITY;
     while started.elapsed().as_secs() < 1 {
         let before = processor_time();

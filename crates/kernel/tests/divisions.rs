@@ -2,12 +2,16 @@
 //! one step on the whole. The specimens are compiled from `tests/model/specimens.py`.
 #![cfg(feature = "wasm")]
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use proptest::prelude::*;
 use stratus_grid::{Block, Cells, Dtype, Grid, Origin, Region, RowFormat, Schema};
 use stratus_kernel::{
-    Failure, Fold, Input, Kernel, Model, Observations, Outcome, Statistic, load, load_sandbox,
+    Failure, Finding, Fold, Input, Kernel, LargeSums, Model, Observations, Outcome, Statistic,
+    load, load_sandbox,
 };
 
 struct Specimen {
@@ -28,6 +32,8 @@ struct Case {
     /// Whether to halve each block in turn, starting with the whole.
     splits: Vec<bool>,
     shards: usize,
+    /// The first row's number in its batch. Rows with high numbers are seldom sampled.
+    first_row: u32,
 }
 
 fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
@@ -39,7 +45,7 @@ fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
     (grid, numbers, places, splits, 1..4_usize).prop_map(
         |((shape, periodic), numbers, places, splits, shards)| {
             let grid = Grid::new(shape, periodic).expect("the shape is small");
-            Case { grid, numbers, places, splits, shards }
+            Case { grid, numbers, places, splits, shards, first_row: 0 }
         },
     )
 }
@@ -67,7 +73,8 @@ impl Case {
         let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
         let row = |(number, place): (usize, &[f64; 3])| {
             let position = (0..3).map(|a| place[a] * f64::from(shape[a] - u32::from(!periodic[a])));
-            let mut row = Origin::new(number as u64 % 3, number as u32).to_bytes().to_vec();
+            let mut row =
+                Origin::new(number as u64 % 3, self.first_row + number as u32).to_bytes().to_vec();
             pack(&model.observation, &mut position.chain(&mut numbers), &mut row);
             row
         };
@@ -102,7 +109,7 @@ impl Specimen {
             let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
             let parts = ["large", "small", "rounded", "large_count", "small_count"];
             model.statistics.extend(parts.map(named));
-            model.statistics.extend(["misfit", "small_state", "unsampled", "pulse"].map(named));
+            model.statistics.extend(["findings_in_time", "more_findings"].map(named));
         }
         assert_ne!(model.gauges().count(), 0);
         Specimen::of(model)
@@ -118,8 +125,19 @@ impl Specimen {
         let rows =
             Observations::sort(RowFormat::new(case.grid, &self.model.observation), &[rows.into()]);
         let (grid, state, observations) = (&case.grid, &[state], &[rows]);
-        self.sandbox
-            .step(&Input { grid, region: grid.whole(), iteration: 7, state, observations }, &[])
+        let (region, in_doubt) = (grid.whole(), &LargeSums::default().in_doubt(&self.model));
+        let input = Input { grid, region, iteration: 7, state, observations, in_doubt };
+        self.sandbox.step(&input, &[]).map(|it| self.judged(it))
+    }
+
+    /// Keeps what the ledger uses of the findings: the strongest, for a sum with no large value.
+    fn judged(&self, mut outcome: Outcome) -> Outcome {
+        for gauge in LargeSums::default().in_doubt(&self.model) {
+            let statistics = &mut outcome.statistics;
+            let finding = gauge.finding(statistics).filter(|_| !gauge.has_large_values(statistics));
+            statistics[gauge.findings()].fill(finding.map_or(-1, |it| it as i128));
+        }
+        outcome
     }
 
     /// Gives the region no more than the contract promises, and its rows in another order.
@@ -137,7 +155,9 @@ impl Specimen {
                 shares[share].push(Observations::sort(format, &[row.into()]));
             }
         }
-        let input = |observations| Input { grid, region, iteration: 7, state, observations };
+        let in_doubt = &LargeSums::default().in_doubt(model);
+        let input =
+            |observations| Input { grid, region, iteration: 7, state, observations, in_doubt };
         let totals = shares[1..].iter().map(|share| self.kernel.totals(&input(share)));
         self.kernel.step(&input(&shares[0]), &totals.collect::<Result<Vec<_>, _>>()?)
     }
@@ -150,7 +170,7 @@ impl Specimen {
             parts.push(outcome.cells);
         }
         let cells = Cells::assemble(case.grid.whole(), self.model.state.bytes(), &parts);
-        Ok(Outcome { cells, statistics })
+        Ok(self.judged(Outcome { cells, statistics }))
     }
 }
 
@@ -213,26 +233,45 @@ fn gauges_of_small_values_do_not_depend_on_the_division_or_the_path() {
     }
 }
 
+/// The findings that random cases have had.
+fn findings_in_divisions(
+    name: &str,
+    first_row: u32,
+    rows: usize,
+    bits: Range<u32>,
+) -> BTreeSet<i128> {
+    let (specimen, found) = (Specimen::named(name).with_gauges(), RefCell::new(BTreeSet::new()));
+    proptest!(ProptestConfig::with_cases(48), |(mut case in cases(rows), bits in bits)| {
+        case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
+        case.first_row = first_row;
+        let whole = specimen.whole(&case)?;
+        let places = specimen.model.gauges().map(|it| it.findings().start);
+        found.borrow_mut().extend(places.map(|at| whole.statistics[at]).filter(|&it| it >= 0));
+        prop_assert_eq!(specimen.divided(&case)?, whole);
+    });
+    assert!(!found.borrow().is_empty(), "no observation of {name} had a finding");
+    found.into_inner()
+}
+
 #[test]
-fn excuses_for_small_values_are_counted_once_in_every_division() {
-    for name in ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"] {
-        let (specimen, excused) = (Specimen::named(name).with_gauges(), std::cell::Cell::new(0));
-        proptest!(ProptestConfig::with_cases(48), |(mut case in cases(60))| {
-            case.numbers.iter_mut().for_each(|number| *number /= 4096.0);
-            let whole = specimen.whole(&case)?;
-            let named = specimen.model.statistics.iter().zip(&whole.statistics);
-            let counts = named.filter(|(it, _)| it.name.ends_with(":small_state"));
-            excused.set(excused.get() + counts.map(|(_, count)| count).sum::<i128>());
-            prop_assert_eq!(specimen.divided(&case)?, whole);
-        });
-        assert!(excused.get() > 0, "no observation of {name} was excused");
+fn findings_about_small_values_are_the_same_in_every_division() {
+    let names = ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"];
+    let found =
+        BTreeSet::from_iter(names.iter().flat_map(|it| findings_in_divisions(it, 0, 60, 12..13)));
+    assert!(found.contains(&(Finding::SampledSmallState as i128)), "no observation was excused");
+}
+
+#[test]
+fn findings_outside_the_sample_are_the_same_in_every_division() {
+    for name in ["storm", "storm_in_ranges", "barnes", "patchy", "mixed", "wary"] {
+        findings_in_divisions(name, 1_000_000, 12, 10..40);
     }
 }
 
 #[test]
 fn a_total_overflows_in_every_division_or_in_none() {
     let (specimen, looped) = (Specimen::named("brimming"), Specimen::named("brimming_in_a_loop"));
-    let outcomes = std::cell::RefCell::new(std::collections::BTreeSet::new());
+    let outcomes = RefCell::new(BTreeSet::new());
     proptest!(ProptestConfig::with_cases(1000), |(case in cases(24))| {
         let whole = specimen.whole(&case);
         prop_assert!(whole.as_ref().err().is_none_or(|f| f.message.contains("overflowed")));

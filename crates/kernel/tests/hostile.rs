@@ -38,7 +38,10 @@ fn step_with(model: &Model, kernel: &dyn Kernel) -> Result<Outcome, Failure> {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
-    kernel.step(&Input { grid, region: grid.whole(), iteration: 3, state, observations }, &[])
+    kernel.step(
+        &Input { grid, region: grid.whole(), iteration: 3, state, observations, in_doubt: &[] },
+        &[],
+    )
 }
 
 #[track_caller]
@@ -99,7 +102,8 @@ fn a_reach_cannot_wind_round_a_grid_until_memory_runs_out() {
     model.reach.emit = [128; 3];
     let grid = &Grid::new([1; 3], [true; 3]).unwrap();
     let state = &[Cells::new(grid.whole(), vec![0; 16])];
-    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations: &[] };
+    let input =
+        Input { grid, region: grid.whole(), iteration: 1, state, observations: &[], in_doubt: &[] };
     assert!(load(&model).unwrap().step(&input, &[]).unwrap_err().certain);
 }
 
@@ -147,7 +151,8 @@ fn a_fold_of_wide_spreads_can_be_cancelled_between_records() {
     let state = &[Cells::new(grid.whole(), vec![0; 60 * 16])];
     let row = [&Origin::new(4, 9).to_bytes()[..], &[0; 32]].concat().into();
     let observations = &[Observations::sort(RowFormat::new(*grid, &model.observation), &[row])];
-    let input = Input { grid, region: grid.whole(), iteration: 1, state, observations };
+    let input =
+        Input { grid, region: grid.whole(), iteration: 1, state, observations, in_doubt: &[] };
     assert!(kernel.step(&input, &[]).unwrap_err().message.contains("was cancelled"));
 }
 

@@ -42,7 +42,7 @@ pub fn run() -> anyhow::Result<()> {
         let state = &state.collect::<anyhow::Result<Vec<_>>>()?;
         let rows = take(&mut input, rows * format.row_bytes())?;
         let observations = &[Observations::sort(format, &[rows])];
-        let step = Input { grid: &grid, region, iteration, state, observations };
+        let step = Input { grid: &grid, region, iteration, state, observations, in_doubt: &[] };
         match kernel.as_ref().ok().and_then(|kernel| kernel.step(&step, &[]).ok()) {
             Some(outcome) => {
                 writeln!(output, "{}", serde_json::to_string(&outcome.statistics)?)?;

@@ -55,20 +55,20 @@ pub fn run() -> anyhow::Result<()> {
         Ok(kernel) => kernel,
         Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
     };
-    let step = |iteration: u64, cells: &Cells| {
+    let step = |iteration: u64, cells: &Cells, large_sums: &LargeSums| {
         let live = batches.iter().zip(&rows).filter(|(batch, _)| {
             let age = iteration.checked_sub(batch.first_iteration);
             age.is_some_and(|age| model.lifetime.is_none_or(|lifetime| age < lifetime))
         });
         let observations = &Vec::from_iter(live.map(|(_, rows)| rows.clone()));
-        let state = std::slice::from_ref(cells);
-        kernel.step(&Input { grid: &grid, region, iteration, state, observations }, &[])
+        let (state, in_doubt) = (std::slice::from_ref(cells), &large_sums.in_doubt(&model));
+        kernel.step(&Input { grid: &grid, region, iteration, state, observations, in_doubt }, &[])
     };
     let firsts = batches.iter().map(|batch| batch.first_iteration);
     let mut earlier = BTreeSet::from_iter(firsts.filter(|&first| first <= start));
     let mut large_sums = LargeSums::default();
     for iteration in start + 1..=until {
-        let outcome = match step(iteration, &cells) {
+        let outcome = match step(iteration, &cells, &large_sums) {
             Ok(outcome) => outcome,
             Err(failure) => return report(&mut output, &Report::Failure(failure.message)),
         };
@@ -79,7 +79,7 @@ pub fn run() -> anyhow::Result<()> {
                 let message = format!("in iteration {iteration}, {loss}");
                 return report(&mut output, &Report::Failure(message));
             };
-            if let Ok(past) = step(first, &cells) {
+            if let Ok(past) = step(first, &cells, &large_sums) {
                 large_sums.recall(&model, first, &past.statistics);
             }
         }

@@ -30,10 +30,10 @@ MAX_KEPT_MODULES = 32
 #: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
 GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
 #: The statistics that follow those, by what the sum's values are computed from.
-EXCUSES = {
+FINDINGS = {
     "observation": (),
-    "state": ("misfit", "small_state", "unsampled"),
-    "iteration": ("misfit", "small_state", "unsampled", "pulse"),
+    "state": ("findings", "more_findings"),
+    "iteration": ("findings_in_time", "more_findings"),
 }
 #: The most statistics that nodes take, with those of the gauges.
 MAX_STATISTICS = 256
@@ -124,7 +124,7 @@ def default_sums(transition: dict[str, Fold]) -> dict[str, float]:
 
 def _gauges(model: ResolvedModel, translation: "Translation") -> dict[str, tuple[str, ...]]:
     sums = [name for name in default_sums(model.transition) if name in translation.sources]
-    wanted = {name: GAUGE_PARTS + EXCUSES[translation.sources[name]] for name in sums}
+    wanted = {name: GAUGE_PARTS + FINDINGS[translation.sources[name]] for name in sums}
     gauges, room = {}, MAX_STATISTICS - len(model.statistics)
     for name in sorted(wanted, key=lambda it: len(wanted[it])):
         if (room := room - len(wanted[name])) >= 0:

@@ -1,12 +1,12 @@
 //! Tells a small source from a sound value that is small only for now.
 //!
 //! A value that is computed from the state or the iteration may be small because it has converged,
-//! or has yet to grow. Its size does not show that, but its response to a change does. So a few
-//! observations of each batch are triggered again, if their values are small.
+//! or has yet to grow. Its size does not show that, but its response to a change does. So an
+//! observation whose values are small is triggered again, in other states and iterations.
 
 use stratus_grid::Dtype;
 
-use crate::gauge::{Excuse, LARGE_QUANTA};
+use crate::gauge::{FLOOR_QUANTA, Finding, LARGE_QUANTA};
 use crate::{Failure, Gauge};
 
 /// Moving the state changes each value by at least half of this share, and at most all of it.
@@ -14,23 +14,26 @@ const MOVE: f64 = 1.0 / 1024.0;
 /// A misfit has converged if moving the state makes it this many times as large.
 const CONVERGED_RATIO: f64 = 16.0;
 /// A value is the tail of a switch if moving the state changes it by over this share, and scaling
-/// the state by one of these factors makes it large and this many times as large.
+/// the state by one of these factors makes it large and steeply larger.
 const STEEP_CHANGE: f64 = 0.01;
 const SWITCH_FACTORS: [f64; 2] = [17.0 / 16.0, 15.0 / 16.0];
-const SWITCH_RATIO: f64 = 1024.0;
+/// The tail of a switch or a pulse is this many times smaller than its peak.
+const TAIL_RATIO: f64 = 1024.0;
 /// Sizes that differ by less than this share are equal.
 const TOLERANCE: f64 = 1e-6;
 /// A value that is large within this many iterations is a pulse, however it grows.
 const SOON_ITERATIONS: u64 = 64;
 /// How far from the present iteration a pulse is looked for.
 const HORIZON_ITERATIONS: u64 = 1 << 16;
-/// This is beyond most thresholds, and a source of under 6e-11 times this is still small.
-const FAR_VALUE: f64 = 1024.0;
-/// Integers from 1 to this are tried as the code of a kind of observation.
-const LAST_CODE: u8 = 31;
+/// A field is faint if it is below this in one of the cells that the observation may read.
+pub(super) const FAINT_VALUE: f64 = 0.01;
+/// Even a cube root of this is within the tolerance of 0. Unlike 0, it can be a divisor.
+const SHRINK_FACTOR: f64 = 1e-20;
+/// A sink hides a source if raising the faint fields makes the value this many times as large.
+const SINK_RATIO: f64 = 65_536.0;
 
 /// How an observation is triggered.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum Probe {
     /// As in the step.
     Unchanged,
@@ -40,6 +43,12 @@ pub(super) enum Probe {
     Scaled(f64),
     /// With every field that is smaller than 1 raised to 1, or to -1.
     Lifted,
+    /// The same for the faint fields alone.
+    FaintLifted,
+    /// With the faint fields nearly 0.
+    FaintShrunk,
+    /// With the field of this number nearly 0.
+    Shrunk(usize),
     /// With every field 0.
     Zeroed,
     /// In another iteration.
@@ -47,6 +56,16 @@ pub(super) enum Probe {
 }
 
 impl Probe {
+    /// Whether it may change the field of this number.
+    pub fn applies_to(self, number: usize, is_faint: impl FnOnce() -> bool) -> bool {
+        match self {
+            Probe::Unchanged | Probe::Iteration(_) => false,
+            Probe::FaintLifted | Probe::FaintShrunk => is_faint(),
+            Probe::Shrunk(only) => number == only,
+            _ => true,
+        }
+    }
+
     /// Changes the field of the state at the start of `bytes`. Values with another `number` are
     /// moved by another share, so that a difference of two cells or two fields changes too.
     pub fn change(self, dtype: Dtype, bytes: &mut [u8], number: usize) {
@@ -55,11 +74,20 @@ impl Probe {
         let new = match self {
             Probe::Moved if is_float => old * (1.0 + MOVE * (1.0 - share / 2.0)),
             Probe::Scaled(factor) if is_float => old * factor,
-            Probe::Lifted if old.abs() < 1.0 => 1.0_f64.copysign(old),
+            Probe::FaintShrunk | Probe::Shrunk(_) if is_float => old * SHRINK_FACTOR,
+            Probe::Lifted | Probe::FaintLifted if old.abs() < 1.0 => 1.0_f64.copysign(old),
             Probe::Zeroed => 0.0,
             _ => return,
         };
         write(dtype, bytes, new);
+    }
+}
+
+/// Puts 1 for a float of an observation that is 0, such as the rain at a dry station.
+pub(super) fn fill(dtype: Dtype, bytes: &mut [u8]) {
+    let old = dtype.read(bytes);
+    if old == 0.0 && matches!(dtype, Dtype::F4 | Dtype::F8) {
+        write(dtype, bytes, 1.0_f64.copysign(old));
     }
 }
 
@@ -73,50 +101,15 @@ fn write(dtype: Dtype, bytes: &mut [u8], new: f64) {
     }
 }
 
-/// The fields with which an observation is triggered.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Fields {
-    /// Its own.
-    Given,
-    /// With 1 for each float that is 0, such as the rain at a dry station.
-    Filled,
-    /// With 1 for each float or integer that is 0.
-    Flagged,
-    /// With 1 for each integer that is 0, and each float far from 0 on the side of this sign.
-    Far(f64),
-    /// With 1 for each float that is 0, and this for each integer.
-    Coded(u8),
-}
-
-impl Fields {
-    /// Changes the field of the observation at the start of `bytes`. Far fields with another
-    /// `number` differ, so that their difference is not 0.
-    pub fn change(self, dtype: Dtype, bytes: &mut [u8], number: usize) {
-        let (old, is_float) = (dtype.read(bytes), matches!(dtype, Dtype::F4 | Dtype::F8));
-        let new = match self {
-            Fields::Given => return,
-            Fields::Far(sign) if is_float => sign * (FAR_VALUE + number as f64),
-            Fields::Coded(code) if !is_float => f64::from(code),
-            Fields::Filled if !is_float => return,
-            _ if old == 0.0 => 1.0_f64.copysign(old),
-            _ => return,
-        };
-        write(dtype, bytes, new);
-    }
-}
-
-/// The magnitudes of what one observation emits to one sum.
+/// The magnitudes of what one observation emits to one sum. A trigger that raises an error, or runs
+/// out of turns, has emitted nothing.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Emitted {
     total: f64,
     largest: f64,
-    has_failed: bool,
 }
 
 impl Emitted {
-    /// A trigger that raises an error, or runs out of turns, has emitted nothing.
-    pub const FAILED: Emitted = Emitted { total: 0.0, largest: 0.0, has_failed: true };
-
     /// Values that are not finite are left out. They would fail a step.
     pub fn add(&mut self, values: impl Iterator<Item = f64>) {
         for size in values.map(f64::abs).filter(|size| size.is_finite()) {
@@ -133,205 +126,286 @@ impl Emitted {
     fn is_small(self, gauge: &Gauge) -> bool {
         self.total > 0.0 && !self.is_large(gauge)
     }
+
+    fn is_negligible_beside(self, other: Emitted) -> bool {
+        self.total <= TOLERANCE * other.total
+    }
 }
 
-/// Triggers one observation, and returns what it emits to each field of the transition.
-type Run<'a> = &'a mut dyn FnMut(Fields, Probe) -> Result<Vec<Emitted>, Failure>;
+/// Triggers one observation, [filled](fill) or as it is, and returns what it emits to each field of
+/// the transition.
+type Run<'a> = &'a mut dyn FnMut(bool, Probe) -> Result<Vec<Emitted>, Failure>;
 
-/// Adds one observation's excuses to the statistics of `gauges`.
-pub(super) fn count_excuses(
-    gauges: &[Gauge],
-    iteration: u64,
-    has_integers: bool,
-    run: Run<'_>,
-    statistics: &mut [i128],
-) -> Result<(), Failure> {
-    let now = run(Fields::Given, Probe::Unchanged)?;
-    if gauges.iter().all(|gauge| now[gauge.field].is_large(gauge)) {
-        return Ok(());
-    }
-    let moved = run(Fields::Given, Probe::Moved)?;
-    let mut observation = Observation { run, iteration, has_integers, now, moved };
-    for gauge in gauges {
-        let now = observation.now[gauge.field];
-        if now.is_large(gauge) {
-            continue;
-        }
-        match observation.find_excuse(gauge)? {
-            Some(excuse) => gauge.count(statistics, excuse),
-            None if now.total > 0.0 => gauge.count_unexcused(statistics),
-            None => {}
-        }
-    }
-    Ok(())
+/// What a step's observations have shown so far of one sum.
+pub(super) struct Inquiry {
+    pub gauge: Gauge,
+    pub strongest: Option<Finding>,
+    /// Whether the step had a small value. If not, only the sample can show anything.
+    has_values: bool,
+    /// The iteration in which the last pulse was large. Other observations try it first.
+    last_pulse: Option<u64>,
 }
 
-struct Observation<'a> {
+impl Inquiry {
+    /// There is none if the step's `statistics` have a large value, since the sum is then legal.
+    pub fn open(gauge: Gauge, statistics: &[i128]) -> Option<Inquiry> {
+        let has_values = gauge.has_small_values(statistics);
+        let inquiry = Inquiry { gauge, strongest: None, has_values, last_pulse: None };
+        (!gauge.has_large_values(statistics)).then_some(inquiry)
+    }
+
+    /// Whether such an observation could give a stronger finding.
+    pub fn wants(&self, is_sampled: bool) -> bool {
+        match is_sampled {
+            true => self.strongest < Some(Finding::SampledExcuse),
+            false => self.has_values && self.strongest < Some(Finding::Source),
+        }
+    }
+}
+
+/// One observation, and what it has emitted in each probe so far.
+pub(super) struct Observation<'a> {
     run: Run<'a>,
     iteration: u64,
-    has_integers: bool,
-    now: Vec<Emitted>,
-    moved: Vec<Emitted>,
+    state_fields: usize,
+    is_sampled: bool,
+    is_filled: bool,
+    probed: Vec<(Probe, Vec<Emitted>)>,
 }
 
-impl Observation<'_> {
-    fn find_excuse(&mut self, gauge: &Gauge) -> Result<Option<Excuse>, Failure> {
-        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
-        // A misfit may be exactly zero in this observation, and a last bit in another.
-        if moved.is_large(gauge) || now.total > 0.0 && moved.total > CONVERGED_RATIO * now.total {
-            return Ok(Some(Excuse::Misfit));
-        }
-        if now.total == 0.0 {
-            return Ok(self.excuses_others(gauge)?.then_some(Excuse::Unsampled));
-        }
-        if self.is_pulse(gauge, Fields::Given, now)? {
-            return Ok(Some(Excuse::Pulse));
-        }
-        if self.is_switch(gauge)? {
-            return Ok(Some(Excuse::Misfit));
-        }
-        self.find_excuse_in_other_states(gauge)
+impl<'a> Observation<'a> {
+    pub fn new(run: Run<'a>, iteration: u64, state_fields: usize, is_sampled: bool) -> Self {
+        Observation { run, iteration, state_fields, is_sampled, is_filled: false, probed: vec![] }
     }
 
-    fn find_excuse_in_other_states(&mut self, gauge: &Gauge) -> Result<Option<Excuse>, Failure> {
-        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
-        let lifted = (self.run)(Fields::Given, Probe::Lifted)?;
-        let may_grow = lifted[gauge.field].is_large(gauge);
-        let partners = self.partners(gauge, &lifted);
-        if !may_grow && partners.is_empty() {
+    /// Adds its finding to `inquiry`.
+    pub fn examine(&mut self, inquiry: &mut Inquiry) -> Result<(), Failure> {
+        if inquiry.wants(self.is_sampled) {
+            let found = match self.is_sampled {
+                true => self.judge_sampled(inquiry)?,
+                false => self.judge_unsampled(inquiry)?,
+            };
+            inquiry.strongest = inquiry.strongest.max(found);
+        }
+        Ok(())
+    }
+
+    fn judge_sampled(&mut self, inquiry: &mut Inquiry) -> Result<Option<Finding>, Failure> {
+        let gauge = &inquiry.gauge.clone();
+        if self.emitted(gauge, Probe::Unchanged)?.total == 0.0 {
+            return self.judge_silent(inquiry);
+        }
+        if self.has_lasting_excuse(inquiry)? {
+            return Ok(Some(Finding::SampledExcuse));
+        }
+        Ok(Some(self.find_fault(gauge)?.unwrap_or(Finding::SampledSmallState)))
+    }
+
+    /// For a sampled observation that emits nothing.
+    fn judge_silent(&mut self, inquiry: &mut Inquiry) -> Result<Option<Finding>, Failure> {
+        let gauge = &inquiry.gauge.clone();
+        // A misfit may be exactly zero in this observation, and a last bit in another.
+        if self.emitted(gauge, Probe::Moved)?.is_large(gauge) {
+            return Ok(Some(Finding::SampledExcuse));
+        }
+        // If its own values would be large as things are, others are small because of their fields.
+        let mut filled = Observation { run: self.run, is_filled: true, probed: vec![], ..*self };
+        let now = filled.emitted(gauge, Probe::Unchanged)?;
+        let is_waiting = !now.is_large(gauge)
+            && (filled.emitted(gauge, Probe::Lifted)?.is_large(gauge)
+                || now.total > 0.0 && filled.is_pulse(inquiry)?);
+        Ok(is_waiting.then_some(Finding::Waiting))
+    }
+
+    fn judge_unsampled(&mut self, inquiry: &mut Inquiry) -> Result<Option<Finding>, Failure> {
+        let gauge = &inquiry.gauge.clone();
+        if self.emitted(gauge, Probe::Unchanged)?.total == 0.0 {
             return Ok(None);
         }
-        let zeroed = (self.run)(Fields::Given, Probe::Zeroed)?;
-        let at_zero = zeroed[gauge.field];
-        let reads_the_state =
-            [moved, lifted[gauge.field], at_zero].iter().any(|it| !is_close(it.total, now.total));
-        let is_part = |&other: &usize| self.keeps_ratio(gauge.field, other, &zeroed);
-        if at_zero.total > 0.0 && reads_the_state && partners.iter().any(is_part) {
-            return Ok(Some(Excuse::Misfit));
+        // A slight rate, or a weak pulse, is no fault beside stronger ones. Nor is it an excuse.
+        if self.comes_from_faint_fields(gauge)? {
+            let may_grow = inquiry.strongest < Some(Finding::SmallState)
+                && (self.emitted(gauge, Probe::Lifted)?.is_large(gauge)
+                    || self.has_lasting_excuse(inquiry)?);
+            return Ok(may_grow.then_some(Finding::SmallState));
+        }
+        if self.has_lasting_excuse(inquiry)? {
+            return Ok(Some(Finding::Excuse));
+        }
+        if self.is_tail_in_time(gauge)? {
+            return Ok(None);
+        }
+        Ok(Some(self.find_fault(gauge)?.unwrap_or(Finding::SmallState)))
+    }
+
+    fn emitted(&mut self, gauge: &Gauge, probe: Probe) -> Result<Emitted, Failure> {
+        Ok(self.all_emitted(probe)?[gauge.field])
+    }
+
+    fn all_emitted(&mut self, probe: Probe) -> Result<&[Emitted], Failure> {
+        let known = self.probed.iter().position(|(it, _)| *it == probe);
+        if known.is_none() {
+            self.probed.push((probe, (self.run)(self.is_filled, probe)?));
+        }
+        Ok(&self.probed[known.unwrap_or(self.probed.len() - 1)].1)
+    }
+
+    /// Whether the value is legal even if it does not grow.
+    fn has_lasting_excuse(&mut self, inquiry: &mut Inquiry) -> Result<bool, Failure> {
+        let gauge = &inquiry.gauge.clone();
+        let now = self.emitted(gauge, Probe::Unchanged)?;
+        let moved = self.emitted(gauge, Probe::Moved)?;
+        Ok(now.is_large(gauge)
+            || moved.is_large(gauge)
+            || moved.total > CONVERGED_RATIO * now.total
+            || self.is_pulse(inquiry)?
+            || self.is_switch(gauge)?
+            || self.is_part_of_a_misfit(gauge)?)
+    }
+
+    /// For a value with no lasting excuse. It has no fault if it is small because the state is.
+    fn find_fault(&mut self, gauge: &Gauge) -> Result<Option<Finding>, Failure> {
+        if self.is_source(gauge)? {
+            return Ok(Some(Finding::Source));
         }
         // What is small but not zero with no state is the misfit of a field that is always small.
-        let is_tiny_field = at_zero.is_small(gauge);
-        Ok((may_grow && !is_tiny_field).then_some(Excuse::SmallState))
+        let may_grow = !self.emitted(gauge, Probe::Zeroed)?.is_small(gauge)
+            && self.emitted(gauge, Probe::Lifted)?.is_large(gauge);
+        if self.is_hidden_by_a_sink(gauge)? || self.is_sampled && !may_grow {
+            return Ok(Some(Finding::NoExcuse));
+        }
+        // Outside the sample, the field that would make it large must be one that it comes from.
+        let is_excused = self.is_sampled
+            || may_grow && !self.emitted(gauge, Probe::FaintLifted)?.is_large(gauge);
+        Ok((!is_excused).then_some(Finding::Slight))
     }
 
-    /// For an observation that emits nothing. A front or a shower may have reached only others,
-    /// which are not sampled. If its own values would be large as things are, theirs are small
-    /// because of their fields.
-    fn excuses_others(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
-        let filled = (self.run)(Fields::Filled, Probe::Unchanged)?[gauge.field];
-        if filled.is_large(gauge) {
+    fn is_source(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        if self.comes_from_faint_fields(gauge)? || self.is_tail_in_time(gauge)? {
             return Ok(false);
         }
-        let may_grow = (self.run)(Fields::Filled, Probe::Lifted)?[gauge.field].is_large(gauge);
-        if may_grow && !self.has_small_source(gauge)? {
-            return Ok(true);
+        let now = self.emitted(gauge, Probe::Unchanged)?;
+        let at_zero = self.emitted(gauge, Probe::Zeroed)?;
+        if at_zero.total > 0.0 {
+            return Ok(at_zero.is_small(gauge) && !at_zero.is_negligible_beside(now));
         }
-        Ok(filled.total > 0.0 && self.is_pulse(gauge, Fields::Filled, filled)?)
+        // A source that is divided by a density has no value at zero, but grows on the way there.
+        let mut is_source =
+            self.emitted(gauge, Probe::Scaled(SHRINK_FACTOR))?.total > 2.0 * now.total;
+        for number in 0..self.state_fields {
+            is_source =
+                is_source && !self.emitted(gauge, Probe::Shrunk(number))?.is_negligible_beside(now);
+        }
+        Ok(is_source)
     }
 
-    /// What is small but not zero with no state has a small source, whatever its sink does. A
-    /// count, a flag, a threshold or a code may have to switch that source on.
-    fn has_small_source(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
-        if self.source(gauge, Fields::Filled)?.is_small(gauge) {
-            return Ok(true);
-        }
-        // Far floats would show only the tail of a source that is large with the row's own.
-        let flagged = self.source(gauge, Fields::Flagged)?;
-        if flagged.is_large(gauge) {
+    fn comes_from_faint_fields(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let now = self.emitted(gauge, Probe::Unchanged)?;
+        Ok(self.emitted(gauge, Probe::FaintShrunk)?.is_negligible_beside(now))
+    }
+
+    /// Whether faint fields would make the value large, although it does not come from them. In
+    /// the sample, a value above the floor may still show by its growth that it is a front.
+    fn is_hidden_by_a_sink(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let rest = self.emitted(gauge, Probe::FaintShrunk)?;
+        let may_be_a_front = self.is_sampled && rest.largest >= FLOOR_QUANTA * gauge.quantum;
+        if may_be_a_front
+            || self.comes_from_faint_fields(gauge)?
+            || self.is_steep(gauge)?
+            || self.is_tail_in_time(gauge)?
+        {
             return Ok(false);
         }
-        // Far floats could make a source large, or zero, that is small with the row's own.
-        if self.stays_small(gauge, &[(Fields::Flagged, flagged)])? {
-            return Ok(true);
-        }
-        let mut far = Vec::new();
-        for fields in [Fields::Far(1.0), Fields::Far(-1.0)] {
-            far.push((fields, self.source(gauge, fields)?));
-        }
-        if self.stays_small(gauge, &far)? {
-            return Ok(true);
-        }
-        let coded = if flagged.total == 0.0 { self.coded_sources(gauge)? } else { Vec::new() };
-        self.stays_small(gauge, &coded)
+        let lifted = self.emitted(gauge, Probe::FaintLifted)?;
+        Ok(lifted.is_large(gauge) && lifted.total > SINK_RATIO * rest.total)
     }
 
-    fn source(&mut self, gauge: &Gauge, fields: Fields) -> Result<Emitted, Failure> {
-        Ok((self.run)(fields, Probe::Zeroed)?[gauge.field])
-    }
-
-    /// A failure ends the search, since it is slow and most often would recur with later codes.
-    fn coded_sources(&mut self, gauge: &Gauge) -> Result<Vec<(Fields, Emitted)>, Failure> {
-        let last = if self.has_integers { LAST_CODE } else { 0 };
-        let mut sources = Vec::new();
-        for fields in (1..=last).map(Fields::Coded) {
-            let source = self.source(gauge, fields)?;
-            if source.has_failed {
-                break;
-            }
-            sources.push((fields, source));
-        }
-        Ok(sources)
-    }
-
-    /// Whether the largest of these sources is small, and is no pulse.
-    fn stays_small(&mut self, gauge: &Gauge, tried: &[(Fields, Emitted)]) -> Result<bool, Failure> {
-        match tried.iter().max_by(|a, b| a.1.largest.total_cmp(&b.1.largest)) {
-            Some(&(fields, it)) if it.is_small(gauge) => Ok(!self.is_pulse(gauge, fields, it)?),
-            _ => Ok(false),
-        }
+    fn is_steep(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let now = self.emitted(gauge, Probe::Unchanged)?;
+        Ok((self.emitted(gauge, Probe::Moved)?.total - now.total).abs() > STEEP_CHANGE * now.total)
     }
 
     /// Whether the value is the tail of a smooth function of the state, such as a logistic one.
     fn is_switch(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
-        let (now, moved) = (self.now[gauge.field], self.moved[gauge.field]);
-        if (moved.total - now.total).abs() <= STEEP_CHANGE * now.total {
+        if !self.is_steep(gauge)? {
             return Ok(false);
         }
+        let now = self.emitted(gauge, Probe::Unchanged)?;
         for factor in SWITCH_FACTORS {
-            let scaled = (self.run)(Fields::Given, Probe::Scaled(factor))?[gauge.field];
-            if scaled.is_large(gauge) && scaled.total > SWITCH_RATIO * now.total {
+            let scaled = self.emitted(gauge, Probe::Scaled(factor))?;
+            if scaled.is_large(gauge) && scaled.total > TAIL_RATIO * now.total {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    /// The large sums of which this one is a fixed multiple, as one component of a misfit is of
+    /// Whether the value is a fixed multiple of a large sum, as one component of a misfit is of
     /// another.
-    fn partners(&self, gauge: &Gauge, lifted: &[Emitted]) -> Vec<usize> {
-        let probes = [&self.now[..], &self.moved, lifted];
-        let is_partner = |&other: &usize| {
-            other != gauge.field
-                && probes.iter().any(|it| it[other].is_large(gauge))
-                && probes.iter().all(|it| self.keeps_ratio(gauge.field, other, it))
+    fn is_part_of_a_misfit(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let mut all = |probe| self.all_emitted(probe).map(<[_]>::to_vec);
+        let tried = [all(Probe::Unchanged)?, all(Probe::Moved)?, all(Probe::Lifted)?];
+        let (now, own) = (&tried[0], gauge.field);
+        let keeps_ratio = |other: usize, then: &[Emitted]| {
+            is_close(then[own].total * now[other].total, then[other].total * now[own].total)
         };
-        (0..self.now.len()).filter(is_partner).collect()
-    }
-
-    fn keeps_ratio(&self, a: usize, b: usize, probed: &[Emitted]) -> bool {
-        is_close(probed[a].total * self.now[b].total, probed[b].total * self.now[a].total)
-    }
-
-    /// Whether the value was large earlier, or will be. A small rate times the iteration becomes
-    /// large too, so a distant value counts only if it grows faster than that.
-    fn is_pulse(&mut self, gauge: &Gauge, fields: Fields, now: Emitted) -> Result<bool, Failure> {
-        if !gauge.reads_the_iteration() {
+        let is_partner = |&other: &usize| {
+            other != own
+                && tried.iter().any(|it| it[other].is_large(gauge))
+                && tried.iter().all(|it| keeps_ratio(other, it))
+        };
+        let partners = Vec::from_iter((0..now.len()).filter(is_partner));
+        if partners.is_empty() {
             return Ok(false);
         }
-        let present = self.iteration;
+        let zeroed = all(Probe::Zeroed)?;
+        let mut states = tried.iter().chain([&zeroed]);
+        let reads_the_state = states.any(|it| !is_close(it[own].total, now[own].total));
+        Ok(zeroed[own].total > 0.0
+            && reads_the_state
+            && partners.into_iter().any(|other| keeps_ratio(other, &zeroed)))
+    }
+
+    /// Whether the value was large earlier, or will be.
+    fn is_pulse(&mut self, inquiry: &mut Inquiry) -> Result<bool, Failure> {
+        let Inquiry { gauge, last_pulse, .. } = inquiry;
+        let found = self.find_iteration(gauge, *last_pulse, |then| then.is_large(gauge))?;
+        *last_pulse = found.or(*last_pulse);
+        Ok(found.is_some())
+    }
+
+    /// Whether the value has the shape of a pulse, however weak that is.
+    fn is_tail_in_time(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+        let now = self.emitted(gauge, Probe::Unchanged)?;
+        let is_peak = |then: Emitted| then.total > TAIL_RATIO * now.total;
+        Ok(self.find_iteration(gauge, None, is_peak)?.is_some())
+    }
+
+    /// Another iteration in which the value is as wanted. A small rate times the iteration grows
+    /// without end, so a distant value counts only if it grows faster than that.
+    fn find_iteration(
+        &mut self,
+        gauge: &Gauge,
+        first: Option<u64>,
+        is_wanted: impl Fn(Emitted) -> bool,
+    ) -> Result<Option<u64>, Failure> {
+        if !gauge.reads_the_iteration() {
+            return Ok(None);
+        }
+        let (now, present) = (self.emitted(gauge, Probe::Unchanged)?, self.iteration);
         let distances = std::iter::successors(Some(1_u64), |it| Some(it + it.div_ceil(4)));
         let around =
             |distance| [present.saturating_add(distance), present.saturating_sub(distance)];
         let others = distances.take_while(|&it| it <= HORIZON_ITERATIONS).flat_map(around);
-        for other in others.filter(|&it| it > 1).chain([1]) {
-            let then = (self.run)(fields, Probe::Iteration(other))?[gauge.field];
+        for other in first.into_iter().chain(others.filter(|&it| it > 1)).chain([1]) {
+            let then = self.emitted(gauge, Probe::Iteration(other))?;
             let is_soon = other <= present.saturating_add(SOON_ITERATIONS);
             let is_steep = then.total / now.total > 2.0 * other as f64 / present as f64;
-            if then.is_large(gauge) && (is_soon || is_steep) {
-                return Ok(true);
+            if is_wanted(then) && (is_soon || is_steep) {
+                return Ok(Some(other));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }
 

@@ -47,6 +47,10 @@ impl<'a> Shard<'a> {
         i128::from_le_bytes(self.statistics[index])
     }
 
+    pub fn statistics(&self) -> Vec<i128> {
+        self.statistics.iter().copied().map(i128::from_le_bytes).collect()
+    }
+
     pub fn carries(&self) -> impl Iterator<Item = ((Cell, usize), i64)> {
         self.carries.iter().map(|bytes| {
             let [z, y, x, field, carry] =

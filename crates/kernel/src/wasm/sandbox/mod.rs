@@ -26,7 +26,7 @@ use super::prefetch::prefetch;
 use super::shard::{Shard, ShardWriter};
 use super::span::{around, check_input};
 use super::watchdog::{Safepoint, watch};
-use crate::{Failure, Gauge, Input, Model, Outcome, PartSink, PhaseTimes, Reach, Totals};
+use crate::{Failure, Input, Model, Outcome, PartSink, PhaseTimes, Reach, Totals};
 use arena::ArenaSize;
 use fold::{MAX_PATCH_CELLS, name_observation};
 use instance::{Instance, Stop};
@@ -45,8 +45,6 @@ pub(super) struct Sandbox {
     finite: FiniteCheck,
     idle: Pool<Instance>,
     arena: Arc<ArenaSize>,
-    /// The gauges for which observations are probed.
-    gauges: Vec<Gauge>,
 }
 
 impl Sandbox {
@@ -60,8 +58,7 @@ impl Sandbox {
         let arena = Arc::default();
         let instance = Instance::new(&model, &module, safepoint, &arena)?;
         idle.put(instance.bytes(), instance);
-        let gauges = model.gauges().filter(Gauge::is_probed).collect();
-        Ok(Sandbox { model, module, safepoint, finite, idle, arena, gauges })
+        Ok(Sandbox { model, module, safepoint, finite, idle, arena })
     }
 
     pub fn model(&self) -> &Model {

@@ -1,20 +1,21 @@
 //! Triggers single observations with other states and in other iterations, to find out why their
 //! values are small. [`excuses`](crate::wasm::excuses) says what is tried.
 //!
-//! An observation is probed by the region that holds its nearest cell, over its whole reach. So
-//! the counts are the same in every division of the grid. Nothing that a probe emits is kept.
+//! A step with a large value probes nothing. Any other probes the sample, and if it has a small
+//! value, every observation that can reach it. A probe covers an observation's whole reach, so its
+//! finding is the same in every region. Nothing that a probe emits is kept.
 
 use std::array::from_fn;
 
-use stratus_grid::{Cell, Dtype, Origin, Region};
+use stratus_grid::{Cell, Origin, Region};
 
 use super::instance::{Instance, Stop};
 use super::{Sandbox, Sweep, blame, name_observation};
 use crate::wasm::abi::slot;
-use crate::wasm::excuses::{Emitted, Fields, Probe, count_excuses};
+use crate::wasm::excuses::{Emitted, FAINT_VALUE, Inquiry, Observation, Probe, fill};
 use crate::wasm::span::around;
 use crate::wasm::watchdog::watch;
-use crate::{Failure, Input, Reach};
+use crate::{Failure, Input, Observations, Reach};
 
 /// A probe's trigger is stopped after this many turns of loops and calls of functions, since it may
 /// never return with a state that it was not written for. Unlike a time, this is the same on every
@@ -22,33 +23,55 @@ use crate::{Failure, Input, Reach};
 const MAX_TURNS: u32 = 1 << 18;
 
 impl Sandbox {
-    /// What the input's sampled observations add to each statistic.
-    pub fn excuses(&self, input: &Input<'_>) -> Result<Vec<i128>, Failure> {
-        let mut counts = vec![0; self.model.statistics.len()];
-        if self.gauges.is_empty() {
-            return Ok(counts);
+    /// What the findings add to each of a step's `statistics`.
+    pub fn findings(&self, input: &Input<'_>, statistics: &[i128]) -> Result<Vec<i128>, Failure> {
+        let inquiries = input.in_doubt.iter().filter_map(|&it| Inquiry::open(it, statistics));
+        let (mut inquiries, sets) = (Vec::from_iter(inquiries), input.observations.iter());
+        if !inquiries.is_empty() {
+            let sampled = sets.clone().flat_map(Observations::sampled);
+            self.examine(input, sampled, true, &mut inquiries)?;
+            self.examine(input, sets.flat_map(Observations::unsampled), false, &mut inquiries)?;
         }
-        let (mut instance, _watched) = (None, watch());
-        let mut fields = self.model.observation.offsets().skip(3);
-        let has_integers = fields.any(|(it, _)| matches!(it.dtype, Dtype::I4 | Dtype::I8));
-        let sampled = input.observations.iter().flat_map(|rows| rows.sampled());
-        for (cell, row) in sampled.filter(|&(cell, _)| input.region.contains(cell)) {
-            let region = Region { low: cell, high: cell.map(|index| index + 1) };
-            let input = Input { region, ..*input };
-            let mut run = |fields, probe| {
-                self.probe(&mut instance, &input, &self.changed_row(row, fields), probe)
-            };
-            count_excuses(&self.gauges, input.iteration, has_integers, &mut run, &mut counts)?;
+        let mut counts = vec![0; statistics.len()];
+        for Inquiry { gauge, strongest, .. } in inquiries {
+            strongest.into_iter().for_each(|finding| gauge.report(&mut counts, finding));
         }
-        instance.into_iter().for_each(|instance| self.put_back(instance));
         Ok(counts)
     }
 
+    /// Probes the rows that can reach the region, for as long as they may change a finding.
+    fn examine<'a>(
+        &self,
+        input: &Input<'_>,
+        rows: impl Iterator<Item = (Cell, &'a [u8])>,
+        are_sampled: bool,
+        inquiries: &mut [Inquiry],
+    ) -> Result<(), Failure> {
+        let near = input.grid.surroundings(&input.region, self.model.reach.emit);
+        let (mut instance, _watched) = (None, watch());
+        for (cell, row) in rows.filter(|&(cell, _)| near.iter().any(|part| part.contains(cell))) {
+            if !inquiries.iter().any(|it| it.wants(are_sampled)) {
+                break;
+            }
+            let region = Region { low: cell, high: cell.map(|index| index + 1) };
+            let input = Input { region, ..*input };
+            let mut run = |is_filled, probe| match is_filled {
+                true => self.probe(&mut instance, &input, &self.filled(row), probe),
+                false => self.probe(&mut instance, &input, row, probe),
+            };
+            let fields = self.model.state.0.len();
+            let mut observation = Observation::new(&mut run, input.iteration, fields, are_sampled);
+            inquiries.iter_mut().try_for_each(|inquiry| observation.examine(inquiry))?;
+        }
+        instance.into_iter().for_each(|instance| self.put_back(instance));
+        Ok(())
+    }
+
     /// The row's position stays as it is.
-    fn changed_row(&self, row: &[u8], fields: Fields) -> Vec<u8> {
+    fn filled(&self, row: &[u8]) -> Vec<u8> {
         let mut row = row.to_vec();
-        for (number, (field, offset)) in self.model.observation.offsets().skip(3).enumerate() {
-            fields.change(field.dtype, &mut row[Origin::BYTES + offset..], number);
+        for (field, offset) in self.model.observation.offsets().skip(3) {
+            fill(field.dtype, &mut row[Origin::BYTES + offset..]);
         }
         row
     }
@@ -69,7 +92,7 @@ impl Sandbox {
         });
         match probed {
             Err(Failure { certain: true, .. }) => {
-                Ok(vec![Emitted::FAILED; self.model.transition.len()])
+                Ok(vec![Emitted::default(); self.model.transition.len()])
             }
             other => other,
         }
@@ -113,8 +136,12 @@ impl Sweep<'_> {
         let memory = self.instance.parts().0;
         self.window.advance(z, memory);
         let (cells, state) = (&mut memory[self.window.addresses()], &self.model.state);
-        for (index, cell) in cells.chunks_exact_mut(state.bytes()).enumerate() {
-            for (number, (field, offset)) in state.offsets().enumerate() {
+        for (number, (field, offset)) in state.offsets().enumerate() {
+            let is_faint = |cell: &[u8]| field.dtype.read(&cell[offset..]).abs() < FAINT_VALUE;
+            if !probe.applies_to(number, || cells.chunks_exact(state.bytes()).any(is_faint)) {
+                continue;
+            }
+            for (index, cell) in cells.chunks_exact_mut(state.bytes()).enumerate() {
                 probe.change(field.dtype, &mut cell[offset..], index * state.0.len() + number);
             }
         }
