@@ -53,8 +53,11 @@ A first version had no finding for silent rows. It stopped 186 sound runs, most 
 ## The test
 
 `test_a_small_source_is_found_in_whichever_rows_have_it` and `test_nodes_find_a_small_source_in_whichever_block_has_it`. The kernel's two tests of findings in every division.
-For the three comparisons: `two_receipts_for_a_block_may_differ_only_in_their_findings`, `test_blocks_that_had_findings_are_rebuilt_without_them`, and the pulse of
-`test_nodes_take_sound_values_in_whichever_block_has_them`.
+Of the reference's eleven cases of a lost source, eight fail without the fix, and three guard sources that were caught before.
+`two_receipts_for_a_block_may_differ_only_in_their_findings` and `test_blocks_that_had_findings_are_rebuilt_without_them` fail if findings are compared.
+
+Six runs of a spread on a periodic grid, with 30,000 rows on five nodes, each went through two kills. The four sound ones had the bits of a stated quantum, also in an old commit.
+The two with a source of 1e-12 in one row stopped in iteration 1.
 
 ## What it cost
 

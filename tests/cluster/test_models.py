@@ -275,7 +275,6 @@ def test_nodes_take_sound_values_in_whichever_block_has_them(cluster, name, case
     states = [stratus.reference(model, initial, [(1, batch)], it) for it in (5, 30)]
     assert_same_bits(simulation.run(30), states[1])
     assert len(simulation.blocks()) > 1
-    # A pulse has been large by now, so its old commit is computed again with no findings.
     assert_same_bits(simulation.read(5), states[0])
 
 
