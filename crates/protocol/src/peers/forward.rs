@@ -6,12 +6,14 @@
 //! for room and asks again. By then the value exists, so the room is held only for the transfer.
 
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use bytes::Bytes;
 use futures_util::lock::Mutex;
 
+use super::Peers;
+use super::links::ask_for_another;
 use super::settings::{FORWARD_POLL_PERIOD, FORWARD_SLACK_DIVISOR, SMALL_FORWARD_BYTES};
-use super::{Peers, ask};
 use crate::in_flight::InFlight;
 use crate::message::{self, PeerRequest, PeerResponse};
 use crate::settings::LOAD_MEMORY_DIVISOR;
@@ -48,7 +50,7 @@ impl Forwarding {
 
 /// Answers [`PeerRequest::Forward`].
 pub(crate) async fn forward(
-    cx: &Peers,
+    cx: &Rc<Peers>,
     to: SocketAddr,
     lane: Lane,
     request: Bytes,
@@ -59,9 +61,9 @@ pub(crate) async fn forward(
     }
 }
 
-async fn pass_on(cx: &Peers, to: SocketAddr, lane: Lane, request: Bytes) -> Option<Bytes> {
+async fn pass_on(cx: &Rc<Peers>, to: SocketAddr, lane: Lane, request: Bytes) -> Option<Bytes> {
     let first = PeerRequest::Within(lane, SMALL_FORWARD_BYTES as u64);
-    let (mut reply, response) = ask(cx, to, first, hold(cx, request.clone())?).await.ok()?;
+    let (mut reply, response) = ask_for_another(cx, to, first, hold(cx, request.clone())?).await?;
     if matches!(reply.answer, PeerResponse::Forwarded) {
         return hold(cx, response);
     }
@@ -70,7 +72,7 @@ async fn pass_on(cx: &Peers, to: SocketAddr, lane: Lane, request: Bytes) -> Opti
         let room = cx.forwarding.reserve(cx, bytes).await;
         let response;
         (reply, response) =
-            ask(cx, to, PeerRequest::Within(lane, bytes), request.clone()).await.ok()?;
+            ask_for_another(cx, to, PeerRequest::Within(lane, bytes), request.clone()).await?;
         if matches!(reply.answer, PeerResponse::Forwarded) {
             return Some(room.attach(response));
         }

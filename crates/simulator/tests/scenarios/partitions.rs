@@ -436,3 +436,49 @@ fn a_read_that_starts_no_replay_is_told_that_cut_off_holders_make_one_necessary(
         assert!(!scene.simulation().leases[&4].wants_replay);
     });
 }
+
+/// In an idle cluster, only a lease keeps commit 4. Returns the holders of one of its blocks, and a
+/// node that is none of them. The leader is not among the three.
+fn lease_an_old_commit(scene: &mut Scene) -> ([HostId; 2], HostId) {
+    let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+    scene.world.call(Request::SetRetention { sim, retention: 100 }).unwrap();
+    scene.world.run(sim, 4).unwrap();
+    let lease = Request::TakeLease { sim, iteration: Some(4), reader: None, user: None };
+    scene.world.call(lease).unwrap();
+    scene.world.run(sim, 6).unwrap();
+    scene.world.call(Request::Tag { sim, tag: "head".into(), iteration: 6 }).unwrap();
+    let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
+    let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
+    let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
+    let [first, second] = [0, 1].map(|rank| scene.host_of(pair[rank]));
+    ([first, second], hosts_but(scene, &[first, second, leader])[0])
+}
+
+fn is_read_within_three_attempts(scene: &mut Scene, host: HostId) -> bool {
+    let read = read_of_4(scene, false);
+    (0..3).any(|_| matches!(scene.world.call_once(host, read.clone(), 60 * SECOND), Some(Ok(_))))
+}
+
+#[test]
+fn a_reader_in_an_idle_cluster_is_not_blamed_for_holders_that_nobody_can_call() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (holders, reader) = lease_an_old_commit(&mut scene);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &holders);
+        assert!(is_read_within_three_attempts(&mut scene, reader));
+    });
+}
+
+/// A known issue. See the README.
+#[test]
+#[should_panic(expected = "the commit is not computed again")]
+fn a_last_holder_whose_disk_fails_and_that_nobody_can_call_is_not_awaited() {
+    let mut scene = scene(0, 8, 1);
+    let (sim, ([lost, last], reader)) = (scene.sim, lease_an_old_commit(&mut scene));
+    scene.world.fail_disk(last, Some(stratus_store::Failure::Writes));
+    scene.world.run(sim, 8).unwrap();
+    assert_eq!(scene.member(last).health, NodeHealth::Degraded(Cause::Disk));
+    scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+    scene.world.kill(lost);
+    assert!(is_read_within_three_attempts(&mut scene, reader), "the commit is not computed again");
+}
