@@ -346,6 +346,36 @@ fn a_leased_commit_with_no_third_copy_outlasts_a_start_that_cannot_read_a_link_o
 }
 
 #[test]
+fn a_hidden_block_outlasts_the_rewriting_of_its_base() {
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 2, 1 << 20, |_| {});
+        let (sim, reader) = (scene.sim, stratus_protocol::ledger::Reader);
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        for iteration in (1..=40).chain([45, 46]) {
+            scene.world.run(sim, iteration).unwrap();
+            let reader = Some(reader(iteration));
+            let lease = Request::TakeLease { sim, iteration: None, reader, user: None };
+            scene.world.call(lease).unwrap();
+        }
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        let state = scene.simulation().state(46);
+        let block = scene.world.ledger().checkpoints[&state].plan().assignments[0].block;
+        start_with_a_hidden_record(&mut scene.world, Name::Block(state.block(block)));
+        assert!(!scene.world.ledger().is_readable(state));
+
+        // The two commits that are left have room to be rewritten whole.
+        let readers = (1..=40).map(reader).collect();
+        scene.world.call(Request::Release { sim, readers }).unwrap();
+        scene.world.pass(5 * SECOND);
+        scene.world.heal();
+        scene.world.until("it is found", |world| world.ledger().is_readable(state));
+        scene.world.read(sim, 46).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
 fn full_disks_do_not_write_over_a_block_that_their_starts_could_not_read() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
