@@ -1,6 +1,6 @@
 # 1042. A right block was coded against a wrong one
 
-Status: current
+Status: current; [1222](1222-a-replay-took-over-the-wrong-block-of-a-stopped-one.md) fixes what remained
 
 **How it showed.** In three ways. No wrong cell was served in any.
 
