@@ -2,6 +2,8 @@
 
 Status: current
 
+[1202](1202-the-witness-on-a-full-file-system.md) has since made it work on a full file system.
+
 **How it showed.** [872](872-a-log-knows-that-it-was-copied.md) left two ways to lose commits beside an empty disk, "if the disk is a snapshot, or the copy is written into the very file that it was taken from".
 Only the first had been shown to be beyond a fix. The second is `cp -a old/. folder/`, or `rsync --inplace`, with a copy that was made since the node last started.
 

@@ -245,6 +245,69 @@ def test_a_copy_and_an_empty_folder_forget_no_commit_after_every_node_has_restar
         assert_same_bits(simulation.read(6), before)
 
 
+def create_token_at(cluster, node, name):
+    """The call cannot be repeated, so it must not go to a node that has just been stopped."""
+    with stratus.connect(node.url, cluster.token, discover=False) as client:
+        client.status()
+        client.create_token(name)
+
+
+@pytest.mark.parametrize("is_full_first", [False, True])
+def test_a_copy_in_place_is_noticed_on_a_file_system_that_took_no_new_file(is_full_first, tmp_path):
+    def refuse_new_stamps():
+        # The node has a draft of that name for a moment.
+        eventually(lambda: subprocess.run(["mkdir", old.dir / "raft.stamp.new"]).returncode == 0)
+        time.sleep(1)
+        create_token_at(cluster, old, "earlier")
+
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, mislaid, lagging = cluster.nodes
+        lagging.kill()
+        if is_full_first:
+            refuse_new_stamps()
+        copy_folder(old, tmp_path / "old")
+        if not is_full_first:
+            refuse_new_stamps()
+        time.sleep(1)
+        create_token_at(cluster, old, "kept")
+        for node in cluster.nodes:
+            node.kill()
+        shutil.copytree(tmp_path / "old", old.dir, dirs_exist_ok=True)
+        own = mislaid.dir.rename(cluster.dir / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: old.health() == 200 or "declare-lost" in complaint(old))
+
+        put_back(mislaid, own)
+        mislaid.start()
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+def test_an_old_copy_does_not_go_on_with_a_lagging_voter_that_was_moved_by_copying(tmp_path):
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, emptied, lagging = cluster.nodes
+        copy_folder(old, tmp_path / "old")
+        lagging.kill()
+        put_back(lagging, lagging.dir.rename(cluster.dir / "moved"))
+        newer = [cluster.add_node() for _ in range(3)]
+        eventually(lambda: len(voting(cluster)) == 5)
+        create_token_at(cluster, old, "kept")
+        for node in cluster.nodes:
+            node.kill()
+        put_back(old, tmp_path / "old")
+        emptied.wipe()
+        for node in (old, emptied, lagging):
+            node.start()
+        eventually(lambda: lagging.health() == 200 or "declare-lost" in complaint(lagging))
+
+        for node in newer:
+            node.start()
+        with stratus.connect(lagging.url, cluster.token, discover=False) as client:
+            assert "kept" in [token["name"] for token in client.tokens()]
+
+
 def test_a_voter_that_began_as_a_copy_waits_beside_a_later_copy_and_an_empty_folder(tmp_path):
     with stratus.LocalCluster(3, threads=1) as cluster:
         eventually(lambda: len(voting(cluster)) == 3)

@@ -10,7 +10,14 @@ import pytest
 
 import stratus
 from cluster.cases import eventually
-from cluster.test_voters import complaint, copy_folder, put_back
+from cluster.test_voters import (
+    complaint,
+    copy_folder,
+    create_token_at,
+    declaration,
+    declare_lost,
+    put_back,
+)
 from formats import contents
 
 ARCHIVES = sorted(contents.FOLDER.glob("*.tar.xz"))
@@ -110,3 +117,48 @@ def test_a_folder_from_before_the_upgrade_does_not_go_on_with_a_later_copy(archi
         put_back(mislaid, own)
         mislaid.start()
         assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_a_backup_from_before_the_upgrade_does_not_go_on_with_a_voter_that_missed_it(
+    archive, tmp_path
+):
+    for name in "cluster", "backup":
+        with tarfile.open(archive) as file:
+            file.extractall(tmp_path / name, filter="tar")
+    backup = tmp_path / "backup" / "cluster" / "nodes"
+    with contents.local_cluster(tmp_path / "cluster" / "cluster") as cluster:
+        old, lagging, mislaid = cluster.nodes
+        # It now holds what it would if it had been down since before the upgrade.
+        put_back(lagging, backup / "1")
+        create_token_at(cluster, old, "kept")
+        mislaid.kill()
+        put_back(old, backup / "0")
+        own = mislaid.dir.rename(tmp_path / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: old.health() == 200 or "declare-lost" in complaint(old))
+
+        put_back(mislaid, own)
+        mislaid.start()
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+@pytest.mark.parametrize("archive", ARCHIVES, ids=lambda path: path.name)
+def test_an_upgrade_with_a_lost_disk_goes_on_after_a_declaration(archive, tmp_path):
+    for name in "cluster", "backup":
+        with tarfile.open(archive) as file:
+            file.extractall(tmp_path / name, filter="tar")
+    expected = json.loads((tmp_path / "backup" / "expected.json").read_text())["simulations"]
+    with contents.local_cluster(tmp_path / "cluster" / "cluster") as cluster:
+        gone, *rest = cluster.nodes
+        gone.wipe()
+        for node in rest:
+            put_back(node, tmp_path / "backup" / "cluster" / "nodes" / str(node.index))
+        for node in cluster.nodes:
+            node.start()
+        for declared in [(node, *declaration(node, gone)) for node in rest]:
+            # The second is refused if the first voter has been elected meanwhile.
+            declare_lost(cluster, *declared)
+        cluster.wait()
+        assert {name: contents.facts(cluster.open(name)) for name in expected} == expected

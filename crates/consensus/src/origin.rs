@@ -23,17 +23,6 @@ pub(crate) enum Origin {
     File(u64),
     /// In another file.
     Copy,
-    /// Before the upgrade from storage format 6, and it has stayed in the file with this stamp.
-    Upgraded(u64),
-}
-
-/// Why a log may be an earlier copy. Logs with different marks were not restored together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Mark {
-    None,
-    Copy,
-    /// It may be the original, or a backup from before the upgrade.
-    Upgraded,
 }
 
 impl Origin {
@@ -41,31 +30,11 @@ impl Origin {
         stamp.map_or(Self::Unknown, Self::File)
     }
 
-    /// The origin of a log that has been read from a file with `stamp`.
+    /// The origin of a log that has been read from a file with `stamp`. A log of storage format 6
+    /// counts as a copy, since it may be a backup from before the upgrade.
     pub fn found_in(self, stamp: Option<u64>, was_overwritten: bool) -> Self {
-        match (self, stamp) {
-            _ if was_overwritten => Self::Copy,
-            (Self::Unknown, Some(stamp)) => Self::Upgraded(stamp),
-            (Self::File(own) | Self::Upgraded(own), Some(stamp)) if own != stamp => Self::Copy,
-            _ => self,
-        }
-    }
-
-    /// The origin of this log once its own voter has written it to a file with `stamp`.
-    pub fn written_to(self, stamp: Option<u64>) -> Self {
-        match self {
-            Self::Unknown | Self::File(_) => Self::of(stamp),
-            Self::Copy => Self::Copy,
-            Self::Upgraded(_) => stamp.map_or(Self::Unknown, Self::Upgraded),
-        }
-    }
-
-    pub fn mark(self) -> Mark {
-        match self {
-            Self::Unknown | Self::File(_) => Mark::None,
-            Self::Copy => Mark::Copy,
-            Self::Upgraded(_) => Mark::Upgraded,
-        }
+        let is_other_file = stamp.is_some() && self != Self::of(stamp);
+        if is_other_file || was_overwritten { Self::Copy } else { self }
     }
 }
 
@@ -74,17 +43,4 @@ impl Origin {
 pub(crate) fn stamp(file: &Metadata) -> u64 {
     let born = file.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
     born.map_or(0, |born| born.as_nanos() as u64) ^ file.ino()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn an_upgraded_log_keeps_its_mark_through_restarts_until_it_is_copied() {
-        let upgraded = Origin::Unknown.found_in(Some(1), false).written_to(Some(2));
-        assert_eq!(upgraded.found_in(Some(2), false).mark(), Mark::Upgraded);
-        assert_eq!(upgraded.found_in(Some(3), false).mark(), Mark::Copy);
-        assert_eq!(upgraded.found_in(Some(2), true).mark(), Mark::Copy);
-    }
 }

@@ -1,13 +1,13 @@
 //! Notices a copy that was written into the folder's existing files, as by `cp -a`.
 //!
-//! The log then keeps its [stamp](crate::origin). So a small file holds its own stamp, and is
-//! replaced by a new file as the log is flushed. An earlier copy of it names another file.
+//! The log then keeps its [stamp](crate::origin). So a small file has a length that follows from
+//! its own stamp, and is replaced by a new file as the log is flushed. An earlier copy of it has the
+//! length of another file. It holds no data, so that it needs no space on a full file system.
 //!
-//! It is never flushed, and no error matters. If it is missing or damaged, it says nothing.
+//! It is never flushed, and no error matters. If it is missing or empty, it says nothing.
 
-use std::fs::{self, File};
-use std::io::{self, Read};
-use std::os::unix::fs::FileExt;
+use std::fs::{self, File, Metadata};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -15,8 +15,13 @@ use crate::origin;
 
 const FILE: &str = "raft.stamp";
 const DRAFT: &str = "raft.stamp.new";
+/// The file's name while no new one can be made. The folder then counts as a copy, since it could
+/// not be told from one.
+const STALE: &str = "raft.stamp.stale";
 /// A copy is noticed if the log was flushed at least this long after the copy was made.
 const PERIOD: Duration = Duration::from_secs(1);
+/// A prime, so that all of a stamp matters, however coarse the file system's clock is.
+const LENGTHS: u64 = 65_521;
 
 #[derive(Debug)]
 pub(crate) struct Witness {
@@ -27,8 +32,7 @@ pub(crate) struct Witness {
 impl Witness {
     /// Discards the folder's witness, so the log must have recorded what that showed.
     pub fn new(folder: &Path) -> Self {
-        fs::remove_file(folder.join(FILE)).ok();
-        write(folder).ok();
+        replace(folder).ok();
         Self { folder: folder.to_owned(), written_at: Instant::now() }
     }
 
@@ -38,34 +42,45 @@ impl Witness {
             return;
         }
         self.written_at = Instant::now();
-        if is_original(&self.folder) == Some(true) {
-            write(&self.folder).ok();
+        let found = (has_own_length(&self.folder), self.folder.join(STALE).exists());
+        if matches!(found, (Some(true), false) | (None, true)) {
+            replace(&self.folder).ok();
         }
     }
 }
 
-/// Whether the folder's witness is in the file for which it was written.
+/// Whether the folder's witness is current, and is in the file for which it was written.
 pub(crate) fn is_original(folder: &Path) -> Option<bool> {
-    let (mut file, mut bytes) = (File::open(folder.join(FILE)).ok()?, Vec::new());
-    file.read_to_end(&mut bytes).ok()?;
-    let recorded = u64::from_le_bytes(*bytes.first_chunk()?);
-    (bytes == encode(recorded)).then_some(recorded == origin::stamp(&file.metadata().ok()?))
+    if folder.join(STALE).exists() { Some(false) } else { has_own_length(folder) }
 }
 
-/// A stamp and its complement.
-fn encode(stamp: u64) -> Vec<u8> {
-    [stamp, !stamp].map(u64::to_le_bytes).concat()
+fn has_own_length(folder: &Path) -> Option<bool> {
+    let file = fs::metadata(folder.join(FILE)).ok().filter(|file| file.len() > 0)?;
+    Some(file.len() == length_for(&file))
+}
+
+fn length_for(file: &Metadata) -> u64 {
+    1 + origin::stamp(file) % LENGTHS
+}
+
+fn replace(folder: &Path) -> io::Result<()> {
+    match write(folder) {
+        Ok(()) => fs::remove_file(folder.join(STALE)),
+        Err(_) => fs::rename(folder.join(FILE), folder.join(STALE)),
+    }
 }
 
 fn write(folder: &Path) -> io::Result<()> {
     let draft = folder.join(DRAFT);
     let file = File::create(&draft)?;
-    file.write_all_at(&encode(origin::stamp(&file.metadata()?)), 0)?;
+    file.set_len(length_for(&file.metadata()?))?;
     fs::rename(draft, folder.join(FILE))
 }
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::MetadataExt;
+
     use super::*;
 
     fn renew_now(witness: &mut Witness) {
@@ -73,12 +88,20 @@ mod tests {
         witness.renew();
     }
 
+    /// Renews the witness until its bytes are no longer `earlier`, which one file in 65,521 shares.
+    fn renew_past(witness: &mut Witness, earlier: &[u8]) {
+        (0..3).find(|_| {
+            renew_now(witness);
+            fs::read(witness.folder.join(FILE)).unwrap() != earlier
+        });
+    }
+
     #[test]
     fn an_earlier_copy_is_noticed_until_the_log_has_recorded_that() {
         let dir = tempfile::tempdir().unwrap();
         let (mut witness, path) = (Witness::new(dir.path()), dir.path().join(FILE));
         let earlier = fs::read(&path).unwrap();
-        renew_now(&mut witness);
+        renew_past(&mut witness, &earlier);
         assert_eq!(is_original(dir.path()), Some(true));
         fs::write(&path, earlier).unwrap();
         renew_now(&mut witness);
@@ -91,9 +114,29 @@ mod tests {
     fn a_witness_that_is_torn_or_missing_says_nothing() {
         let dir = tempfile::tempdir().unwrap();
         assert_eq!(is_original(dir.path()), None);
-        for torn in [&[][..], &[0; 5], &[0; 16]] {
-            fs::write(dir.path().join(FILE), torn).unwrap();
-            assert_eq!(is_original(dir.path()), None);
+        fs::write(dir.path().join(FILE), []).unwrap();
+        assert_eq!(is_original(dir.path()), None);
+    }
+
+    #[test]
+    fn a_witness_takes_no_more_space_than_an_empty_file() {
+        let dir = tempfile::tempdir().unwrap();
+        let empty = File::create(dir.path().join("empty")).unwrap().metadata().unwrap();
+        Witness::new(dir.path());
+        assert_eq!(fs::metadata(dir.path().join(FILE)).unwrap().blocks(), empty.blocks());
+    }
+
+    #[test]
+    fn a_folder_counts_as_a_copy_for_as_long_as_its_witness_cannot_be_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut witness = Witness::new(dir.path());
+        fs::create_dir(dir.path().join(DRAFT)).unwrap();
+        for _ in 0..2 {
+            renew_now(&mut witness);
+            assert_eq!(is_original(dir.path()), Some(false));
         }
+        fs::remove_dir(dir.path().join(DRAFT)).unwrap();
+        renew_now(&mut witness);
+        assert_eq!(is_original(dir.path()), Some(true));
     }
 }

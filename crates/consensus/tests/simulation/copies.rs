@@ -70,16 +70,49 @@ fn a_copy_that_has_caught_up_survives_an_empty_disk_with_no_operator() {
     }
 }
 
+/// A cluster that has been put back from copies, but for its first `empty` disks.
+fn copied_whole(voters: usize, empty: usize) -> World {
+    let mut world = World::new(0, voters);
+    world.cut_all_power();
+    for node in 0..voters {
+        world.swap_disk(node, copy_files(&world, node).filter(|_| node >= empty));
+    }
+    world
+}
+
 #[test]
-fn a_cluster_that_was_copied_whole_survives_its_empty_disks_with_no_operator() {
+fn a_cluster_that_was_copied_whole_needs_no_operator_while_it_has_a_wide_quorum() {
+    for (voters, empty) in [(2, 0), (3, 0), (5, 0), (5, 1)] {
+        copied_whole(voters, empty).heal();
+    }
+}
+
+#[test]
+fn a_cluster_that_was_copied_whole_survives_its_empty_disks_after_one_declaration() {
     for voters in [3, 5] {
-        let mut world = World::new(0, voters);
-        world.cut_all_power();
-        for node in 0..voters {
-            world.swap_disk(node, copy_files(&world, node).filter(|_| node >= voters / 2));
-        }
+        let mut world = copied_whole(voters, voters / 2);
+        world.start_all();
+        world.run_for(WATCH_MS);
+        assert_eq!(world.leader(), None);
+        world.declare_lost(world.missing_voters(voters - 1));
         world.heal();
     }
+}
+
+#[test]
+fn an_old_copy_does_not_go_on_with_a_lagging_voter_whose_folder_was_moved_by_copying() {
+    let mut world = World::new(0, 3);
+    let old = copy_files(&world, 0);
+    world.cut_power(2);
+    world.wanted = vec![0, 1, 3, 4, 5];
+    world.settle();
+    world.cut_all_power();
+    world.swap_disk(0, old);
+    world.swap_disk(1, None);
+    world.swap_disk(2, copy_files(&world, 2));
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(WATCH_MS);
+    world.heal();
 }
 
 #[test]
