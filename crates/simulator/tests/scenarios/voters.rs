@@ -288,6 +288,27 @@ fn a_voter_that_cannot_write_its_log_loses_its_seat_however_often_it_restarts() 
 }
 
 #[test]
+fn two_restarting_nodes_that_cannot_write_a_log_leave_the_seat_to_a_third() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 7, |_| {});
+        let (leader, before) = (scene.world.leader(), voters(&scene));
+        let spares = Vec::from_iter((0..7).map(HostId).filter(|it| !before.contains(it)));
+        let voter = before.into_iter().find(|&it| Some(it) != leader).unwrap();
+        let broken = [voter, spares[seed as usize % 2]];
+        broken.into_iter().for_each(|node| scene.world.block_log(node));
+        for _ in 0..12 {
+            for node in broken {
+                scene.world.kill(node);
+                scene.world.start(node);
+            }
+            scene.world.pass(5 * SECOND);
+        }
+        assert_eq!(voters(&scene).len(), 5);
+        assert!(voters(&scene).iter().all(|it| !broken.contains(it)));
+    });
+}
+
+#[test]
 fn a_voter_that_cannot_write_its_log_or_be_replaced_delays_no_other_drain() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 3, |_| {});
