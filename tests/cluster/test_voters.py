@@ -565,6 +565,44 @@ def test_a_voter_that_cannot_write_its_log_fails_its_health_check():
         cluster.wait()
 
 
+def test_two_lost_disks_are_survived_after_a_voter_took_the_label_of_one_that_just_stopped():
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 5)
+        *rest, x, y = cluster.nodes
+        state = cluster.simulation("cycle", nudging(), CASE.initial).run(3).load()
+        x.kill()
+        y.kill()
+        x.machine, y.machine = y.machine, x.machine
+        x.start()
+        eventually(lambda: any(it["status"] == "down" for it in cluster.status()["nodes"]))
+        x.wait()
+        eventually(lambda: voting(cluster) == [*rest, x])
+        for node in rest[:2]:
+            node.wipe()
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
+        assert_same_bits(cluster.open("cycle").read(3).load(), state)
+
+
+def test_a_folder_moves_to_the_machine_of_a_running_node_and_both_stay():
+    def states():
+        return [node["status"] for node in cluster.status()["nodes"]]
+
+    with stratus.LocalCluster(5, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 5)
+        *_, moved, neighbour = cluster.nodes
+        simulation = cluster.simulation("cycle", nudging(), CASE.initial)
+        state = simulation.run(3).load()
+        moved.kill()
+        moved.machine = neighbour.machine
+        moved.start()
+        eventually(lambda: len({node["machine"] for node in cluster.status()["nodes"]}) == 4)
+        eventually(lambda: states() == ["up"] * 5 and len(voting(cluster)) == 3)
+        simulation.run(6)
+        assert_same_bits(simulation.read(3).load(), state)
+
+
 @pytest.mark.parametrize("first", [3, 4])
 def test_a_recruit_replaces_the_lost_voter_and_not_one_that_is_down(first):
     with stratus.LocalCluster(5, threads=1) as cluster:

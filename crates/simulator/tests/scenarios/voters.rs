@@ -234,6 +234,23 @@ fn a_new_disk_on_one_of_two_machines_that_exchanged_labels_leaves_the_other_enro
 }
 
 #[test]
+fn five_voters_stay_if_two_exchange_labels_and_one_returns_before_the_other_is_missed() {
+    each_seed(|seed| {
+        let mut scene = Scene::new(seed, 5, |_| {});
+        let (first, other) = (HostId(1), HostId(2));
+        [first, other].into_iter().for_each(|host| scene.world.kill(host));
+        scene.world.swap_machines(first, other);
+        scene.world.start(first);
+        scene.world.until("it is back", |it| it.is_ready(first));
+        scene.world.pass(30 * SECOND);
+        assert_eq!(scene.world.ledger().voters.len(), 4);
+        scene.world.start(other);
+        scene.world.until("five vote", |it| it.ledger().voters.len() == 5);
+        assert_eq!(scene.world.ledger().members.len(), 5);
+    });
+}
+
+#[test]
 fn the_machine_that_a_disk_has_left_for_that_of_a_lost_one_counts_until_it_is_removed() {
     each_seed(|seed| {
         let mut scene = Scene::new(seed, 5, |_| {});
