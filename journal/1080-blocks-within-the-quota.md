@@ -8,7 +8,7 @@ Status: current
 
 **Fix.** Blocks are charged when their iteration is opened. If a new plan has more than the owner has room for, the run keeps the blocks of its newest commit, and
 takes the new plan's nodes for them. So it still uses nodes that join, and survives the loss of one. The leader does this when it plans, so that its estimates of memory
-are for the blocks that will run. The ledger does it again when it opens an iteration, since another request may have taken the room meanwhile. Exempt simulations are planned as before.
+are for the blocks that will run. If another run has taken the room meanwhile, the ledger opens nothing ([1260](1260-two-runs-took-the-same-last-room.md)). Exempt simulations are planned as before.
 
 **Tests.** `test_nodes_that_join_do_not_take_a_user_past_the_limit_with_more_blocks`, `blocks_are_charged_when_they_are_opened_and_only_if_they_fit`.
 

@@ -9,7 +9,7 @@ If a node joined first, the run was paused instead, and stayed so after her limi
 And a paused run was planned again only when the nodes changed.
 
 **Fix.** The leader plans again if the plan's blocks no longer fit the quota, so it admits memory for the blocks that will run. It also plans a paused run again when there is room for more blocks.
-Exempt simulations are planned as before. If two runs take the same last room in one entry, the ledger can still open that entry's iterations on other blocks than were admitted. That was not staged.
+Exempt simulations are planned as before. If two runs take the same last room in one entry, the ledger could still open that entry's iterations on other blocks than were admitted: see [1260](1260-two-runs-took-the-same-last-room.md).
 
 **Test.** `test_a_run_that_may_not_divide_its_blocks_waits_within_memory_until_it_may`.
 

@@ -1,9 +1,11 @@
 //! All that a user's commands make the cluster hold counts against that user's quotas.
 
+use std::sync::Arc;
+
 use stratus_grid::{Block, Digest};
 use stratus_ledger::{
     Applied, Command, CommandResult, Decision, Definition, Error, Fork, LsmChange, LsmConfig,
-    NewFile, NodeHealth, Proposal, Resource, Role, Summary, Token,
+    NewFile, NodeHealth, Proposal, Resource, Role, RunId, Summary, Token,
 };
 use stratus_planner::{Assignment, Plan, PlanDelta};
 
@@ -205,14 +207,65 @@ fn blocks_are_charged_when_they_are_opened_and_only_if_they_fit() {
     divide(&mut it, 3);
     let run = it.cluster.ledger().head(it.sim).unwrap().0;
     let enough = used(&it, Resource::DiskBytes) + 6 * 11 * 4096;
-    for (limit, most, blocks) in [(enough - 1, 7, 2), (enough, 8, 8)] {
+    for (limit, most, blocks) in [(enough - 1, 7, &[][..]), (enough, 8, &[8])] {
         limit_disk(&mut it, limit);
         assert_eq!(it.cluster.ledger().most_blocks(it.simulation()), most);
         it.cluster.apply_decision(Decision::Open { run, chain_blocks: 0 });
-        let placement = it.cluster.ledger().runs[&run].open.back().unwrap();
-        assert_eq!(placement.plan.assignments.len(), blocks);
+        assert_eq!(open_blocks(&it, run), blocks);
     }
     assert_eq!(used(&it, Resource::DiskBytes), enough);
+}
+
+/// The number of blocks in each open iteration of a run.
+fn open_blocks(it: &Forecast, run: RunId) -> Vec<usize> {
+    it.cluster.ledger().runs[&run].open.iter().map(|it| it.plan.assignments.len()).collect()
+}
+
+/// Two runs of one user. Each has two blocks, and a plan of eight. The quota has room for one plan.
+fn rivals(is_open: bool) -> (Forecast, [RunId; 2]) {
+    let mut it = adas_without_retention();
+    let Ok(Applied::Simulation(other)) = fork(&mut it, "other", 50, None) else { panic!() };
+    let runs = [it.sim, other].map(|sim| {
+        it.sim = sim;
+        divide(&mut it, 1);
+        it.cluster.command(Command::Run { sim, until: 110 }).unwrap();
+        while commit_and_seal(&mut it) {}
+        it.cluster.command(Command::Run { sim, until: 120 }).unwrap();
+        let run = it.cluster.ledger().head(sim).unwrap().0;
+        if is_open {
+            it.cluster.apply_decision(Decision::Open { run, chain_blocks: 0 });
+        }
+        divide(&mut it, 3);
+        run
+    });
+    let limit = used(&it, Resource::DiskBytes) + 6 * 11 * 4096;
+    limit_disk(&mut it, limit);
+    let ledger = it.cluster.ledger();
+    let has_room = |run| ledger.has_room_for_blocks(&ledger.simulations[&ledger.runs[run].sim], 8);
+    assert!(runs.iter().all(has_room));
+    (it, runs)
+}
+
+#[test]
+fn a_run_that_loses_the_last_room_in_its_entry_is_not_opened_on_other_blocks() {
+    let (mut it, runs) = rivals(false);
+    let opens = runs.map(|run| Decision::Open { run, chain_blocks: 0 });
+    let decisions = opens.into_iter().chain(runs.map(|run| Decision::StartIterations(run, 111)));
+    it.cluster.append(&it.cluster.entry(decisions.collect(), Vec::new()));
+    assert_eq!(runs.map(|run| open_blocks(&it, run)), [vec![8], vec![]]);
+    assert_eq!(it.simulation().started, 110);
+    // The leader then plans for the blocks that the run has.
+    divide(&mut it, 1);
+    assert!(commit_and_seal(&mut it) && it.simulation().committed == Some(111));
+}
+
+#[test]
+fn a_run_that_loses_the_last_room_in_its_entry_is_not_placed_again() {
+    let (mut it, runs) = rivals(true);
+    let placed = it.cluster.ledger().runs[&runs[1]].open[0].plan.clone();
+    it.cluster.append(&it.cluster.entry(runs.map(Decision::Reassign).into(), Vec::new()));
+    assert_eq!(runs.map(|run| open_blocks(&it, run)), [[8], [2]]);
+    assert!(Arc::ptr_eq(&it.cluster.ledger().runs[&runs[1]].open[0].plan, &placed));
 }
 
 #[test]
