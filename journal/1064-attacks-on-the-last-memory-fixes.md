@@ -22,5 +22,5 @@ which is a copy that the claim does not count. As a holder it also copied each r
 
 **Result.** The highest node had 150 and 132 MiB in two runs before, and 124 MiB in one run after. The same rows in small batches also give 124 MiB.
 
-**Test.** No test fails without this fix: the peak depends on the plan, and the margin is too narrow for a dependable one.
+**Test.** The peak depends on the plan, so `the_parts_of_an_area_are_not_copied` and `a_response_of_one_area_is_not_copied` check the rule. Each fails if its copy is made.
 `test_a_node_that_is_given_less_memory_serves_a_large_batch_in_pieces` checks the answer. **Cost.** None.

@@ -41,7 +41,12 @@ pub(crate) async fn request_rows(
     };
     let parts = Vec::from_iter(areas.iter().flat_map(divide));
     let rows = request_areas(cx, source, cohort, parcels, &parts).await?;
-    Some(rows.chunks(count as usize).map(<[Bytes]>::to_vec).collect())
+    Some(by_area(&rows, count))
+}
+
+/// Groups the parts of some areas, which have `count` each.
+fn by_area(parts: &[Bytes], count: u32) -> Vec<Vec<Bytes>> {
+    parts.chunks(count as usize).map(<[Bytes]>::to_vec).collect()
 }
 
 /// A response may cover only the first few areas, so this can take several.
@@ -65,4 +70,17 @@ async fn request_areas(
         rows.extend(sizes.into_iter().map(|size| body.split_to(size)));
     }
     Some(rows)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_parts_of_an_area_are_not_copied() {
+        let parts = Vec::from_iter((0..6).map(|part| Bytes::from(vec![part; 10])));
+        let places = |parts: &[Bytes]| Vec::from_iter(parts.iter().map(|part| part.as_ptr()));
+        let areas = Vec::from_iter(by_area(&parts, 3).iter().map(|area| places(area)));
+        assert_eq!(areas, [places(&parts[..3]), places(&parts[3..])]);
+    }
 }
