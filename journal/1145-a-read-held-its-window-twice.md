@@ -19,4 +19,4 @@ An administrator's window may be a quarter of the memory, so the two copies came
 **Cost.** The pieces are fetched in turn, which was not timed. Nodes of 4 GiB or more never divide a window. On a node of under 2 GiB, an administrator's window of over an eighth gets 429
 after 120 s beside a large run. The Python client asks for 8 MiB at a time, and ordinary users could never ask for that much.
 
-**What remains.** Smaller windows never wait for the runs, so an administrator who reads several at once can still hold a quarter of the memory.
+**What remains.** Smaller windows that are read at once: see [1261](1261-several-windows-beside-a-large-run.md).

@@ -9,6 +9,6 @@ One load and one upload may always go, and a parcel in use cannot be evicted.
 
 **Fix.** A parcel of over an eighth of the memory, and over 16 MiB, is read in pieces, as a parcel that is too large for its holder already was (`storage/mod.rs`). The simulator has no such parcel.
 
-**Test.** The same test, unchanged. It fails only now and then without the fix. With it, 20 runs under the same load reached 98 to 107 MiB.
+**Test.** `test_a_small_holder_never_has_its_largest_parcel_in_memory_whole` fails without the fix. The test above is unchanged, and fails only now and then without the fix. With it, 20 runs under the same load reached 98 to 107 MiB.
 
 **Cost.** Such a parcel is read from the disk for each request. That concerns only batches close to the largest that a node may take. It was not timed.

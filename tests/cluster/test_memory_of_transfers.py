@@ -2,13 +2,15 @@
 
 import asyncio
 import contextlib
+import http.client
 import io
+import re
 import resource
 import shlex
 import socket
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import numpy as np
 import pyarrow as pa
@@ -20,6 +22,7 @@ from audit.network import Network
 from cluster.test_memory import (
     as_arrow,
     batch,
+    counted,
     noise,
     nudging,
     peak_rss_mib,
@@ -35,6 +38,11 @@ from stratus import binary
 pytestmark = pytest.mark.skipif(sys.platform != "linux", reason="it reads /proc")
 
 BATCHES = "/v1/simulations/forecast/batches"
+
+
+def reserved_mib(cluster, node, use):
+    metrics = send(cluster, "GET", "/metrics", node=node)[1].decode()
+    return float(re.search(rf'memory_bytes{{use="{use}"}} (\S+)', metrics)[1]) / 2**20
 
 
 def without_a_length(table):
@@ -178,8 +186,14 @@ def test_a_large_window_of_an_old_commit_on_full_disks_is_computed_in_pieces(tmp
         for node in cluster.nodes:
             resource.prlimit(node.pid, resource.RLIMIT_FSIZE, (2 << 20, resource.RLIM_INFINITY))
         path = "/v1/simulations/forecast/iterations/20/cells?low=0,1,0&high=3,800,797&field=t"
-        status, body = send(cluster, "GET", path)
-        assert (status, body == expected) == (200, True), body[:200]
+        with ThreadPoolExecutor(3) as threads:
+            reads, most_mib = [threads.submit(send, cluster, "GET", path) for _ in range(3)], 0
+            while wait(reads, timeout=0.1).not_done:
+                most_mib = max(most_mib, reserved_mib(cluster, 0, "requests"))
+        for status, body in (read.result() for read in reads):
+            assert (status, body == expected) == (200, True), body[:200]
+        # Together they leave room for other requests, whose share is 16 MiB.
+        assert most_mib < 12
         assert max(map(peak_rss_mib, cluster.nodes)) <= 128
 
 
@@ -231,3 +245,43 @@ def test_a_small_node_scans_a_large_disk_with_few_buffers():
         node.start()
         cluster.wait()
         assert peak_rss_mib(node) <= 64
+
+
+def test_windows_that_together_outgrow_the_headroom_take_turns_beside_a_run():
+    values, path = noise(940, 4400), "/v1/simulations/idle/iterations/0/cells"
+
+    def begin_to_read(node):
+        connection = http.client.HTTPConnection("127.0.0.1", node.http_port)
+        connection.request("GET", path, headers={"Authorization": f"Bearer {cluster.token}"})
+        return connection
+
+    with ThreadPoolExecutor(2) as threads, sized([128] * 2) as cluster:
+        cluster.simulation("idle", turbulent, values)
+        sim = cluster.simulation("large", turbulent, noise(3200, 3200), retention=0)
+        sim.run(10**6, wait=False)
+        sim.wait(2)
+        # A node holds an answer until it has been read. One of the two has half of the blocks.
+        connections = [begin_to_read(node) for node in cluster.nodes]
+        firsts = [connection.getresponse() for connection in connections]
+        seconds = [threads.submit(send, cluster, "GET", path, node=node) for node in range(2)]
+        sim.wait(sim.committed + 8)
+        has_waited = not all(read.done() for read in seconds)
+        assert all(first.read() == values["t"].tobytes() for first in firsts)
+        assert all(read.result() == (200, values["t"].tobytes()) for read in seconds)
+        for connection in connections:
+            connection.close()
+        assert has_waited
+
+
+def test_a_small_holder_never_has_its_largest_parcel_in_memory_whole():
+    with sized([128] * 3) as cluster:
+        sim, expected = counted(cluster, 1_000_000)
+        # A holder also keeps an upload for a few seconds.
+        for node in cluster.nodes:
+            node.kill()
+            node.start()
+            cluster.wait()
+        assert np.array_equal(sim.run(1).t, expected)
+        # A parcel that was loaded would stay cached, with 30 MiB.
+        for node in range(3):
+            assert reserved_mib(cluster, node, "cache") + reserved_mib(cluster, node, "states") < 16
