@@ -23,5 +23,5 @@ The simulator's nodes have at most 1 MiB, or 1 GiB, so its runs are the same too
 
 **Cost.** Runs that go together share 32 MiB of a node of 128 MiB, and no longer 48. On a node of 256 MiB they share 160, and no longer 176. The others take turns.
 
-**What remains.** This is slack, and no bound. The catalog and the ledger grow with the number of records, and only the caches give way to them.
+**What remains.** This is slack, and no bound. The catalog and the ledger grow with the number of records, and only the caches give way to them ([1263](1263-many-small-batches-pass-a-nodes-memory.md)).
 With 1145 to 1149, seed 3471950 peaked at 111 MiB in one run on five busy cores.
