@@ -1,10 +1,10 @@
 //! Decodes the blocks of expired commits whose chains have lost a link on every holder.
 //!
 //! Each link comes from whichever node has a sound record of it, and is checked against its digest.
-//! The links stay in memory. Only a block that the ledger keeps and confirms is stored, whole, and
-//! repair then copies it as any other.
+//! The links stay in memory. Only a block that the ledger keeps and confirms is stored, and repair
+//! then copies it as any other.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -26,7 +26,7 @@ use crate::{BlockId, Name, NodeId};
 type Sources = BTreeMap<BlockId, Vec<(NodeId, Coding)>>;
 
 /// The last few iterations of a block, newest first.
-type Past = VecDeque<(Digest, Cells)>;
+type Past = [(Digest, Cells)];
 
 pub(super) async fn mend_chains(cx: &Rc<Membership>) {
     let (store, mut attempt) = (&cx.store, 0);
@@ -85,7 +85,7 @@ async fn mend(cx: &Rc<Membership>, end: BlockId, sources: &Sources) -> bool {
     let raw_bytes = definition.grid.region(end.block).volume() * definition.model.state.bytes();
     // It goes before all cones, since the lease lapses unless a reader can renew it.
     let _memory = cx.store.reserve_for_cone(i64::MIN, (raw_bytes * (MAX_PAST + 3)) as u64).await;
-    let (mut past, mut has_mended) = (Past::new(), false);
+    let (mut past, mut has_mended) = (Vec::new(), false);
     for iteration in chain_start(end).iteration..=end.iteration {
         let id = BlockId { iteration, ..end };
         // A record that can be read again needs no more disk space.
@@ -95,9 +95,12 @@ async fn mend(cx: &Rc<Membership>, end: BlockId, sources: &Sources) -> bool {
             past.clear();
             continue;
         };
-        past.push_front((label.summary.digest, cells.clone()));
+        let decoded = (label.summary.digest, cells.clone());
+        // A chain ends where it did before.
+        let bases = &past[..label.past_len.into()];
+        has_mended |= store_if_lost(cx, id, (label, cells), bases, definition.clone()).await;
+        past.insert(0, decoded);
         past.truncate(MAX_PAST);
-        has_mended |= store_if_lost(cx, id, (label, cells), definition.clone()).await;
     }
     has_mended
 }
@@ -137,16 +140,20 @@ async fn fetch_link(
     let asking = call(&cx.peers, node, DataRequest::Link(link), Bytes::new());
     let is_silent = cx.when(|ledger| ledger.members.get(node).is_none_or(|it| !it.is_reachable()));
     match cx.rt.timeout(LINK_TIMEOUT, cancel_on(is_silent, asking)).await??? {
-        (PeerResponse::Copy(label), payload) => Some((label, payload)),
+        (PeerResponse::Copy(label), payload) if label.past_len == link.past_len => {
+            Some((label, payload))
+        }
         _ => None,
     }
 }
 
-/// Returns whether the block was flushed.
+/// Returns whether the block was flushed. It is a difference if the one before it is here, since the
+/// disks may have no room for many whole blocks.
 async fn store_if_lost(
     cx: &Rc<Membership>,
     id: BlockId,
     (label, cells): (RecordMeta, Cells),
+    past: &Past,
     definition: Arc<Definition>,
 ) -> bool {
     let (store, name) = (&cx.store, Name::Block(id));
@@ -156,7 +163,8 @@ async fn store_if_lost(
     if !is_wanted {
         return false;
     }
-    let encode = move || PastStates::default().recode(&cells, &definition.model.state, label);
+    let past = PastStates::for_mending(store, id, past);
+    let encode = move || past.recode(&cells, &definition.model.state, label);
     let (label, payload) = cx.compute_urgent(encode).await;
     storage::store(store, name, label, payload) && storage::flushed(store, name).await.is_some()
 }

@@ -42,6 +42,12 @@ impl Catalog {
         !self.remnants.is_empty() || !self.withdrawn.is_empty()
     }
 
+    /// Whether such a record has this name and `past_len`.
+    pub(super) fn has_loose_record(&self, name: Name, past_len: u8) -> bool {
+        self.remnants.contains_key(&(name, past_len))
+            || self.withdrawn.get(&name).is_some_and(|it| it.label.past_len == past_len)
+    }
+
     /// The [lost](Catalog::is_lost) blocks of whose chains this node has a record that does not
     /// count.
     pub fn lost_ends(&self, ledger: &Ledger) -> BTreeSet<BlockId> {

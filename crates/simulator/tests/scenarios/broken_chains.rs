@@ -121,3 +121,18 @@ fn leased_commits_outlast_any_damage_that_leaves_a_way_to_decode_them() {
         scene.world.recover();
     });
 }
+
+#[test]
+fn consecutive_commits_are_mended_as_differences() {
+    each_seed(|seed| {
+        let (mut scene, end, hosts) = with_two_chains(seed);
+        kill_all(&mut scene.world);
+        for (host, back) in hosts.into_iter().zip([1, 2]) {
+            scene.world.flip_bit_of(host, before(end, back));
+        }
+        start_all(&mut scene.world);
+        scene.world.read(scene.sim, end.iteration).unwrap();
+        let links = scene.world.chains_of(end);
+        assert!(links.iter().any(|link| link.1 == end.iteration && link.2 > 0), "{links:?}");
+    });
+}
