@@ -1,6 +1,6 @@
 # 1321. A damaged export of 0.2.0 was restored with zeros from memory or from xarray's copy
 
-Status: current
+Status: current, and narrowed by [1330](1330-sound-states-were-refused-as-damaged-exports.md)
 
 **How it showed.** It was the known issue of [1129](1129-a-lost-chunk-beside-a-whole-export.md). `xarray.open_zarr(damaged).to_zarr(copy)` had the same effect (P70).
 
