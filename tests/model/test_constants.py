@@ -1,5 +1,6 @@
 """A constant expression has the bits that a node computes, whatever the client would compute."""
 
+import hashlib
 import math
 import operator
 
@@ -53,6 +54,11 @@ def _module(source, as_in_0_2=True):
     function, model = eval(f"lambda n: {source}"), Model({"n": "i8", "t": "f8"})
     model.aggregate(lambda cell, total: setattr(cell, "t", function(cell.n)))
     return (model._compile_as_in_0_2 if as_in_0_2 else model.compile)(1).module
+
+
+def test_the_compiler_of_0_2_makes_that_releases_module_for_a_range_of_singles():
+    module = _module("np.arange(0, np.float32(n), 0.1).sum()")
+    assert hashlib.sha256(module).hexdigest().startswith("ca6f0aad212eac33")
 
 
 def test_the_compiler_of_0_2_does_not_examine_what_it_rounds():

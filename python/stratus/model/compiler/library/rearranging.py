@@ -150,13 +150,8 @@ def _range_of_0_2(start, stop, step, dtype):
     if np.asarray(start + stop + step).dtype.kind == "f":
         if not math.isfinite(step):
             raise ValueError("the step is not finite")
-        if np.float32 in (np.asarray(start).dtype, np.asarray(stop).dtype, np.asarray(step).dtype):
-            # NumPy finds the count and the second item in the types of the arguments.
-            made = np.zeros(max(math.ceil((stop - start) / step), 0))
-            start, step = float(start), float(start + step) - float(start)
-        else:
-            start, count = float(start), math.ceil((float(stop) - float(start)) / float(step))
-            made, step = np.zeros(max(count, 0)), (start + float(step)) - start
+        start, count = float(start), max(math.ceil((float(stop) - float(start)) / float(step)), 0)
+        made, step = np.zeros(count), (start + float(step)) - start
     else:
         start, step = int(start), int(step)
         made = np.zeros(len(range(start, stop, step)), int)
