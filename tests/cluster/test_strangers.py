@@ -195,6 +195,27 @@ def test_a_wrong_or_revoked_token_is_still_an_access_error(cluster, name):
         ada.simulations()
 
 
+@pytest.mark.parametrize("call", ["connect", "simulations", "create_token"])
+def test_a_bad_token_is_an_access_error_beside_nodes_that_hang(cluster, name, monkeypatch, call):
+    urls = [node.url for node in cluster.nodes[:2]]
+    client = stratus.connect(urls, cluster.create_token(name), discover=False)
+    cluster.revoke_token(name)
+    client.close()
+    monkeypatch.setattr(Attempt, "CONNECT_TIMEOUT_S", 2)
+    with contextlib.ExitStack() as stack:
+        # The system accepts connections for such a socket, as it does for a paused node.
+        servers = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in urls]
+        hung = [f"http://127.0.0.1:{server.getsockname()[1]}" for server in servers]
+        client._transport.endpoints.add(hung)
+        calls = {
+            "connect": lambda: stratus.connect([*urls, hung[0]], "stratus_made-up"),
+            "simulations": client.simulations,
+            "create_token": lambda: client.create_token("other"),
+        }
+        with pytest.raises(stratus.AccessError, match="unknown or revoked"):
+            calls[call]()
+
+
 def test_run_and_wait_keep_their_limit_when_the_cluster_falls_silent():
     with stratus.LocalCluster(2, threads=1, timeout_s=10_000) as cluster:
         simulation = cluster.simulation("silent", nudging(), Case().initial, retention=0)
