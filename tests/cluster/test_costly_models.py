@@ -174,6 +174,27 @@ def test_a_revocation_ends_the_compiling_of_its_tokens_models(cluster, name):
     assert not cluster.simulations()
 
 
+def first_compiler(node) -> int:
+    """Looks without a pause, so as to find the child before it has read its module."""
+    while True:
+        with contextlib.suppress(OSError):
+            for children in Path(f"/proc/{node.pid}/task").glob("*/children"):
+                for child in children.read_text().split():
+                    if "compile-model" in Path(f"/proc/{child}/cmdline").read_text():
+                        return int(child)
+
+
+def test_a_revocation_ends_a_compiler_that_has_not_read_its_module(cluster, name):
+    node, body = cluster.nodes[0], {"shape": [9, 9], "model": costly_models.time_to_compile()}
+    for user in (f"{name}-{attempt}" for attempt in range(10)):
+        client = Client(node.url, cluster.create_token(user, "write"))
+        with ThreadPoolExecutor() as pool:
+            pool.submit(client.send, "PUT", f"/v1/simulations/{user}", body)
+            os.kill(first_compiler(node), signal.SIGSTOP)
+            cluster.revoke_token(user)
+            eventually(lambda: not compilers(node), 60)
+
+
 def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
     model = stratus.Model(
         state={f"f{n}": "f8" for n in range(32)},

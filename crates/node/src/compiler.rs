@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
+use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ const MAX_NATIVE_BYTES: usize = 24 << 20;
 const MAX_CACHE_BYTES: usize = 8 << 20;
 /// How often the job is checked, so that the child is paused or killed along with it.
 const POLL_PERIOD: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+/// The most that a pipe is sure to take without blocking, once it is ready for writing.
+const PIPE_PIECE_BYTES: usize = 4096;
 
 /// Recently compiled modules, the newest first. Forks and parameter sweeps share a module.
 static CACHE: Mutex<VecDeque<Cached>> = Mutex::new(VecDeque::new());
@@ -91,14 +94,13 @@ fn compile(
     limits: Limits,
     over_limit: fn(String) -> Failure,
 ) -> Result<Cached, Failure> {
-    let failed = |error| Failure::uncertain(format!("the model's compiler could not run: {error}"));
     // The child gets its own process group, since a stopped process can cause SIGHUP for its group.
     let child =
         isolation::command(COMPILE_SUBCOMMAND).and_then(|mut it| it.process_group(0).spawn());
     let mut compiler = Compiler(child.map_err(failed)?);
     let _metered = MeteredChild::new(compiler.0.id());
-    compiler.send(limits, module).map_err(failed)?;
-    compiler.await_answer()?;
+    compiler.send(&request(limits, module).map_err(failed)?)?;
+    compiler.await_ready(compiler.0.stdout.as_ref().expect("it was piped"), PollFlags::IN)?;
     let code = match compiler.receive() {
         Ok(answer) => answer?,
         Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
@@ -113,19 +115,31 @@ fn compile(
     Ok(Cached { module: module.to_vec().into(), compiled, bytes: module.len() + code.len() })
 }
 
+fn failed(error: io::Error) -> Failure {
+    Failure::uncertain(format!("the model's compiler could not run: {error}"))
+}
+
+fn request(limits: Limits, module: &[u8]) -> io::Result<Vec<u8>> {
+    let mut request = Vec::new();
+    write_frame(&mut request, &postcard::to_stdvec(&limits).map_err(io::Error::other)?)?;
+    write_frame(&mut request, module)?;
+    Ok(request)
+}
+
 impl Compiler {
-    fn send(&mut self, limits: Limits, module: &[u8]) -> io::Result<()> {
+    /// Never blocks in a write, so the job can be ended even if the child does not read.
+    fn send(&mut self, request: &[u8]) -> Result<(), Failure> {
         let mut input = self.0.stdin.take().expect("it was piped");
-        write_frame(&mut input, &postcard::to_stdvec(&limits).map_err(io::Error::other)?)?;
-        write_frame(&mut input, module)
+        request.chunks(PIPE_PIECE_BYTES).try_for_each(|piece| {
+            self.await_ready(&input, PollFlags::OUT)?;
+            input.write_all(piece).map_err(failed)
+        })
     }
 
-    /// Waits until the child answers or ends, and stops it for as long as this job is paused.
-    fn await_answer(&self) -> Result<(), Failure> {
-        let output = self.0.stdout.as_ref().expect("it was piped");
+    /// Waits until a pipe is ready or the child ends, and stops it for as long as this job is paused.
+    fn await_ready(&self, pipe: &impl AsFd, flags: PollFlags) -> Result<(), Failure> {
         let signal = |signal| _ = kill_process(Pid::from_child(&self.0), signal);
-        while !matches!(poll(&mut [PollFd::new(output, PollFlags::IN)], Some(&POLL_PERIOD)), Ok(1))
-        {
+        while !matches!(poll(&mut [PollFd::new(pipe, flags)], Some(&POLL_PERIOD)), Ok(1)) {
             if scheduler::must_yield() {
                 signal(Signal::STOP);
                 scheduler::safepoint(false, 0)?;
