@@ -2,7 +2,7 @@
 
 Status: current; open
 
-**How it showed.** In an attack on [1026](1026-a-reader-waited-for-a-holder-that-nobody-could-call.md), on seven real nodes. One holder of a leased block was destroyed. The other could not write, and a firewall dropped all calls to it.
+**How it showed.** In an attack on [1026](1026-a-reader-waited-for-a-cut-off-holder.md), on seven real nodes. One holder of a leased block was destroyed. The other could not write, and a firewall dropped all calls to it.
 Every read ended with 503 after 20 s, although an anchor could be read. This breaks P28. Nothing is lost or wrong, and stopping that node ends the wait.
 
 **Cause.** A member has one status. A failing disk comes before failed links, and such a node counts as a holder that all can reach, so nothing is computed again.

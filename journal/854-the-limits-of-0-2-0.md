@@ -1,6 +1,6 @@
 # 854. What became of the limits of 0.2.0, and which are new
 
-Status: current
+Status: current, and corrected by [1342](1342-the-known-issues-and-the-limits-checked-again.md)
 
 The documents of 0.2.0 had 19 limits that narrowed an earlier promise. This table comes from reading the documents, the journal and the known issues.
 

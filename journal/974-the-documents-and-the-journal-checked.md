@@ -1,6 +1,6 @@
 # 974. The documents and the journal, checked against 0.2.0
 
-Status: current
+Status: current, and corrected by [1342](1342-the-known-issues-and-the-limits-checked-again.md)
 
 ## Every bug has an entry
 
