@@ -72,7 +72,7 @@ Processor time for an iteration of 100,000 rows, on a busy machine. A sum pays o
 | a washout at its floor | 13 ms | 143 ms |
 | the same, and half the rows have a slight rate times a large field | 6 to 8 ms | 1,500 to 1,900 ms |
 
-A probe that runs out of turns takes over 2 ms, and that can now happen in every row. A gauge has seven statistics, not eight or nine.
+A probe that runs out of turns takes over 2 ms, and that can now happen in every row.
 A faulty processor that changes only a finding is not noticed. A run now stops if its sum has never been large and one row really has a small source, even if that is only the tail of a large one.
 
 ## What stays open

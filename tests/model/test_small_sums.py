@@ -698,3 +698,8 @@ def test_values_that_are_small_only_for_now_are_legal_in_whichever_rows_have_the
         for fold in (Sum(), Sum(2**-24))
     )
     assert found.equals(wanted)
+
+
+def test_a_gauge_keeps_the_names_that_stored_models_have():
+    names = [it["name"] for it in stations(stack).compile(1).to_json()["statistics"]]
+    assert names[5:] == ["q:misfit", "q:small_state", "q:unsampled", "q:pulse"]

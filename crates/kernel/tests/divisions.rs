@@ -109,7 +109,7 @@ impl Specimen {
             let named = |part| Statistic { name: format!("{}:{part}", field.name), quantum: 1.0 };
             let parts = ["large", "small", "rounded", "large_count", "small_count"];
             model.statistics.extend(parts.map(named));
-            model.statistics.extend(["findings_in_time", "more_findings"].map(named));
+            model.statistics.extend(["misfit", "small_state", "unsampled", "pulse"].map(named));
         }
         assert_ne!(model.gauges().count(), 0);
         Specimen::of(model)

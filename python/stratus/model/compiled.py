@@ -29,11 +29,12 @@ _MODULES: dict[str, bytes] = {}
 MAX_KEPT_MODULES = 32
 #: The statistics that nodes keep for a gauged sum, as in `crates/kernel/src/gauge.rs`.
 GAUGE_PARTS = ("large", "small", "rounded", "large_count", "small_count")
-#: The statistics that follow those, by what the sum's values are computed from.
+#: The statistics that follow those, by what the sum's values are computed from. With other names,
+#: a script would not resume the simulation that it began.
 FINDINGS = {
     "observation": (),
-    "state": ("findings", "more_findings"),
-    "iteration": ("findings_in_time", "more_findings"),
+    "state": ("misfit", "small_state", "unsampled"),
+    "iteration": ("misfit", "small_state", "unsampled", "pulse"),
 }
 #: The most statistics that nodes take, with those of the gauges.
 MAX_STATISTICS = 256
