@@ -618,6 +618,14 @@ def over_a_density(obs, cell, now):
     return obs.rate / cell.density - 0.1 * cell.q
 
 
+def rising_with_a_field(obs, cell, now):
+    return obs.count * 1e-12 * math.exp(20 * (cell.density - 0.9)) - obs.rate * cell.q
+
+
+def switch(obs, cell, now):
+    return obs.rate / (1 + math.exp(600 * (0.95 - cell.density))) - 0.1 * cell.q
+
+
 def nudging_or_a_source(obs, cell, now):
     return (obs.base - cell.q) / 10 if obs.base > 0 else obs.rate
 
@@ -651,6 +659,12 @@ LOST_IN_FEW_ROWS = {
     "over a field, in every row": (over_a_density, [0, 0, 0], few_stations({"rate": 1e-12})),
     "over a field, beside a floor": (over_a_density, [1e-12] * 3, few_stations({}, {"rate": 1e-9})),
     "a count times a field": (counted, [0, 0, 0], few_stations({}, {"count": 3})),
+    "rising with a field": (rising_with_a_field, [0, 0, 0], few_stations({}, {"count": 3})),
+    "rising with a field, beside a sink": (
+        rising_with_a_field,
+        [0, 0, 0],
+        few_stations({}, {"count": 3, "rate": 0.1}),
+    ),
     "one misfit among sources": (
         nudging_or_a_source,
         [0, _CONVERGED, 0],
@@ -679,6 +693,7 @@ SOUND_IN_FEW_ROWS = {
         [0, 0, 0],
         few_stations({}, _CODE | {"rate": 1}, _CODE | {"rate": 1e-9}),
     ),
+    "a weak switch": (switch, [0, 0, 0], few_stations({}, {"rate": 1}, {"rate": 1e-9})),
     "a cube at a front": (cubic, [0, 1e-4, 0], few_stations({"rate": 0.1}, {})),
 }
 

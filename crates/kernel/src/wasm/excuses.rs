@@ -259,7 +259,7 @@ impl<'a> Observation<'a> {
             || moved.is_large(gauge)
             || moved.total > CONVERGED_RATIO * now.total
             || self.is_pulse(inquiry)?
-            || self.is_switch(gauge)?
+            || self.is_tail_in_state(gauge, |peak| peak.is_large(gauge))?
             || self.is_part_of_a_misfit(gauge)?)
     }
 
@@ -269,9 +269,13 @@ impl<'a> Observation<'a> {
             return Ok(Some(Finding::Source));
         }
         // What is small but not zero with no state is the misfit of a field that is always small.
-        let may_grow = !self.emitted(gauge, Probe::Zeroed)?.is_small(gauge)
-            && self.emitted(gauge, Probe::Lifted)?.is_large(gauge);
-        if self.is_hidden_by_a_sink(gauge)? || self.is_sampled && !may_grow {
+        // Or it is a source that rises steeply with a field, as with the temperature.
+        let is_small_at_zero = self.emitted(gauge, Probe::Zeroed)?.is_small(gauge);
+        let may_grow = !is_small_at_zero && self.emitted(gauge, Probe::Lifted)?.is_large(gauge);
+        if self.is_hidden_by_a_sink(gauge)?
+            || self.is_sampled && !may_grow
+            || is_small_at_zero && !self.is_tail_in_state(gauge, |_| true)?
+        {
             return Ok(Some(Finding::NoExcuse));
         }
         // Outside the sample, the field that would make it large must be one that it comes from.
@@ -325,15 +329,20 @@ impl<'a> Observation<'a> {
         Ok((self.emitted(gauge, Probe::Moved)?.total - now.total).abs() > STEEP_CHANGE * now.total)
     }
 
-    /// Whether the value is the tail of a smooth function of the state, such as a logistic one.
-    fn is_switch(&mut self, gauge: &Gauge) -> Result<bool, Failure> {
+    /// Whether the value is the tail of a smooth function of the state, such as a logistic one,
+    /// that rises to a value as wanted.
+    fn is_tail_in_state(
+        &mut self,
+        gauge: &Gauge,
+        is_wanted: impl Fn(Emitted) -> bool,
+    ) -> Result<bool, Failure> {
         if !self.is_steep(gauge)? {
             return Ok(false);
         }
         let now = self.emitted(gauge, Probe::Unchanged)?;
         for factor in SWITCH_FACTORS {
             let scaled = self.emitted(gauge, Probe::Scaled(factor))?;
-            if scaled.is_large(gauge) && scaled.total > TAIL_RATIO * now.total {
+            if is_wanted(scaled) && scaled.total > TAIL_RATIO * now.total {
                 return Ok(true);
             }
         }
