@@ -1,6 +1,6 @@
 # 1240. A leased commit was lost to two different damaged links
 
-Status: current, and extended by [1243](1243-mended-blocks-filled-the-disks.md)
+Status: current, and extended by [1243](1243-mended-blocks-filled-the-disks.md); corrected by 1250, 1251 and 1252
 
 **How it showed.** [1048](1048-a-node-kept-differences-without-their-base.md) staged it on three real nodes. Thirty leases outgrew the room for third copies, and their commits expired.
 One bit in iteration 29 of a block on one holder, and one in iteration 28 on the other, lost commit 30. No record had lost more than one copy, so this broke P6 and P16.
@@ -29,4 +29,3 @@ An attempt asks every node, and is repeated each second until the block has a ho
 **What remains.** The commit is lost if no combination of sound records yields it. That is so if one link is damaged on both holders. It can also be so if one holder's chain begins later,
 and the other is damaged before that point, where no second record exists. Nothing can decode what is on no disk, so only more copies would help, and those filled the disks and ended every lease
 ([1107](1107-a-rewritten-chain-filled-the-disks.md)). The script is `leased_commit_is_lost_with_every_copy_of_an_earlier_record.py`.
-A node whose disk takes no writes gives its links to others, but mends nothing itself.

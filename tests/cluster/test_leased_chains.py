@@ -76,3 +76,28 @@ def test_a_leased_commit_outlasts_flipped_bits_in_different_links_of_its_chains(
 
         for iteration in range(30, 24, -1):
             assert np.array_equal(sim.read(iteration).n, initial + iteration)
+
+
+def test_a_replay_before_a_leased_commit_that_lacks_copies_fills_no_disk():
+    # Its differences are as large as whole commits.
+    scrambling = stratus.Model(state={"n": "i8"})
+
+    @scrambling.aggregate
+    def _(cell, total):
+        cell.n = cell.n * 48271 % 2147483647
+
+    initial = np.random.default_rng(0).integers(1, 2147483647, (250, 250))
+    with stratus.LocalCluster(3, threads=1, memory="256MiB", disk="11MB") as cluster:
+        sim = cluster.simulation("forecast", scrambling, {"n": initial}, retention=60)
+        sim.run(until=49)
+        assert pin(cluster, 49) == 200
+        sim.run(until=51)
+
+        # A leased commit that can be recomputed is not repaired.
+        cluster.nodes[2].wipe()
+        cluster.nodes[2].start()
+        cluster.wait()
+        eventually(lambda: pin(cluster, 49) == 200 and cluster.status()["lacking_copies"] == 0)
+
+        assert np.array_equal(sim.read(48).n, initial * pow(48271, 48, 2147483647) % 2147483647)
+        assert max((node.dir / "records").stat().st_size for node in cluster.nodes) < 10_500_000

@@ -4,7 +4,7 @@
 //! The links stay in memory. Only a block that the ledger keeps and confirms is stored, and repair
 //! then copies it as any other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,8 +14,8 @@ use stratus_codec::MAX_PAST;
 use stratus_grid::{Cells, Digest};
 
 use super::Membership;
-use super::settings::{LINK_TIMEOUT, LIST_LINKS_TIMEOUT, MEND_PAUSE};
-use crate::ledger::Definition;
+use super::settings::{ATTEMPTS_BEFORE_HELP, LINK_TIMEOUT, LIST_LINKS_TIMEOUT, MEND_PAUSE};
+use crate::ledger::{Definition, UnderReplicated};
 use crate::message::{Coding, DataRequest, PeerResponse, RecordMeta};
 use crate::peers::call;
 use crate::runtime::cancel_on;
@@ -29,29 +29,60 @@ type Sources = BTreeMap<BlockId, Vec<(NodeId, Coding)>>;
 type Past = [(Digest, Cells)];
 
 pub(super) async fn mend_chains(cx: &Rc<Membership>) {
-    let (store, mut attempt) = (&cx.store, 0);
+    let store = &cx.store;
+    let has_loose_records = || store.catalog.borrow().has_loose_records();
+    let has_unheld_blocks = || cx.ledger().unheld_leased_blocks().next().is_some();
+    let (mut attempt, mut unheld_attempts) = (0, 0);
     loop {
-        let has_loose_records = || store.catalog.borrow().has_loose_records().then_some(());
-        store.fault_detected.until(has_loose_records).await;
+        while !has_loose_records() && !has_unheld_blocks() {
+            let seen = cx.ledger().members_changed_at;
+            let damage = store.fault_detected.until(|| has_loose_records().then_some(()));
+            cancel_on(cx.when(|ledger| ledger.members_changed_at != seen), damage).await;
+        }
         cx.rt.sleep(MEND_PAUSE).await;
-        let lost = store.catalog.borrow().lost_ends(&cx.ledger());
+        unheld_attempts = if has_unheld_blocks() { unheld_attempts + 1 } else { 0 };
+        let mut lost = store.catalog.borrow().lost_ends(&cx.ledger());
+        if unheld_attempts > ATTEMPTS_BEFORE_HELP {
+            lost.extend(ends_to_help_with(cx));
+        }
         if lost.is_empty() || store.failed_write.get().is_some() {
             attempt = 0;
             continue;
         }
-        let last_of_each = BTreeMap::from_iter(lost.into_iter().map(|id| (chain_start(id), id)));
-        let ends = Vec::from_iter(last_of_each.into_values());
-        let (sources, mut has_mended) = (find_links(cx, &ends, attempt).await, false);
-        for end in ends {
-            has_mended |= mend(cx, end, &sources).await;
-        }
-        if has_mended {
-            tracing::info!("blocks were decoded from the sound parts of their damaged chains");
-            // The join claims them.
-            store.must_rejoin.set(true);
-            store.fault_detected.notify();
-        }
+        mend_all(cx, lost, attempt).await;
         attempt += 1;
+    }
+}
+
+/// The blocks with no holder whose chains fall to this node, as a repair would. The nodes that have
+/// their remnants may be unable to write.
+fn ends_to_help_with(cx: &Rc<Membership>) -> Vec<BlockId> {
+    let (ledger, catalog) = (cx.ledger(), cx.store.catalog.borrow());
+    let repairers = ledger.repairers();
+    let is_mine = |id: BlockId| {
+        let name = Name::Block(chain_start(id));
+        repairers(&UnderReplicated { name, holders: <_>::default(), lacking: 1 }).first().copied()
+            == cx.id()
+    };
+    let mine = |name| match name {
+        Name::Block(id) if is_mine(id) && catalog.is_lost(&ledger, id) => Some(id),
+        _ => None,
+    };
+    ledger.unheld_leased_blocks().filter_map(mine).collect()
+}
+
+async fn mend_all(cx: &Rc<Membership>, lost: BTreeSet<BlockId>, attempt: usize) {
+    let last_of_each = BTreeMap::from_iter(lost.into_iter().map(|id| (chain_start(id), id)));
+    let ends = Vec::from_iter(last_of_each.into_values());
+    let (sources, mut has_mended) = (find_links(cx, &ends, attempt).await, false);
+    for end in ends {
+        has_mended |= mend(cx, end, &sources).await;
+    }
+    if has_mended {
+        tracing::info!("blocks were decoded from the sound parts of their damaged chains");
+        // The join claims them.
+        cx.store.must_rejoin.set(true);
+        cx.store.fault_detected.notify();
     }
 }
 

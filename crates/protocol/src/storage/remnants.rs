@@ -21,7 +21,12 @@ use crate::{BlockId, Ledger, Name};
 impl Catalog {
     /// Whether a record may be in the chain of a leased block that this node has lost. The ledger
     /// says so, since a start cannot tell a damaged record from one that was released.
-    pub(super) fn may_mend_lease(&self, cx: &LocalStore, ledger: &Ledger, name: Name) -> bool {
+    pub(super) fn may_mend_lease(
+        &self,
+        cx: &LocalStore,
+        ledger: &Ledger,
+        (name, label): (Name, &RecordMeta),
+    ) -> bool {
         let me = ledger.member_with(cx.config.disk).map(|member| member.id);
         let was_here = |id: BlockId| {
             let holders = ledger.holders(Name::Block(id));
@@ -34,6 +39,7 @@ impl Catalog {
             !self.can_claim(ledger, end)
                 && !ledger.is_surplus_on(cx.config.disk, end)
                 && was_here(id)
+                && !is_of_later_replay(ledger, label, id)
         })
     }
 
@@ -51,9 +57,20 @@ impl Catalog {
     /// The [lost](Catalog::is_lost) blocks of whose chains this node has a record that does not
     /// count.
     pub fn lost_ends(&self, ledger: &Ledger) -> BTreeSet<BlockId> {
-        let loose = self.remnants.keys().map(|(name, _)| name).chain(self.withdrawn.keys());
-        let ends = BTreeSet::from_iter(loose.flat_map(|&name| leased_ends(ledger, name)));
-        ends.into_iter().filter(|&id| self.is_lost(ledger, id)).collect()
+        expired_ends(ledger, self.loose_names()).filter(|&id| self.is_lost(ledger, id)).collect()
+    }
+
+    /// Whether a record here may be in the chain of a block that cannot be recomputed, and is lost or
+    /// lacks a second copy on the nodes that stay. Only making that copy shows that the first is sound.
+    pub(super) fn has_scarce_link(&self, ledger: &Ledger) -> bool {
+        let is_scarce = |id| ledger.non_draining(&ledger.holders(Name::Block(id))).len() < 2;
+        expired_ends(ledger, self.names().chain(self.loose_names())).any(is_scarce)
+            || !self.lost_ends(ledger).is_empty()
+    }
+
+    /// The records that are on the disk without counting.
+    fn loose_names(&self) -> impl Iterator<Item = Name> {
+        self.remnants.keys().map(|&(name, _)| name).chain(self.withdrawn.keys().copied())
     }
 
     /// Whether a block of a commit that can no longer be recomputed is neither here, nor on a holder
@@ -61,7 +78,7 @@ impl Catalog {
     pub fn is_lost(&self, ledger: &Ledger, id: BlockId) -> bool {
         let name = Name::Block(id);
         ledger.keeps(name)
-            && ledger.simulation(id.sim).is_ok_and(|sim| id.iteration < sim.oldest())
+            && has_expired(ledger, id)
             && self.label(name).is_none()
             && !ledger.holders(name).iter().any(|&node| ledger.member(node).is_reachable())
     }
@@ -92,6 +109,33 @@ impl Catalog {
 /// The earliest record that the chain of `end` can have.
 pub(crate) fn chain_start(end: BlockId) -> BlockId {
     BlockId { iteration: end.iteration / ANCHOR_INTERVAL * ANCHOR_INTERVAL, ..end }
+}
+
+/// Whether a record was recomputed after the commit of `end` was stored, which can itself still be
+/// recomputed. A replay has room for few of its iterations, so it must not leave them all behind.
+fn is_of_later_replay(ledger: &Ledger, label: &RecordMeta, end: BlockId) -> bool {
+    label.is_recomputed
+        && ledger.checkpoints.get(&end.state()).is_some_and(|kept| kept.since <= label.stored_at)
+        && !has_expired(ledger, end)
+}
+
+/// Whether a block can no longer be recomputed.
+fn has_expired(ledger: &Ledger, id: BlockId) -> bool {
+    ledger.simulation(id.sim).is_ok_and(|sim| id.iteration < sim.oldest())
+}
+
+/// The blocks of leased commits that have expired, whose chains may have one of the records `names`.
+fn expired_ends(
+    ledger: &Ledger,
+    names: impl Iterator<Item = Name>,
+) -> impl Iterator<Item = BlockId> {
+    let blocks = names.filter_map(|name| if let Name::Block(id) = name { Some(id) } else { None });
+    let mut firsts = Vec::from_iter(blocks.filter(|&id| has_expired(ledger, id)));
+    // A chain's first record is in every chain that its later ones are in.
+    firsts.sort_unstable();
+    firsts.dedup_by_key(|&mut id| chain_start(id));
+    let ends = firsts.into_iter().flat_map(|id| leased_ends(ledger, Name::Block(id)));
+    ends.filter(|&end| has_expired(ledger, end))
 }
 
 /// The blocks of leased commits whose chains may have the record `name`.

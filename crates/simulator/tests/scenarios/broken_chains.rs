@@ -1,5 +1,6 @@
 //! Commits that only a lease keeps, whose chains lose a link on every holder.
 
+use stratus_grid::Grid;
 use stratus_protocol::{BlockId, Iteration, Name, Request};
 use stratus_simulator::{HostId, World};
 use stratus_store::Failure;
@@ -22,9 +23,13 @@ fn expire(scene: &mut Scene) {
 /// Lets more leased commits expire than have room for a third copy. Returns a block of one that has
 /// none, and its two holders. Their chains have at least the three iterations before it.
 fn with_two_chains(seed: u64) -> (Scene, BlockId, [HostId; 2]) {
+    with_two_chains_but(seed, &[])
+}
+
+fn with_two_chains_but(seed: u64, unleased: &[Iteration]) -> (Scene, BlockId, [HostId; 2]) {
     let mut scene = Scene::with_disk(seed, 2 + seed as usize % 3, 1 << 20, |_| {});
     scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
-    (1..50).for_each(|iteration| lease(&mut scene, iteration));
+    (1..50).filter(|it| !unleased.contains(it)).for_each(|it| lease(&mut scene, it));
     expire(&mut scene);
     let has_two_chains = |end: &BlockId| {
         let links = scene.world.chains_of(*end);
@@ -134,5 +139,82 @@ fn consecutive_commits_are_mended_as_differences() {
         scene.world.read(scene.sim, end.iteration).unwrap();
         let links = scene.world.chains_of(end);
         assert!(links.iter().any(|link| link.1 == end.iteration && link.2 > 0), "{links:?}");
+    });
+}
+
+#[test]
+fn a_replay_before_a_leased_commit_that_lacks_copies_does_not_fill_the_disks() {
+    const BYTES: u64 = 1200 << 10;
+    each_seed(|seed| {
+        let mut scene = Scene::with_disk(seed, 4, BYTES, |definition| {
+            definition.retention = 60;
+            definition.grid = Grid::new([1, 64, 64], [false; 3]).unwrap();
+        });
+        let (sim, hosts) = (scene.sim, scene.world.hosts());
+        hosts.iter().for_each(|&host| scene.world.set_disk_capacity(host, BYTES));
+        scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+        lease(&mut scene, 49);
+        scene.world.run(sim, 51).unwrap();
+        // A leased commit that can be recomputed is not repaired.
+        for host in hosts.into_iter().take(2) {
+            scene.world.replace_disk(host, None);
+            scene.world.set_disk_capacity(host, BYTES);
+            start_all(&mut scene.world);
+            scene.world.await_repair();
+        }
+        scene.world.read(sim, 48).unwrap();
+        assert_eq!(scene.world.ledger().full_disks(), 0);
+        assert!(scene.simulation().leases.contains_key(&49));
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn a_node_does_not_leave_with_links_that_a_broken_chain_needs() {
+    each_seed(|seed| {
+        let (mut scene, end, [first, second]) = with_two_chains_but(3 * seed + 2, &[46, 47]);
+        assert_eq!(end.iteration, 49);
+        kill_all(&mut scene.world);
+        start_all(&mut scene.world);
+        // The drain finds the damage. All that is left on `first` is the sound chain of 48.
+        scene.world.flip_bit_of(first, before(end, 0));
+        scene.world.flip_bit_of(second, before(end, 2));
+        scene.world.drain(first);
+        scene.world.until("it has left", |it| !it.is_ready(first));
+        scene.world.read(scene.sim, end.iteration).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn another_node_mends_a_chain_whose_holders_cannot_write() {
+    each_seed(|seed| {
+        let (mut scene, end, [first, second]) = with_two_chains(3 * seed + 2);
+        kill_all(&mut scene.world);
+        start_all(&mut scene.world);
+        scene.world.flip_bit_of(first, before(end, 0));
+        scene.world.flip_bit_of(second, before(end, 2));
+        let unwritable = [second, first].into_iter().take(1 + seed as usize % 2);
+        unwritable.for_each(|host| scene.world.fail_disk(host, Some(Failure::Writes)));
+        scene.world.read(scene.sim, end.iteration).unwrap();
+        scene.world.recover();
+    });
+}
+
+#[test]
+fn no_remnant_outlasts_its_lease_or_its_simulation() {
+    each_seed(|seed| {
+        let (mut scene, end, hosts) = with_two_chains_but(seed, &[46, 47]);
+        let (sim, fork) = (scene.sim, scene.fork(50));
+        scene.world.call(Request::Fork(fork)).unwrap();
+        kill_all(&mut scene.world);
+        hosts.into_iter().for_each(|host| scene.world.flip_bit_of(host, before(end, 2)));
+        start_all(&mut scene.world);
+        scene.world.pass(8 * SECOND);
+        if seed % 2 == 0 {
+            scene.world.call(Request::Delete { sim }).unwrap();
+        }
+        scene.world.recover();
+        scene.world.check_disk_accounts();
     });
 }
