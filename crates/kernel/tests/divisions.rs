@@ -34,6 +34,8 @@ struct Case {
     shards: usize,
     /// The first row's number in its batch. Rows with high numbers are seldom sampled.
     first_row: u32,
+    /// Whether the rows' fields are all 0, but for their positions.
+    is_blank: bool,
 }
 
 fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
@@ -45,7 +47,7 @@ fn cases(most_observations: usize) -> impl Strategy<Value = Case> {
     (grid, numbers, places, splits, 1..4_usize).prop_map(
         |((shape, periodic), numbers, places, splits, shards)| {
             let grid = Grid::new(shape, periodic).expect("the shape is small");
-            Case { grid, numbers, places, splits, shards, first_row: 0 }
+            Case { grid, numbers, places, splits, shards, first_row: 0, is_blank: false }
         },
     )
 }
@@ -69,7 +71,8 @@ impl Case {
     }
 
     fn rows(&self, model: &Model) -> Vec<Vec<u8>> {
-        let mut numbers = self.numbers.iter().copied().cycle();
+        let mut numbers =
+            self.numbers.iter().map(|&it| if self.is_blank { 0.0 } else { it }).cycle();
         let (shape, periodic) = (self.grid.shape(), self.grid.periodic());
         let row = |(number, place): (usize, &[f64; 3])| {
             let position = (0..3).map(|a| place[a] * f64::from(shape[a] - u32::from(!periodic[a])));
@@ -236,14 +239,14 @@ fn gauges_of_small_values_do_not_depend_on_the_division_or_the_path() {
 /// The findings that random cases have had.
 fn findings_in_divisions(
     name: &str,
-    first_row: u32,
     rows: usize,
     bits: Range<u32>,
+    change: impl Fn(&mut Case),
 ) -> BTreeSet<i128> {
     let (specimen, found) = (Specimen::named(name).with_gauges(), RefCell::new(BTreeSet::new()));
     proptest!(ProptestConfig::with_cases(48), |(mut case in cases(rows), bits in bits)| {
         case.numbers.iter_mut().for_each(|number| *number /= (1_u64 << bits) as f64);
-        case.first_row = first_row;
+        change(&mut case);
         let whole = specimen.whole(&case)?;
         let places = specimen.model.gauges().map(|it| it.findings().start);
         found.borrow_mut().extend(places.map(|at| whole.statistics[at]).filter(|&it| it >= 0));
@@ -255,16 +258,21 @@ fn findings_in_divisions(
 
 #[test]
 fn findings_about_small_values_are_the_same_in_every_division() {
-    let names = ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"];
-    let found =
-        BTreeSet::from_iter(names.iter().flat_map(|it| findings_in_divisions(it, 0, 60, 12..13)));
-    assert!(found.contains(&(Finding::SampledSmallState as i128)), "no observation was excused");
+    for name in ["storm", "storm_in_ranges", "storm_with_a_stencil", "wary"] {
+        let mut found = findings_in_divisions(name, 60, 12..13, |_| ());
+        // A storm's small observations are sources, which outweigh any small state.
+        if name != "wary" {
+            found = findings_in_divisions(name, 60, 24..25, |case| case.is_blank = true);
+        }
+        let is_excused = found.contains(&(Finding::SampledSmallState as i128));
+        assert!(is_excused, "no observation of {name} was excused");
+    }
 }
 
 #[test]
 fn findings_outside_the_sample_are_the_same_in_every_division() {
     for name in ["storm", "storm_in_ranges", "barnes", "patchy", "mixed", "wary"] {
-        findings_in_divisions(name, 1_000_000, 12, 10..40);
+        findings_in_divisions(name, 12, 10..40, |case| case.first_row = 1_000_000);
     }
 }
 
