@@ -55,6 +55,23 @@ fn a_node_that_restarts_does_not_replace_its_neighbour() {
 }
 
 #[test]
+fn a_machine_of_two_nodes_stays_enrolled_when_both_take_the_label_of_another_not_yet_missed() {
+    let mut cluster = Cluster::of(5);
+    cluster.join(103, 103, 3);
+    cluster.join(104, 104, 4);
+    let moved = [3, 103].map(|port| {
+        let mut command = cluster.join_command(port.into(), port, 4);
+        if let Command::Join(join) = &mut command {
+            join.attempt.0 += 1000;
+        }
+        cluster.command(command).unwrap();
+        cluster.ledger().member_with(DiskId(port.into())).unwrap().node_incarnation()
+    });
+    assert!(moved.into_iter().all(|node| cluster.ledger().is_current(node)));
+    assert_eq!(cluster.ledger().voters_for(|_| true), 5);
+}
+
+#[test]
 fn a_removed_node_gets_its_id_back_until_it_is_forgotten_and_no_other_node_ever_does() {
     let mut cluster = Cluster::of(5);
     remove(&mut cluster, NodeId(2));
