@@ -1,5 +1,6 @@
 """What an operator is told when the voters cannot go on, and that following the advice works."""
 
+import itertools
 import re
 import shutil
 import subprocess
@@ -282,6 +283,41 @@ def test_a_copy_in_place_is_noticed_on_a_file_system_that_took_no_new_file(is_fu
         put_back(mislaid, own)
         mislaid.start()
         assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
+def test_a_voter_does_not_begin_until_its_folder_can_show_a_copy_in_place():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        node = cluster.nodes[2]
+        node.wipe()
+        (node.dir / "raft.stamp.new").mkdir(parents=True)
+        node.start()
+        # A voter makes its room last.
+        eventually(lambda: "failing" in complaint(node) or (node.dir / "raft.redb.room").exists())
+        (node.dir / "raft.stamp.new").rmdir()
+        eventually(lambda: (node.dir / "raft.stamp").exists())
+        cluster.wait()
+
+
+def test_an_idle_cluster_needs_no_operator_once_a_full_file_system_takes_files_again():
+    def is_stale():
+        return (full.dir / "raft.stamp.stale").exists()
+
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        full, emptied, _ = cluster.nodes
+        draft, names = full.dir / "raft.stamp.new", itertools.count()
+        # The node has a draft of that name for a moment.
+        eventually(lambda: subprocess.run(["mkdir", draft]).returncode == 0)
+        eventually(lambda: cluster.create_token(f"token-{next(names)}") and is_stale())
+        draft.rmdir()
+        eventually(lambda: not is_stale())
+        for node in cluster.nodes:
+            node.kill()
+        emptied.wipe()
+        for node in cluster.nodes:
+            node.start()
+        cluster.wait()
 
 
 def test_an_old_copy_does_not_go_on_with_a_lagging_voter_that_was_moved_by_copying(tmp_path):

@@ -4,7 +4,7 @@
 //! its own stamp, and is replaced by a new file as the log is flushed. An earlier copy of it has the
 //! length of another file. It holds no data, so that it needs no space on a full file system.
 //!
-//! It is never flushed, and no error matters. If it is missing or empty, it says nothing.
+//! It is never flushed. If it is missing or empty, it says nothing, so no voter begins without it.
 
 use std::fs::{self, File, Metadata};
 use std::io;
@@ -31,9 +31,16 @@ pub(crate) struct Witness {
 
 impl Witness {
     /// Discards the folder's witness, so the log must have recorded what that showed.
-    pub fn new(folder: &Path) -> Self {
-        replace(folder).ok();
-        Self { folder: folder.to_owned(), written_at: Instant::now() }
+    pub fn new(folder: &Path) -> io::Result<Self> {
+        replace(folder)?;
+        Ok(Self { folder: folder.to_owned(), written_at: Instant::now() })
+    }
+
+    /// Tries again after a failure, since an idle log is not flushed.
+    pub fn renew_if_stale(&mut self) {
+        if self.folder.join(STALE).exists() {
+            self.renew();
+        }
     }
 
     /// Replaces the file if that is due, unless it has been deleted or overwritten.
@@ -63,11 +70,15 @@ fn length_for(file: &Metadata) -> u64 {
     1 + origin::stamp(file) % LENGTHS
 }
 
+/// Fails only if the folder is left with neither a new witness nor a stale one.
 fn replace(folder: &Path) -> io::Result<()> {
-    match write(folder) {
-        Ok(()) => fs::remove_file(folder.join(STALE)),
-        Err(_) => fs::rename(folder.join(FILE), folder.join(STALE)),
-    }
+    let stale = folder.join(STALE);
+    let Err(error) = write(folder) else {
+        fs::remove_file(stale).ok();
+        return Ok(());
+    };
+    fs::rename(folder.join(FILE), &stale).ok();
+    if stale.exists() { Ok(()) } else { Err(error) }
 }
 
 fn write(folder: &Path) -> io::Result<()> {
@@ -99,14 +110,14 @@ mod tests {
     #[test]
     fn an_earlier_copy_is_noticed_until_the_log_has_recorded_that() {
         let dir = tempfile::tempdir().unwrap();
-        let (mut witness, path) = (Witness::new(dir.path()), dir.path().join(FILE));
+        let (mut witness, path) = (Witness::new(dir.path()).unwrap(), dir.path().join(FILE));
         let earlier = fs::read(&path).unwrap();
         renew_past(&mut witness, &earlier);
         assert_eq!(is_original(dir.path()), Some(true));
         fs::write(&path, earlier).unwrap();
         renew_now(&mut witness);
         assert_eq!(is_original(dir.path()), Some(false));
-        Witness::new(dir.path());
+        Witness::new(dir.path()).unwrap();
         assert_eq!(is_original(dir.path()), Some(true));
     }
 
@@ -122,14 +133,14 @@ mod tests {
     fn a_witness_takes_no_more_space_than_an_empty_file() {
         let dir = tempfile::tempdir().unwrap();
         let empty = File::create(dir.path().join("empty")).unwrap().metadata().unwrap();
-        Witness::new(dir.path());
+        Witness::new(dir.path()).unwrap();
         assert_eq!(fs::metadata(dir.path().join(FILE)).unwrap().blocks(), empty.blocks());
     }
 
     #[test]
     fn a_folder_counts_as_a_copy_for_as_long_as_its_witness_cannot_be_replaced() {
         let dir = tempfile::tempdir().unwrap();
-        let mut witness = Witness::new(dir.path());
+        let mut witness = Witness::new(dir.path()).unwrap();
         fs::create_dir(dir.path().join(DRAFT)).unwrap();
         for _ in 0..2 {
             renew_now(&mut witness);
@@ -138,5 +149,17 @@ mod tests {
         fs::remove_dir(dir.path().join(DRAFT)).unwrap();
         renew_now(&mut witness);
         assert_eq!(is_original(dir.path()), Some(true));
+    }
+
+    #[test]
+    fn a_folder_that_can_get_no_first_witness_is_refused_and_one_with_a_stale_witness_is_not() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join(DRAFT)).unwrap();
+        assert!(Witness::new(dir.path()).is_err());
+        File::create(dir.path().join(FILE)).unwrap();
+        for _ in 0..2 {
+            Witness::new(dir.path()).unwrap();
+            assert_eq!(is_original(dir.path()), Some(false));
+        }
     }
 }
