@@ -11,4 +11,4 @@ But a read of a few stored cells waited 3.5 s, until the cones had ended. With a
 
 **Test.** `test_a_large_window_of_an_old_commit_on_full_disks_is_computed_in_pieces` now has three readers, and watches the share. It fails without the fix.
 
-**Cost.** A node computes one large window at a time, and no longer two.
+**Cost.** A node computes one large window at a time, and no longer two. [1230](1230-one-large-read-on-full-disks-kept-the-others-waiting.md) allows two again.

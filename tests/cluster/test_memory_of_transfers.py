@@ -193,7 +193,7 @@ def test_a_large_window_of_an_old_commit_on_full_disks_is_computed_in_pieces(tmp
         for status, body in (read.result() for read in reads):
             assert (status, body == expected) == (200, True), body[:200]
         # Together they leave room for other requests, whose share is 16 MiB.
-        assert most_mib < 12
+        assert most_mib < 10
         assert max(map(peak_rss_mib, cluster.nodes)) <= 128
 
 

@@ -4,10 +4,12 @@
 use std::time::Duration;
 
 use stratus_grid::{Grid, Region};
-use stratus_protocol::{Iteration, Request};
-use stratus_simulator::model;
+use stratus_protocol::ledger::Definition;
+use stratus_protocol::{Iteration, Request, Response, SimId};
+use stratus_simulator::{HostId, World, model};
+use stratus_store::Failure;
 
-use crate::scene::{Scene, each_seed};
+use crate::scene::{SECOND, Scene, each_seed};
 
 /// A scene whose batches begin and end between the anchor and the commits that are recomputed.
 fn scene_at(seed: u64, machines: usize, newest: Iteration) -> Scene {
@@ -130,4 +132,45 @@ fn rebuilt_blocks_that_do_not_match_the_digest_are_discarded() {
         scene.world.hosts().into_iter().for_each(|host| scene.world.corrupt_cones(host));
         assert!(goes_back_after_losing_a_block(scene));
     });
+}
+
+fn read_in_memory(sim: SimId, iteration: Iteration, side: u32) -> Request {
+    let region = Region { low: [0; 3], high: [1, side, side] };
+    Request::ReadInMemory { sim, iteration, region, field: None }
+}
+
+/// With no disk to write to, whether a small read of this `priority` is served while its node
+/// computes `large` windows of another simulation. The answers for one fill half of its share.
+fn is_served_beside(seed: u64, large: usize, priority: i32) -> bool {
+    let mut world = World::new(seed);
+    world.set_budgets(4 << 20, 1 << 30);
+    let mut scene = Scene::in_world(world, seed, 5, |it| {
+        (it.retention, it.priority) = (60, 0);
+        it.grid = Grid::new([1, 128, 128], [false; 3]).unwrap();
+    });
+    let (slow, world) = (scene.sim, &mut scene.world);
+    let other = world.create(Definition { priority, ..world.definition(slow) });
+    [(slow, 45), (other, 5)].into_iter().for_each(|(sim, until)| world.run(sim, until).unwrap());
+    world.hosts().into_iter().for_each(|host| world.fail_disk(host, Some(Failure::Writes)));
+    world.call(Request::Run { sim: slow, until: 46 }).unwrap();
+    world.until("some have failed", |it| it.ledger().full_disks() > 0);
+    world.pass(5 * SECOND);
+    world.set_times(SECOND / 200, SECOND / 5000);
+    (0..large).for_each(|_| {
+        world.call_and_forget(HostId(0), read_in_memory(slow, 40, 128), 600 * SECOND)
+    });
+    world.until("a large one is under way", |it| it.steps() > 0);
+    world.pass(SECOND);
+    let reply = world.call_once(HostId(0), read_in_memory(other, 1, 2), 20 * SECOND);
+    matches!(reply, Some(Ok(Response::Cells(_))))
+}
+
+#[test]
+fn one_large_read_on_full_disks_keeps_no_other_waiting() {
+    each_seed(|seed| assert!(is_served_beside(seed, 1, 0)));
+}
+
+#[test]
+fn a_forecasts_read_on_full_disks_does_not_wait_for_those_of_an_experiment() {
+    each_seed(|seed| assert!(is_served_beside(seed, 4, 1)));
 }
