@@ -195,6 +195,20 @@ def test_a_revocation_ends_a_compiler_that_has_not_read_its_module(cluster, name
             eventually(lambda: not compilers(node), 60)
 
 
+def test_a_revocation_ends_a_compiler_that_has_begun_its_answer(cluster, name):
+    node, body = cluster.nodes[0], {"shape": [9, 9], "model": costly_models.time_to_compile()}
+    client = Client(node.url, cluster.create_token(name, "write"))
+    with ThreadPoolExecutor() as pool:
+        pool.submit(client.send, "PUT", f"/v1/simulations/{name}", body)
+        compiler = psutil.Process(first_compiler(node))
+        until(lambda: compiler.cpu_times().user > 0.1)
+        compiler.suspend()
+        # The length of a frame whose content never comes.
+        Path(f"/proc/{compiler.pid}/fd/1").write_bytes((100).to_bytes(4, "little"))
+        cluster.revoke_token(name)
+        eventually(lambda: not compilers(node), 60)
+
+
 def test_a_step_that_would_exhaust_a_nodes_memory_fails_its_simulation(cluster, name):
     model = stratus.Model(
         state={f"f{n}": "f8" for n in range(32)},

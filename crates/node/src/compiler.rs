@@ -7,7 +7,7 @@
 //! frame, which holds native code or a failure.
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
@@ -100,8 +100,7 @@ fn compile(
     let mut compiler = Compiler(child.map_err(failed)?);
     let _metered = MeteredChild::new(compiler.0.id());
     compiler.send(&request(limits, module).map_err(failed)?)?;
-    compiler.await_ready(compiler.0.stdout.as_ref().expect("it was piped"), PollFlags::IN)?;
-    let code = match compiler.receive() {
+    let code = match answer_in(compiler.receive()?) {
         Ok(answer) => answer?,
         Err(error) if compiler.0.wait().is_ok_and(isolation::was_killed) => Err(failed(error))?,
         Err(_) => Err(over_limit(format!(
@@ -124,6 +123,12 @@ fn request(limits: Limits, module: &[u8]) -> io::Result<Vec<u8>> {
     write_frame(&mut request, &postcard::to_stdvec(&limits).map_err(io::Error::other)?)?;
     write_frame(&mut request, module)?;
     Ok(request)
+}
+
+fn answer_in(output: Vec<u8>) -> io::Result<Result<Vec<u8>, Failure>> {
+    let frame = read_frame(&mut output.as_slice())?;
+    drop(output);
+    postcard::from_bytes(&frame).map_err(io::Error::other)
 }
 
 impl Compiler {
@@ -149,9 +154,18 @@ impl Compiler {
         Ok(())
     }
 
-    fn receive(&mut self) -> io::Result<Result<Vec<u8>, Failure>> {
-        let frame = read_frame(self.0.stdout.as_mut().expect("it was piped"))?;
-        postcard::from_bytes(&frame).map_err(io::Error::other)
+    /// All that the child writes until it ends. Never blocks in a read, so the job can be ended even
+    /// if the child stops in the middle of its answer.
+    fn receive(&mut self) -> Result<Vec<u8>, Failure> {
+        let mut pipe = self.0.stdout.take().expect("it was piped");
+        let (mut output, mut piece) = (Vec::new(), [0; PIPE_PIECE_BYTES]);
+        loop {
+            self.await_ready(&pipe, PollFlags::IN)?;
+            match pipe.read(&mut piece).map_err(failed)? {
+                0 => return Ok(output),
+                length => output.extend_from_slice(&piece[..length]),
+            }
+        }
     }
 }
 
