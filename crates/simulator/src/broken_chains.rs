@@ -1,7 +1,8 @@
 //! Flipped bits in the chains of commits that only leases keep.
 //!
 //! Every holder of a block may be damaged, which the nemesis never allows. The limit here is that the
-//! sound records of each commit's holders still yield it.
+//! sound records of each commit's holders still yield it. Of more than three holders, any three must
+//! do so, since the others have to give their copies up.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,6 +16,9 @@ use crate::{World, model};
 /// How long a lease lasts, less a margin for the time of its renewal.
 const LEASE_TIME: Duration = Duration::from_secs(55);
 
+/// A holder must give up its copy if this many others have one.
+const MAX_COPIES: usize = 3;
+
 /// A record of a block: where it is, its iteration, and how many iterations it was coded against.
 type Link = (HostId, Iteration, u8);
 
@@ -27,6 +31,17 @@ fn yields(links: impl Iterator<Item = Link>, end: Iteration) -> bool {
         }
     }
     known.contains(&end)
+}
+
+/// Whether the `sound` links decode `end` on whichever three of the `holders` keep their copies.
+fn any_three_yield(holders: &[HostId], sound: &[Link], end: Iteration) -> bool {
+    if holders.len() <= MAX_COPIES {
+        return yields(sound.iter().copied().filter(|link| holders.contains(&link.0)), end);
+    }
+    holders.iter().all(|&spare| {
+        let others = Vec::from_iter(holders.iter().copied().filter(|&host| host != spare));
+        any_three_yield(&others, sound, end)
+    })
 }
 
 impl World {
@@ -123,7 +138,12 @@ impl World {
             self.rng.shuffle(&mut own);
             let is_spare = |link: &&Link| {
                 let is_sound = |it: &Link| it != *link && !damaged.contains(&(it.0, it.1));
-                chains.iter().all(|(k, links)| yields(links.iter().copied().filter(is_sound), *k))
+                chains.iter().all(|(k, links)| {
+                    let mut holders = Vec::from_iter(links.iter().map(|link| link.0));
+                    holders.dedup();
+                    let sound = Vec::from_iter(links.iter().copied().filter(is_sound));
+                    any_three_yield(&holders, &sound, *k)
+                })
             };
             let chosen = own.into_iter().find(is_spare);
             damaged.extend(chosen.map(|link| (link.0, link.1)));
@@ -152,5 +172,20 @@ impl World {
             }
         }
         links
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_that_only_a_fourth_holder_has_does_not_count() {
+        let holders = [0, 1, 2, 3].map(HostId);
+        let (base, end) = ((holders[0], 14, 0), (holders[1], 15, 1));
+        assert!(any_three_yield(&holders[..3], &[base, end], 15));
+        assert!(!any_three_yield(&holders, &[base, end], 15));
+        let again = [base, end, (holders[2], 14, 0), (holders[3], 15, 1)];
+        assert!(any_three_yield(&holders, &again, 15));
     }
 }

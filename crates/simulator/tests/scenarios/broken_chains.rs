@@ -218,3 +218,43 @@ fn no_remnant_outlasts_its_lease_or_its_simulation() {
         scene.world.check_disk_accounts();
     });
 }
+
+/// Lets a leased commit expire. One holder of a block stays away until three others have it, and
+/// returns just after bits have flipped in `damaged` of their copies. Returns whether it can be read.
+fn is_read_after_a_fourth_holder_returns(seed: u64, damaged: usize) -> bool {
+    let mut scene = Scene::with_disk(seed, 5, 1 << 30, |_| {});
+    scene.world.set_times(SECOND / 1000, SECOND / 1_000_000);
+    lease(&mut scene, 15);
+    expire(&mut scene);
+    let name = Name::Block(blocks_of(&scene, 15..16)[0]);
+    let fourth = scene.world.ledger().holders(name)[0];
+    let away = scene.host_of(fourth);
+    scene.world.kill(away);
+    scene.world.until("three others have it", |it| {
+        it.ledger().holders(name).iter().filter(|&&node| node != fourth).count() == 3
+    });
+    let (sim, iteration) = (scene.sim, Some(15));
+    scene.world.call(Request::TakeLease { sim, iteration, reader: None, user: None }).unwrap();
+    for node in scene.world.ledger().holders(name).into_iter().take(damaged) {
+        scene.world.flip_bit_of(scene.host_of(node), name);
+    }
+    scene.world.start(away);
+    scene.world.until("it is back", |it| it.is_ready(away));
+    scene.world.pass(SECOND);
+    // Otherwise the block is read from memory.
+    kill_all(&mut scene.world);
+    start_all(&mut scene.world);
+    scene.world.read(sim, 15).is_ok()
+}
+
+#[test]
+fn two_damaged_copies_are_outlasted_after_a_fourth_is_given_up() {
+    each_seed(|seed| assert!(is_read_after_a_fourth_holder_returns(seed, 2)));
+}
+
+/// A known issue. See the README.
+#[test]
+#[should_panic(expected = "the only sound copy was given up")]
+fn a_fourth_copy_is_kept_if_the_other_three_are_damaged() {
+    assert!(is_read_after_a_fourth_holder_returns(0, 3), "the only sound copy was given up");
+}
