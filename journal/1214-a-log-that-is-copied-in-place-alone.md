@@ -2,6 +2,8 @@
 
 Status: current
 
+[1215](1215-the-witness-knows-how-far-the-log-got.md) has since built the first rule below.
+
 **How it showed.** An attack on [1202](1202-the-witness-on-a-full-file-system.md), on three real nodes. B stops, A's `raft.redb` is copied, and A and C commit two seconds later.
 That one file is written back in place, and C starts on a mistaken `--dir`. A and B elected a leader, and three commits were gone. This breaks P45, and has since before [1001](1001-a-copy-that-is-written-in-place.md).
 

@@ -285,6 +285,30 @@ def test_a_copy_in_place_is_noticed_on_a_file_system_that_took_no_new_file(is_fu
         assert "kept" in [token["name"] for token in cluster.tokens()]
 
 
+def test_an_old_log_that_is_written_into_its_own_file_alone_is_noticed():
+    with stratus.LocalCluster(3, threads=1) as cluster:
+        eventually(lambda: len(voting(cluster)) == 3)
+        old, mislaid, lagging = cluster.nodes
+        lagging.kill()
+        old.pause()
+        earlier = (old.dir / "raft.redb").read_bytes()
+        old.resume()
+        # A copy that is written into the existing file shows once it is a second old.
+        time.sleep(1)
+        create_token_at(cluster, old, "kept")
+        for node in cluster.nodes:
+            node.kill()
+        (old.dir / "raft.redb").write_bytes(earlier)
+        own = mislaid.dir.rename(cluster.dir / "own")
+        for node in cluster.nodes:
+            node.start()
+        eventually(lambda: old.health() == 200 or "declare-lost" in complaint(old))
+
+        put_back(mislaid, own)
+        mislaid.start()
+        assert "kept" in [token["name"] for token in cluster.tokens()]
+
+
 def test_a_voter_does_not_begin_until_its_folder_can_show_a_copy_in_place():
     with stratus.LocalCluster(3, threads=1) as cluster:
         eventually(lambda: len(voting(cluster)) == 3)

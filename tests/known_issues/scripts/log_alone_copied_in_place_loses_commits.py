@@ -1,9 +1,11 @@
-"""An old log that is written into its own file, without `raft.stamp`, acts like a snapshot.
+"""An old log that is written into its own file acts like a snapshot, if file times are coarse.
 
 B is down while A and C commit. Then all restart: A with its earlier log, and an empty folder where
-C was. The log has its own inode, and the stamp is the newest. See journal 1214.
+C was. The log has its own inode, and the time of `raft.stamp` has been cut to whole seconds, as
+some file systems do. See journal 1215.
 """
 
+import os
 import time
 
 from _voters import forgotten_commits, main, simulation, voters
@@ -23,6 +25,8 @@ def find(cluster):
     a.kill()
     c.kill()
     (a.dir / "raft.redb").write_bytes(earlier)
+    stamp = a.dir / "raft.stamp"
+    os.utime(stamp, (int(stamp.stat().st_mtime),) * 2)
     c.dir.rename(cluster.dir / "moved")
     for node in (a, b, c):
         node.start()
