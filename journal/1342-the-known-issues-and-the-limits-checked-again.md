@@ -12,7 +12,6 @@ Somebody who wrote none of them compared the README's known issues with the jour
 |---|---|---|
 | a leased commit whose chains are damaged alike | more copies were tried, and filled the disks | 1107, 1240 |
 | a wide cone on full disks | narrowed three times. No time for a replay in memory | 713, 717, 1063 |
-| a last holder that nobody can call | no time | 1223 |
 | a run beside a slow one | one whole wait is unavoidable. No time for the rest | 1021 |
 | a large batch beside a large run | no time | 1264 |
 | several readers pass `--memory` | an attempt failed | 1261 |

@@ -469,16 +469,95 @@ fn a_reader_in_an_idle_cluster_is_not_blamed_for_holders_that_nobody_can_call() 
     });
 }
 
-/// A known issue. See the README.
-#[test]
-#[should_panic(expected = "the commit is not computed again")]
-fn a_last_holder_whose_disk_fails_and_that_nobody_can_call_is_not_awaited() {
-    let mut scene = scene(0, 8, 1);
-    let (sim, ([lost, last], reader)) = (scene.sim, lease_an_old_commit(&mut scene));
+/// One holder of a block of commit 4 is dead, and the other cannot write. Returns a reader.
+fn leave_a_leased_block_on_a_failing_disk(scene: &mut Scene, can_be_called: bool) -> HostId {
+    let (sim, ([lost, last], reader)) = (scene.sim, lease_an_old_commit(scene));
     scene.world.fail_disk(last, Some(stratus_store::Failure::Writes));
     scene.world.run(sim, 8).unwrap();
     assert_eq!(scene.member(last).health, NodeHealth::Degraded(Cause::Disk));
-    scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+    if !can_be_called {
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+    }
     scene.world.kill(lost);
-    assert!(is_read_within_three_attempts(&mut scene, reader), "the commit is not computed again");
+    reader
+}
+
+#[test]
+fn a_last_holder_whose_disk_fails_and_that_nobody_can_call_is_not_awaited() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let reader = leave_a_leased_block_on_a_failing_disk(&mut scene, false);
+        assert!(is_read_within_three_attempts(&mut scene, reader), "it is not computed again");
+    });
+}
+
+#[test]
+fn a_last_holder_whose_disk_fails_serves_its_block_without_a_replay() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let reader = leave_a_leased_block_on_a_failing_disk(&mut scene, true);
+        scene.world.call_once(reader, read_of_4(&scene, false), 60 * SECOND).unwrap().unwrap();
+        assert!(!scene.simulation().leases[&4].wants_replay);
+    });
+}
+
+/// Fails the writes of `host`, and sends batches until one of them has shown that.
+fn fail_idle_disk(scene: &mut Scene, host: HostId) {
+    scene.world.fail_disk(host, Some(stratus_store::Failure::Writes));
+    let is_blamed = |batch| {
+        scene.observe(&format!("{batch} for {host}"));
+        scene.world.pass(SECOND);
+        scene.member(host).health == NodeHealth::Degraded(Cause::Disk)
+    };
+    assert!((0..40).any(is_blamed));
+}
+
+#[test]
+fn a_head_does_not_wait_for_a_last_holder_whose_disk_fails_and_that_nobody_can_call() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        scene.world.call(Request::SetRetention { sim, retention: 100 }).unwrap();
+        scene.world.run(sim, 4).unwrap();
+        let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
+        let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
+        let pair = commit.all_holders().find(|it| it.len() == 2 && spares_leader(it)).unwrap();
+        let [lost, last] = [0, 1].map(|rank| scene.host_of(pair[rank]));
+        fail_idle_disk(&mut scene, last);
+        scene.world.lose(Loss::Calls, &scene.world.hosts(), &[last]);
+        scene.world.kill(lost);
+        commit_more(&mut scene, leader);
+    });
+}
+
+#[test]
+fn a_commit_that_cannot_be_computed_again_is_kept_while_its_failing_holders_are_cut_off() {
+    each_seed(|seed| {
+        let mut scene = scene(seed, 8, 1);
+        let (sim, leader) = (scene.sim, scene.world.leader().unwrap());
+        scene.world.call(Request::SetRetention { sim, retention: 0 }).unwrap();
+        scene.world.run(sim, 4).unwrap();
+        let lease = Request::TakeLease { sim, iteration: Some(4), reader: None, user: None };
+        scene.world.call(lease.clone()).unwrap();
+        scene.world.run(sim, 50).unwrap();
+        scene.world.until("0 expires", |it| it.ledger().simulations[&sim].oldest() == 50);
+        let commit = &scene.world.ledger().checkpoints[&scene.simulation().state(4)];
+        let spares_leader = |it: &Holders| it.iter().all(|&node| scene.host_of(node) != leader);
+        let holders = commit.all_holders().find(spares_leader).unwrap();
+        let hosts = Vec::from_iter(holders.iter().map(|&it| scene.host_of(it)));
+        for &host in &hosts {
+            scene.world.call(lease.clone()).unwrap();
+            fail_idle_disk(&mut scene, host);
+        }
+        // The leader still reaches them, since they may be most of the voters.
+        scene.world.lose(Loss::Calls, &hosts_but(&scene, &[leader]), &hosts);
+        let reader = hosts_but(&scene, &[&hosts[..], &[leader]].concat())[0];
+        for _ in 0..5 {
+            scene.world.call_once(reader, read_of_4(&scene, false), 30 * SECOND);
+            scene.world.pass(10 * SECOND);
+        }
+        scene.world.heal();
+        scene.world.read(sim, 4).unwrap();
+        scene.world.recover();
+    });
 }

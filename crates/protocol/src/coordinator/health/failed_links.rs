@@ -66,4 +66,12 @@ impl FailedLinks {
         excluded.retain(|&node| self.separate(node, &working) || !working.insert(node));
         excluded.into_iter().collect()
     }
+
+    /// The nodes whose disks are full or failing, and that have a failed link to a node that is up.
+    pub fn hidden_by_disks(&self, ledger: &Ledger) -> BTreeSet<NodeId> {
+        let with = |health| self.0.keys().filter(move |&&id| ledger.member(id).health == health);
+        let working = BTreeSet::from_iter(with(NodeHealth::Up).copied());
+        let failing = with(NodeHealth::Degraded(Cause::Disk)).copied();
+        failing.filter(|&node| self.separate(node, &working)).collect()
+    }
 }
