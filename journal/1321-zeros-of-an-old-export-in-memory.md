@@ -13,7 +13,7 @@ The fill value 0 for floats shows the exports of 0.2.0, and xarray's copies keep
 
 **Cost.** Such a copy is read up to twice more. An edited one with a chunk of zeros needs `drop_encoding()`. So may a saved commit, if an older xarray gave its floats the fill value 0.
 
-**What stays open.** These are one known issue. Its script now shows the first.
+**What stays open.** These are one known issue. Its script shows each of them ([1338](1338-attacks-on-the-last-fixes-of-the-client.md)).
 
 - Arrays that were taken out of the Dataset have no digest. They equal those of any sound Zarr store with zeros, and to refuse those would refuse ordinary initial states.
 - A Dataset that was cut, as by a function of slices, cannot be compared with the digest, and its chunks are no longer known.

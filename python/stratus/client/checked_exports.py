@@ -8,7 +8,7 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
-from stratus.client import exports, switching
+from stratus.client import exports
 from stratus.client.sources import paths_behind, paths_given, remotes_given
 from stratus.decoding import is_labelled
 
@@ -32,7 +32,7 @@ class CheckedExports:
             for path in paths_given(source, self._fields) - self._found.keys():
                 if is_export := exports.is_export(path):
                     if path in paths_behind(source, self._fields):
-                        files = switching.files(path)
+                        files = exports.zarr_files(path)
                         self._versions[path] = {it: exports.version(path / it) for it in files}
                     exports.check(path, self._fields)
                 self._found[path] = is_export

@@ -147,7 +147,7 @@ class Initial:
         is cut from the slabs. It overlaps many, so all such boxes are cut in one pass, onto disk.
         """
         if not boxes or not self._hashed:
-            return self.cells
+            return self._unhashed_reader(len(boxes))
         own, hashed = self._digests(boxes), self._digests_in_slabs(boxes)
         digests = dict(zip(map(corner, boxes), hashed, strict=True))
         odd = [
@@ -198,6 +198,18 @@ class Initial:
             if exports.version(path) != version:
                 raise _replaced(path)
         return cells
+
+    def _unhashed_reader(self, count: int) -> Callable[[Box], np.ndarray]:
+        """Reads `count` boxes. The last, without which no load ends, checks the exports again."""
+        finished = itertools.count(1)
+
+        def read(box: Box) -> np.ndarray:
+            cells = self.cells(box)
+            if next(finished) == count:
+                self._check_exports_again()
+            return cells
+
+        return read
 
     def _check_exports_again(self) -> None:
         """Raises if cells that have been read may not be those that passed the check."""
