@@ -26,6 +26,6 @@ They ran with 1260 to 1262, on a shared machine with a load of up to 470 on 32 c
 | the stand-in on 1,000 nodes | **no result**: it was still loading its state at a time limit of 7 minutes |
 | the recorder's memory profile | **11 of 20 runs**, six on 3 nodes and five on 5, before the time ran out. P60 was kept in all |
 
-**Two of those runs broke a promise about time**, both on 3 nodes, while the 1,000 nodes were starting on the same cores.
+**Two of those runs broke a promise about time**, both on 3 nodes.
 In seed 13720308 a run was one iteration short after two minutes (P25, P59). It had been admitted and was computing. In seed 35355615 a tag got 503 for two minutes after flipped bits (P25).
-The load may explain both, but that was not shown, and neither seed was run again.
+[1266](1266-two-audits-that-ran-out-of-time.md) explains both.
