@@ -9,3 +9,6 @@ So the patch no longer held up a drain, and its test rightly passed. But the fir
 
 **Change.** The patch now takes the head out of both rules, and `a_head_that_fails_while_it_is_recomputed_hands_its_commit_over_to_a_drain` fails with it.
 The former patch is now `failed-head-is-not-repaired`. The new test `a_head_that_fails_while_it_is_recomputed_has_its_commit_repaired` catches it. The ledger is unchanged.
+
+**The others.** When this was written, that run had caught 177 and had not ended. We applied 35 more by hand, on d13f1244 and adebb847, and a test failed with each.
+Of those, only the five in Python had their tests run without the bug as well. Every patch applies to db9e5354.
