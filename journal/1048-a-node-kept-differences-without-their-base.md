@@ -35,7 +35,7 @@ On three real nodes, with 30 leases that outgrew the room for third copies, a bi
 By reading, a leased commit with a third copy is lost in the same way if that copy is damaged too.
 
 Tags were mended by rewriting them whole. For these commits that was tried, and it filled the disks and ended every lease ([1107](1107-a-rewritten-chain-filled-the-disks.md)).
-The fix that is left is to keep the sound rest of a chain, and to fetch the one link from the other holder. **It has not been tried.** The script is `leased_commit_is_lost_to_flipped_bits_in_two_other_records.py`.
+The fix that is left is to keep the sound rest of a chain, and to fetch the one link from the other holder. [1240](1240-a-broken-chain-is-mended-from-both-holders.md) has since built it.
 
 ## An open bug: a replaced record is kept
 

@@ -1,6 +1,6 @@
 # 1162. The checks after the last fixes
 
-Status: current
+Status: current; later checks are in [1360](1360-the-last-checks.md)
 
 The machine had 32 cores, and a load of 70 to 160. Each check names its commit. After 0cb15612 the nodes changed three times: [1048](1048-a-node-kept-differences-without-their-base.md), [1149](1149-large-parcels-in-use-added-up.md) and [1011](1011-a-learner-with-the-newest-log.md).
 
@@ -37,8 +37,9 @@ On 0cb15612, sixteen runs of 130 s on fresh seeds made 216,285 requests beside 1
 | the stress test of a cluster, seeds 56169777, 66434096, 66498171, 46829092 and 33372957 | e9b32791 | all pass |
 | P28 under closed ports, lost large packets, one-way and scattered cuts: ten fresh seeds, each on 3, 5 and 11 nodes | 04654b9b | kept in all 30 |
 | the consensus simulation, 20,000 seeds from 82791600 | 214880ed | one failed, fixed in [1011](1011-a-learner-with-the-newest-log.md) |
-| the same, from 151392033 | beed4366 | the first 18,000 pass. The rest were still running when this was written |
-| the simulator, from 345300839 | 214880ed | the first 14,200 pass. The rest of 20,000 were still running when this was written |
+| the same, from 151392033 | beed4366 | all pass |
+| the simulator, 20,000 seeds from 345300839 | 214880ed | all pass |
+| sixteen more runs from outside, with 222,063 requests and 116 faults | d22336c3 | no violation |
 
 The later changes to the engine act only on sizes and faults that the random simulation does not draw. Six seeds give the same traces on 04654b9b as on 214880ed.
 Earlier sweeps failed on seeds 132009195, 263885735 and 631034744, about one seed in 10,000. [1040](1040-a-spare-copy-was-released-while-a-promise-could-list-it.md), [1042](1042-a-right-block-was-coded-against-a-wrong-one.md) and [1026](1026-a-reader-waited-for-a-cut-off-holder.md) fix them.

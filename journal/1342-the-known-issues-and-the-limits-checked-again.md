@@ -14,6 +14,11 @@ Somebody who wrote none of them compared the README's known issues with the jour
 | a wide cone on full disks | narrowed three times. No time for a replay in memory | 713, 717, 1063 |
 | a run beside a slow one | one whole wait is unavoidable. No time for the rest | 1021 |
 | a large batch beside a large run | no time | 1264 |
+| a tag behind readers of older commits | no time | 1266 |
+| a fourth copy beside three damaged ones | two histories, and an attempt failed. Reading the three first would narrow it, and was not built | 1244 |
+| an old log with no exact witness | narrowed | 1214, 1215 |
+| a folder whose file system took no new file | the cost of 1202 | 1213 |
+| the tail of a switch beside a sink | caused by 1302, whose bug was worse. No fix was built | 1312 |
 | several readers pass `--memory` | an attempt failed | 1261 |
 | many small batches pass `--memory` | no time | 1263 |
 | a token that is given to curl | no fix is possible | 927 |

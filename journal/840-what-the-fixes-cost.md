@@ -43,4 +43,17 @@ The 16 nodes were timed again in the same way on bdc8e03f, after all but one of 
 A calm cycle is about 3% slower, which is less than the spread. A forecast day's is about 12% slower, and the ranges do not overlap. In the slowest run of the fixed code
 the host kept the processors waiting four times as long as in any other. The disks hold 4 to 6% more. The storm states its quantum, so the cost of a plain `Sum()` is not in these figures.
 
+They were timed once more on 2db7ca41, after the last fix to the nodes.
+
+| | 0.2.0 | fixed |
+|---|---|---|
+| calm: a cycle, s | 3.77 (3.61 to 3.79) | 3.91 (3.83 to 3.93) |
+| processor time, s | 90 (87 to 90) | 93 (91 to 94) |
+| a node's peak memory, MB | 333 (322 to 337) | 346 (339 to 368) |
+| forecast day: the slowest cycle, s | 4.78 (4.72 to 4.90) | 5.41 (5.00 to 5.97) |
+| processor time, s | 91 (91 to 93) | 101 (94 to 105) |
+| a node's peak memory, MB | 448 (437 to 455) | 443 (438 to 472) |
+
+A calm cycle is about 4% slower, and a forecast day's about 13%. Neither pair of ranges overlaps. The host again kept the processors waiting longest in the slowest run.
+
 Nothing was measured on separate machines. Costs in availability are in each bug's entry, and [854](854-the-limits-of-0-2-0.md) lists the new refusals and waits.

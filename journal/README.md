@@ -269,6 +269,20 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1009](1009-a-recruit-took-the-wrong-seat.md) A recruit took the seat of a voter that was only down
 - [1010](1010-a-label-at-another-address.md) A label at another address does not show that a log is lost
 - [1011](1011-a-learner-with-the-newest-log.md) A learner with the newest log prevented every election
+- [1200](1200-a-backup-of-0-2-beside-a-voter-that-missed-the-upgrade.md) A backup of 0.2.0 lost commits beside a voter that had missed the upgrade
+- [1201](1201-two-copies-were-taken-for-a-restore.md) Two copies from different times were taken for a restore
+- [1202](1202-the-witness-on-a-full-file-system.md) A copy in place went unnoticed on a full file system
+- [1203](1203-two-broken-nodes-took-turns.md) Two nodes that could not write a log took turns at one seat
+- [1204](1204-the-voters-losses-read-again.md) The voters' losses, read again
+- [1205](1205-a-quick-exchange-of-labels-left-three-voters.md) A quick exchange of labels left three voters of five
+- [1206](1206-attacks-on-the-voters-last-fixes.md) Attacks on the voters' last fixes
+- [1210](1210-a-voter-began-with-no-witness.md) A voter that began with no witness never got one
+- [1211](1211-a-stale-witness-outlasted-its-cause.md) A stale witness outlasted its cause
+- [1212](1212-a-moved-node-displaced-its-own-neighbour.md) A moved node displaced its own neighbour
+- [1213](1213-attacks-on-1200-to-1205.md) Attacks on 1200 to 1205, and a second reading of their tests
+- [1214](1214-a-log-that-is-copied-in-place-alone.md) A log that is copied in place alone
+- [1215](1215-the-witness-knows-how-far-the-log-got.md) The witness knows how far the log got
+- [1216](1216-attacks-on-1210-and-1211.md) Attacks on 1210 and 1211
 
 ### Leaders, links and turns
 
@@ -307,6 +321,12 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1024](1024-attacks-on-the-newest-fixes-of-the-voters.md) Attacks on the newest fixes of the voters
 - [1025](1025-the-log-took-the-room-of-its-next-start.md) The log took the room of its next start
 - [1026](1026-a-reader-waited-for-a-cut-off-holder.md) A reader waited for a holder that nobody could call
+- [1220](1220-a-reader-was-blamed-for-holders-that-nobody-could-call.md) A reader was blamed for holders that nobody could call
+- [1221](1221-the-base-of-a-hidden-block-was-rewritten.md) The base of a hidden block was rewritten whole
+- [1222](1222-a-replay-took-over-the-wrong-block-of-a-stopped-one.md) A replay took over the wrong block of a stopped one
+- [1223](1223-a-failing-disk-hid-that-its-node-could-not-be-called.md) A failing disk hid that its node could not be called
+- [1230](1230-one-large-read-on-full-disks-kept-the-others-waiting.md) One large read on full disks kept all other such reads waiting
+- [1231](1231-a-read-waits-when-three-machines-with-its-anchor-fail.md) A read waits when the three machines with a block of its anchor fail
 
 ### Copies and disks
 
@@ -361,6 +381,14 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1046](1046-a-full-disk-wrote-over-a-hidden-block.md) A full disk wrote over a hidden block
 - [1047](1047-a-start-released-the-chain-of-a-hidden-block.md) A start released the chain of a hidden block
 - [1048](1048-a-node-kept-differences-without-their-base.md) A node kept differences without their base
+- [1240](1240-a-broken-chain-is-mended-from-both-holders.md) A leased commit was lost to two different damaged links
+- [1241](1241-a-found-record-outlived-its-replacement.md) A record that scrubbing found outlived its replacement
+- [1242](1242-leases-on-replayed-commits-can-fill-the-disks.md) Leases on replayed commits can fill the disks
+- [1243](1243-mended-blocks-filled-the-disks.md) Mended blocks filled the disks
+- [1244](1244-damage-that-relied-on-a-fourth-copy.md) The simulator's damage relied on a fourth copy
+- [1250](1250-a-replay-left-every-iteration-as-a-remnant.md) A replay left every iteration as a remnant
+- [1251](1251-a-node-left-with-the-links-of-a-broken-chain.md) A node left with the links of a broken chain
+- [1252](1252-only-a-node-with-remnants-mended-a-chain.md) Only a node with remnants mended a chain
 
 ### Memory
 
@@ -400,6 +428,13 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1063](1063-large-reads-on-full-disks-in-pieces.md) A large window of an old commit answered 503 on full disks
 - [1064](1064-attacks-on-the-last-memory-fixes.md) Attacks on 715 to 719 and 997, and one more copy of a large parcel's rows
 - [1065](1065-a-small-leader-passes-its-memory.md) A leader of 128 MiB passes its memory by a few percent
+- [1260](1260-two-runs-took-the-same-last-room.md) Two runs that took the same last room were opened on blocks that had no memory admitted
+- [1261](1261-several-windows-beside-a-large-run.md) Several windows at once took a small node past its memory
+- [1262](1262-computed-reads-filled-the-share-for-requests.md) Two reads on full disks kept all other requests out of a node
+- [1263](1263-many-small-batches-pass-a-nodes-memory.md) Many small batches take a node past its memory
+- [1264](1264-a-large-batch-beside-an-endless-run.md) A run of low priority keeps a large batch out of small nodes
+- [1265](1265-attacks-on-the-last-memory-fixes.md) Attacks on the last memory fixes, and the checks after them
+- [1266](1266-two-audits-that-ran-out-of-time.md) Two audits ran out of time on a starved machine, and readers can keep a tag waiting
 
 ### Security and limits
 
@@ -453,6 +488,18 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1090](1090-a-waiting-run-missed-new-room.md) A run that waited for its quota missed the room that was made for it
 - [1091](1091-a-link-closed-another-file.md) A link in a node's folder made any file of its account private
 - [1092](1092-old-blocks-passed-a-nodes-memory.md) A run on its old blocks passed a node's memory, or stayed paused
+- [1280](1280-an-overheard-challenge-could-be-altered.md) An overheard challenge could be altered
+- [1281](1281-strangers-refused-a-token-in-the-clusters-name.md) Strangers refused a token in the cluster's name
+- [1282](1282-a-link-with-a-nodes-prefix-closed-another-file.md) A link with a node's prefix made another file private
+- [1283](1283-a-tab-of-0-2-kept-sending-its-token.md) A dashboard tab of 0.2.0 kept sending its token
+- [1284](1284-a-list-times-an-array-of-no-dimensions.md) An array of no dimensions repeated a list
+- [1285](1285-a-range-in-the-wrong-types.md) `np.arange` computed in other types than NumPy
+- [1286](1286-a-percentile-of-narrow-integers.md) A percentile of narrow integers differed from NumPy's
+- [1287](1287-constant-arrays-of-no-dimensions-passed-for-numbers.md) Constant arrays of no dimensions passed for numbers
+- [1288](1288-isinstance-through-map.md) `isinstance` through `map` took an array for a number
+- [1289](1289-the-size-of-a-boolean-array.md) `abs` of a boolean array of no dimensions was taken for that array
+- [1290](1290-two-ellipses-in-an-index.md) Two `...` in an index crashed the compiler
+- [1291](1291-attacks-on-quotas-links-and-the-compiler.md) Attacks on the newest fixes of quotas, links, the dashboard and the compiler
 
 ### The compiler
 
@@ -504,6 +551,16 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1106](1106-an-array-that-waits-in-a-generator.md) `+=` missed an array of no dimensions that waited in a generator
 - [1107](1107-a-rewritten-chain-filled-the-disks.md) A rewritten chain filled the disks, and ended every lease
 - [1108](1108-attacks-on-1040-to-1042-and-1142.md) Attacks on 1040 to 1042 and on 1142
+- [1300](1300-the-generator-wrote-a-refused-line.md) The generator of random models took a refused line for an ordinary one
+- [1301](1301-an-internal-error-for-a-constant-none.md) `np.fmod(table, None)` was reported as an internal error
+- [1302](1302-every-observation-that-emits-is-probed.md) A small source was lost if only unsampled rows had it
+- [1303](1303-small-values-of-a-few-rows-stopped-a-sound-run.md) A sound run stopped if a condition let only unsampled rows emit
+- [1304](1304-a-source-that-no-row-had-stopped-a-sound-run.md) A source that no row had switched on stopped a sound run
+- [1310](1310-renamed-gauges-undid-commits.md) Renamed gauges undid the commits of existing simulations
+- [1311](1311-a-source-that-rises-with-a-field-was-lost.md) A small source that rises steeply with a field was lost
+- [1312](1312-the-tail-of-a-switch-beside-a-sink.md) The tail of a switch beside a sink stops a sound run
+- [1313](1313-a-second-reading-of-the-tests-of-1300-and-1302.md) A second reading of the tests that 1300 and 1302 changed
+- [1314](1314-attacks-on-the-probes-of-every-row.md) Attacks on the probes of every row
 
 ### Clients, exports and launchers
 
@@ -586,6 +643,25 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1134](1134-a-recorded-batch-and-a-revoked-token.md) A recorded batch was refused for a revoked token
 - [1135](1135-lost-chunks-behind-a-function-or-a-copy.md) A lost chunk was restored through a function, a copy or a deleted export
 - [1136](1136-narrowed-integers-unpacked-by-the-models-attributes.md) A commit's narrowed integers were unpacked by the model's attributes
+- [1320](1320-a-lost-chunk-in-a-plain-array.md) A lost chunk was restored from a plain array
+- [1321](1321-zeros-of-an-old-export-in-memory.md) A damaged export of 0.2.0 was restored with zeros from memory or from xarray's copy
+- [1322](1322-floats-cast-to-integers-were-unpacked.md) A commit's floats were unpacked after a cast to integers
+- [1323](1323-a-commit-unpacked-for-another-model.md) A commit was unpacked by its attributes when another model took it
+- [1324](1324-an-export-that-loses-a-chunk-after-its-check.md) An export that lost a chunk after its check was restored
+- [1325](1325-an-export-replaced-behind-a-function.md) Two commits were mixed when an export was replaced behind a function
+- [1326](1326-a-refused-batch-and-a-cleared-failure.md) A batch that was refused for a failed model was recorded
+- [1327](1327-a-saved-commit-of-integers-was-refused.md) A sound commit of integers that xarray had saved was refused as damaged
+- [1328](1328-an-export-copied-over-during-its-restore.md) Two commits were mixed when one export was copied over another during a restore
+- [1329](1329-attacks-on-1134-to-1136-and-the-launchers.md) Attacks on 1134 to 1136, and a whole run of the launchers
+- [1330](1330-sound-states-were-refused-as-damaged-exports.md) Sound states were refused as damaged exports of 0.2.0
+- [1331](1331-a-bad-token-beside-a-node-that-hangs.md) A bad token beside a node that hangs was reported only at the timeout
+- [1332](1332-a-range-of-singles-did-not-resume.md) A simulation of 0.2.0 with a range of float32 did not resume
+- [1333](1333-a-second-reading-of-changed-tests.md) A second reading of the tests that 1280 to 1329 changed
+- [1334](1334-attacks-on-1280-to-1328.md) Attacks on 1280 to 1290, 1301 and 1320 to 1328
+- [1335](1335-an-export-beside-noise-changed-during-its-load.md) An export beside random numbers was restored though it changed during the load
+- [1336](1336-a-log-in-an-export-stopped-its-restore.md) A log in an export's folder stopped its restore
+- [1337](1337-a-users-file-hid-an-export-of-0-2-0.md) A user's file hid the damage of an export of 0.2.0
+- [1338](1338-attacks-on-the-last-fixes-of-the-client.md) Attacks on 1324, 1325, 1328 and 1330 to 1332
 
 ### Checks and costs
 
@@ -636,3 +712,11 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1160](1160-a-linked-log-stayed-readable.md) A node's log behind a link stayed readable
 - [1161](1161-a-range-between-two-booleans.md) A range between two of NumPy's booleans gave an answer
 - [1162](1162-the-checks-after-the-last-fixes.md) The checks after the last fixes
+- [1340](1340-the-older-checks-and-an-unaided-recovery.md) The older checks, and a recovery with no help
+- [1341](1341-a-compiler-that-did-not-read-could-not-be-ended.md) A compiler that had not read its module could not be ended
+- [1342](1342-the-known-issues-and-the-limits-checked-again.md) The known issues and the limits, checked again
+- [1343](1343-a-copy-from-before-a-restore.md) A copy from before a restore does not catch up
+- [1344](1344-the-sixth-check-from-outside.md) The sixth check from outside
+- [1345](1345-a-compiler-that-stopped-in-its-answer.md) A compiler that stopped in the middle of its answer could not be ended
+- [1346](1346-the-planted-bugs-checked-again.md) The planted bugs, checked again
+- [1360](1360-the-last-checks.md) The last checks, and what nobody has checked
