@@ -32,6 +32,7 @@ Somebody who wrote none of them compared the README's known issues with the jour
 | a copied folder beside an empty disk | two histories | 1141, 1200, 1201 |
 | a lost log and exchanged addresses | an attempt failed | 1010 |
 | a copy from before a restore | two histories | 1343 |
+| the same copy passes its health check | no time | 1361 |
 | a refused folder of 0.2.0 | an attempt failed | 882, 1006 |
 | the sums that lose a source, or stop | each has a twin that the same rule would decide wrongly | 941, 1302 |
 | a proxy that hides the old client | no fix is possible | 963 |

@@ -4,6 +4,32 @@ Status: current
 
 The nodes last changed in adebb847, and the client in ef6ffc6d.
 
+## From outside
+
+On f983eb48, which has all the fixes, 16 runs of 130 s on fresh seeds made 314,188 requests beside 154 faults. Seed 7161409 broke P25, P42 and P53, which is the open bug of
+[1361](1361-a-founders-copy-from-before-a-restore.md). The others broke no promise. [1344](1344-the-sixth-check-from-outside.md) has 30 and 100 nodes, on d22336c3.
+
+| checker | profile | nodes | seed | requests | faults | options |
+|---|---|---|---|---|---|---|
+| recorder | pair | 2 | 4622044 | 11414 | 13 |  |
+| recorder | disk | 5 | 1773995 | 14936 | 3 |  |
+| recorder | memory | 3 | 7929656 | 11719 | 4 |  |
+| audit | plain | 3 | 7176226 | 23986 | 9 | `--flood` |
+| recorder | plain | 11 | 8762586 | 24213 | 7 | `--forecast` |
+| audit | shared | 10 | 7161409 | 30355 | 5 |  |
+| audit | memory | 3 | 7238769 | 18680 | 9 |  |
+| recorder | plain | 3 | 7445907 | 13445 | 11 |  |
+| audit | disk | 5 | 3141081 | 26028 | 15 |  |
+| recorder | plain | 4 | 8964775 | 23605 | 10 | `--flood` |
+| recorder | plain | 7 | 9090517 | 11663 | 13 | `--early-drain` |
+| recorder | shared | 6 | 5216264 | 13677 | 7 |  |
+| audit | plain | 4 | 1131276 | 18212 | 12 |  |
+| audit | pair | 2 | 4591245 | 24475 | 15 |  |
+| audit | plain | 5 | 3172814 | 26596 | 10 | `--early-drain --forecast` |
+| audit | plain | 11 | 2915160 | 21184 | 11 |  |
+
+The 103 scripts of the bugs of 0.2.0 pass on the same commit.
+
 ## Second readings
 
 They were made by someone who wrote none of these changes.

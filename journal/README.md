@@ -720,3 +720,4 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [1345](1345-a-compiler-that-stopped-in-its-answer.md) A compiler that stopped in the middle of its answer could not be ended
 - [1346](1346-the-planted-bugs-checked-again.md) The planted bugs, checked again
 - [1360](1360-the-last-checks.md) The last checks, and what nobody has checked
+- [1361](1361-a-founders-copy-from-before-a-restore.md) A founder's copy from before a restore reports health
